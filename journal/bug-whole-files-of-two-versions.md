@@ -19,7 +19,7 @@ for 30 s or cannot read some file is followed by another. If none can read a fil
 An attempt to break this found that a worker which had all of the client's files but one could be the referee, and vouch for its own odd file, though
 another worker had the client's. A worker that has found any file otherwise than listed now comes second, and its word is the last only if no worker is left that has found none so.
 
-The client does not hash its files, since that would pass all input through one machine, and through the switch without a slot.
+The client [hashes its own files](bug-no-worker-has-the-clients-file.md) only if no worker has them, since that passes them through one machine.
 
 **Test.** In `own_copies`: `files_that_are_mapped_whole_are_held_to_those_that_the_client_listed`,
 `a_folder_that_is_swapped_under_a_job_is_not_counted_in_both_versions`, `a_worker_that_has_all_but_one_of_the_clients_files_does_not_vouch_for_itself`,
@@ -31,7 +31,4 @@ ended rightly while the schedulers were paused in turn, the one worker with the 
 all. Where workers have copies of their own, or a mount that numbers inodes differently on each machine, the referee also reads all of the input once, and files that were
 mapped before that was noticed are mapped again. Version 5 has two more messages and one more field.
 
-**Left.** If no worker that is up sees the client's files, the answer is that of one worker's. So a folder that is swapped after all who saw the old one have left
-can give the answer of the new files, though never a mixture. `known-issues/no-worker-has-the-clients-file` shows it. Only the client can read its own file, so there are
-two complete fixes, and neither was built. One refuses every job whose client has copies of its own, which is sound use. In the other the client hashes all input of every job before it submits,
-since it may be gone by the time that a hash is wanted. A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.
+**Left.** A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.

@@ -91,7 +91,7 @@ impl LocalFile {
         *self == LocalFile { changed_ns: self.changed_ns, ..LocalFile::new(self.path.clone(), now) }
     }
 
-    fn shared(&self) -> Result<DataFile> {
+    pub(crate) fn shared(&self) -> Result<DataFile> {
         let name = text(&self.path)?.to_owned();
         let location = Location::Shared(PlainFile {
             path: name.clone(),

@@ -32,6 +32,7 @@ mod error;
 mod export;
 mod input;
 mod marks;
+mod originals;
 mod requests;
 mod s3_claim;
 mod s3_deletion;

@@ -3,6 +3,7 @@
 use crate::attachments::detach_options;
 use crate::call::Deadline;
 use crate::error::{Error, Result};
+use crate::originals::Originals;
 use crate::{Client, Command, EarlyUpload, Notice};
 use sluice_protocol::*;
 use std::sync::Arc;
@@ -77,7 +78,8 @@ impl Client {
     }
 
     /// Waits for a job's end, however long the cluster is without a leader. `progress` hears of it
-    /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
+    /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them, and hashes
+    /// its shared files, if the workers have only other copies.
     ///
     /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
     /// parts are rendered as they are made, for a fetch that will follow. With `upload`, they are
@@ -91,7 +93,7 @@ impl Client {
     ) -> Result<JobStatus> {
         let (mut reports, mut upload_at, mut pause) =
             (0, Instant::now(), Duration::from_millis(500));
-        let mut last_error = String::new();
+        let (mut last_error, originals) = (String::new(), Originals::default());
         loop {
             if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
                 let hint = Request::RenderAhead { job, format: format.into() };
@@ -106,6 +108,11 @@ impl Client {
                 return Ok(status);
             }
             progress(&status);
+            if !status.to_hash.is_empty() {
+                let answer = Request::Hashed((job, originals.answer(&status.to_hash)));
+                // If it is refused, the next status asks again.
+                let _ = self.call(answer, Deadline::Never).await;
+            }
             if let Some(upload) = &mut upload {
                 upload.advance(self, &status).await;
             }

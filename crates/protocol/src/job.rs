@@ -330,6 +330,10 @@ pub struct JobStatus {
     /// What it calls its steps.
     #[serde(default)]
     pub names: crate::Names,
+    /// Some shared files, by their numbers, that no worker has as they were submitted. The job waits for
+    /// [their hashes](crate::Request::Hashed).
+    #[serde(default, with = "since::OptionalField::<5>")]
+    pub to_hash: Vec<(u32, DataFile)>,
 }
 
 /// A worker that is given less work, because it is far slower than the others.

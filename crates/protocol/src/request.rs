@@ -94,6 +94,21 @@ pub enum Request {
     /// not see, or if one of the files that she describes is read under another path.
     #[serde(with = "since::Variant::<5>")]
     InputPaths((Option<JobId>, String, Vec<FileStamp>)),
+    /// Tell a job what has become of its [`JobStatus::to_hash`]. Answered at once by [`Reply::Done`]. A new
+    /// leader asks again.
+    #[serde(with = "since::Variant::<5>")]
+    Hashed((JobId, Vec<(u32, OwnFile)>)),
+}
+
+/// What a client has at the path of a job's shared file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OwnFile {
+    /// The file that was submitted, which it is reading.
+    BeingHashed,
+    /// That file, with this hash.
+    Hashed(crate::ContentId),
+    /// Another file, or none that it can read.
+    Lacking,
 }
 
 /// What a file looks like under every mount of its file system.
@@ -139,6 +154,7 @@ impl Request {
             | Backup { .. }
             | Sharings
             | InputPaths(_)
+            | Hashed(_)
             | Revoked
             | Audit { .. }
             | Trace(_) => false,

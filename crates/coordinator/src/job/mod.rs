@@ -329,6 +329,11 @@ impl RunningJob {
         self.handle(cluster, |stages, cx| stages.map.witnessed(cx, worker, all));
     }
 
+    /// A client says the same.
+    pub fn hashed(&mut self, cluster: &mut Cluster, files: Vec<(u32, OwnFile)>) {
+        self.handle(cluster, |stages, cx| stages.map.hashed(cx, files));
+    }
+
     /// A worker says that its long tasks are making progress.
     pub fn note_progress(&mut self, cluster: &Cluster, worker: NodeId) {
         self.core.workers.entry(worker).and_modify(|it| it.last_progress = cluster.now());

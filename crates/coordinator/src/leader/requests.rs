@@ -212,6 +212,13 @@ impl Leader {
                 self.render_ahead.begin(&self.cluster, job, format);
                 Reply::Done
             }
+            Request::Hashed((job, files)) => {
+                if !self.may_hash(caller, job) {
+                    return Err(Refusal::invalid("only a job's owner can vouch for its input"));
+                }
+                self.jobs.with(&mut self.cluster, job, |job, cluster| job.hashed(cluster, files));
+                Reply::Done
+            }
             Request::Remove(name) => {
                 let entry = meta.entry(&name)?;
                 let is_adopted = |file: &DataFile| file.adopted_copies().next().is_some();
@@ -414,9 +421,17 @@ impl Leader {
         caller.may(self.cluster.meta(), Action::Read, &Resource::Job(job))
     }
 
+    /// A wrong hash fails the job, so this takes the right to cancel it.
+    fn may_hash(&self, caller: &Caller, job: JobId) -> bool {
+        caller.may(self.cluster.meta(), Action::Cancel, &Resource::Job(job))
+    }
+
     /// A monitor is not told why a job has failed, nor its warnings, since both may quote the input.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
+        if self.may_hash(caller, job) {
+            status.to_hash = self.jobs.to_hash(job);
+        }
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
             if status.state == JobState::Failed {
@@ -460,6 +475,7 @@ impl Leader {
                 _ => Vec::new(),
             },
             names: record.spec.legend.names_for(record.plan.as_deref()),
+            to_hash: Vec::new(),
         })
     }
 

@@ -282,7 +282,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             datasets.map(|dataset| of(Action::Read, dataset, &by)).chain(files).collect()
         }
         Request::Plan(spec) => datasets_of(spec).map(|it| of(Action::List, it, "")).collect(),
-        Request::Status { job, .. } | Request::Trace(job) => {
+        Request::Status { job, .. } | Request::Trace(job) | Request::Hashed((job, _)) => {
             vec![of(Action::Inspect, Resource::Job(*job), "")]
         }
         Request::RenderAhead { job, .. } | Request::FinishedParts { job, .. } => {

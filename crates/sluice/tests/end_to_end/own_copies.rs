@@ -181,3 +181,55 @@ fn a_worker_that_has_all_but_one_of_the_clients_files_does_not_vouch_for_itself(
         assert!(said == "ALT\nC\n" || said.contains("s.sam is not the same"), "{said}");
     }
 }
+
+/// A cluster whose workers all see `data`, and a function `client` that runs `sluice` with `own` in its place.
+fn client_with_own_files(options: &str, own_word: &str) -> Option<(Sandbox, &'static str)> {
+    if !has_tool("bwrap --dev-bind / / true") {
+        return None;
+    }
+    let sandbox = Sandbox::with_cluster(&format!("--workers 2 --threads 1 {options}"));
+    write_small_files(&sandbox, "old\n");
+    sandbox.write("own/7.txt", own_word);
+    sandbox.shell("touch -r data/7.txt own/7.txt");
+    let client = r#"client() { bwrap --die-with-parent --dev-bind / / --bind own "$PWD/data" sluice "$@"; };"#;
+    Some((sandbox, client))
+}
+
+#[test]
+fn a_file_that_all_workers_have_in_place_of_the_clients_is_not_counted() {
+    let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "new\n") else { return };
+    let said = sandbox.shell(&format!("{client} client run wordcount data/*.txt 2>&1 || true"));
+    assert!(said.contains("data/7.txt is not the same as the client"), "{said}");
+    // Whoever waits on a worker's machine cannot vouch for them.
+    let said = sandbox
+        .shell(&format!("{client} client submit wordcount data/*.txt; sluice wait 2 2>&1 || true"));
+    assert!(said.contains("nor the waiting client has the file"), "{said}");
+}
+
+#[test]
+fn a_job_of_equal_copies_waits_for_the_clients_hashes_also_under_a_new_leader() {
+    let Some((sandbox, client)) = client_with_own_files("--schedulers 3", "old\n") else { return };
+    sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
+    let is_asked = || sandbox.ok("status 1")["message"].to_string().contains("sluice wait 1");
+    until("the client is asked", is_asked);
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    until("the new leader asks too", is_asked);
+    sandbox.shell(&format!("{client} client wait 1 -o out"));
+    assert_eq!(sandbox.parts("out"), b"old\t40\n");
+}
+
+#[test]
+fn a_worker_that_comes_late_with_the_clients_files_vouches_in_its_place() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.shell("cp -a data own");
+    let start_own = START_OTHERS.replace("2 3", "2");
+    let start_other = START_OTHERS.replace("2 3", "3").replace("--bind own", "--bind data");
+    sandbox.shell(&format!(
+        r#"{start_other}
+        bwrap --dev-bind / / --bind own "$PWD/data" sluice submit wordcount data/text
+        until sluice status 1 | grep -q 'sluice wait 1'; do sleep 0.1; done {start_own}
+        while sluice status 1 --json | grep -qi '"state": *"running"'; do sleep 0.1; done
+        sluice fetch 1 -o out"#
+    ));
+    assert_eq!(sandbox.parts("out"), b"old\t100000\n");
+}

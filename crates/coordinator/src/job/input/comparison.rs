@@ -44,11 +44,12 @@ impl MapStage {
 
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
+        let has_originals = self.compare_with_originals(cx);
         self.comparison.awaited = self.tell_twins_apart(cx).or(self.consult_referee(cx));
         let (now, workers) = (cx.now(), cx.cluster.workers());
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return self.comparison.awaited.is_none();
+            return has_originals && self.comparison.awaited.is_none();
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
@@ -84,7 +85,7 @@ impl MapStage {
                 self.comparison.awaited = Some(id);
             }
         }
-        self.comparison.awaited.is_none()
+        has_originals && self.comparison.awaited.is_none()
     }
 
     /// A worker whose copies the job is waiting to compare.

@@ -21,6 +21,7 @@ pub(super) mod coverage;
 mod finish;
 pub(super) mod locality;
 pub(super) mod order;
+mod originals;
 mod outputs;
 mod planning;
 mod readers;
@@ -52,6 +53,7 @@ use comparison::Comparison;
 use coverage::{Claim, InputCoverage, LostSplit};
 use locality::{Holders, InputLocality};
 use order::InputOrder;
+use originals::Originals;
 use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
@@ -88,6 +90,7 @@ pub(super) struct MapStage {
     labels: Labels,
     witnesses: Witnesses,
     referees: Referees,
+    originals: Originals,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -104,6 +107,7 @@ impl MapStage {
             labels: Labels::default(),
             witnesses: Witnesses::default(),
             referees: Referees::default(),
+            originals: Originals::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),

@@ -7,7 +7,8 @@
 //! So before such a job commits, one worker, the referee, gives its own [`Witness`] of every file, and
 //! each must agree with that of the runs. The output is then what that one machine would count. To find
 //! a referee that sees the client's files, all workers are first asked about one of them. A worker may
-//! have only some of those, so its word is the last only if no other seems to have them all.
+//! have only some of those, so its word is the last only if no other seems to have them all. What no
+//! worker has is compared with the client's [originals](super::originals).
 
 use super::*;
 
@@ -23,7 +24,7 @@ pub(super) struct Referees {
     agreed: BTreeSet<u32>,
     /// Since when no referee has read a further file although one was refused, and why it last was.
     refusal: Option<(Time, String)>,
-    is_settled: bool,
+    pub is_settled: bool,
 }
 
 struct Inquiry {
@@ -57,6 +58,12 @@ impl Referees {
         self.like_client.contains(&worker) && !self.unlike_client.contains(&worker)
     }
 
+    /// Whether a worker seems to have the client's files, and has yet to be the referee.
+    fn knows_better(&self, worker: NodeId) -> bool {
+        let is_fresh = |it: &Inquiry| it.role != Role::Referee && it.awaited.is_empty();
+        self.is_like_client(worker) && self.inquiries.get(&worker).is_none_or(is_fresh)
+    }
+
     /// A file is begun again, so what referees have said no longer counts.
     pub fn begin_again(&mut self) {
         let referees = self.inquiries.values_mut().filter(|it| it.role == Role::Referee);
@@ -66,7 +73,11 @@ impl Referees {
 }
 
 impl MapStage {
-    fn is_as_listed(&self, file: u32, Witness { stamp: (inode, changed), .. }: Witness) -> bool {
+    pub(super) fn is_as_listed(
+        &self,
+        file: u32,
+        Witness { stamp: (inode, changed), .. }: Witness,
+    ) -> bool {
         let DataFile { location, ids, .. } = self.locality.file(file);
         matches!(location, Location::Shared(listed) if listed.changed_ns == changed)
             && ids.get(FileId::CLIENT).is_some_and(|id| id.inode == inode)
@@ -101,7 +112,9 @@ impl MapStage {
                 return None;
             };
             let first = self.witnesses.first.get(&file).filter(|_| role == Role::Referee);
-            let known_view = first.map(|(it, _)| it.view);
+            // No worker has the inverse of a view, so each hashes what the client may have to confirm.
+            let known_view =
+                first.map(|(it, _)| if self.needs_original(file) { !it.view } else { it.view });
             Some(WitnessQuery { file, listed: listed.clone(), bytes: *bytes, known_view })
         };
         let queries = Vec::from_iter(files.iter().filter_map(query));
@@ -109,6 +122,18 @@ impl MapStage {
         self.referees.inquiries.insert(to, Inquiry { awaited, last_news: cx.now(), role });
         cx.enlist(to);
         cx.cluster.send(to, FromLeader::Witness((cx.job.id, queries)));
+    }
+
+    /// Asks the workers that have come since about a file that none has had as it was listed, and has any
+    /// that does be the referee.
+    pub(super) fn look_for_better_referee(&mut self, cx: &mut Context, file: u32) {
+        for worker in self.candidates(cx) {
+            if self.referees.knows_better(worker) {
+                self.referees.is_settled = false;
+            } else if !self.referees.inquiries.contains_key(&worker) {
+                self.ask_to_witness(cx, worker, [file].into(), Role::Candidate);
+            }
+        }
     }
 
     /// Asks a referee, if one is needed and none is at work. Returns a worker that the commit waits for.
@@ -183,15 +208,11 @@ impl MapStage {
         }
         let referees @ Referees { inquiries, agreed, .. } = &self.referees;
         let Inquiry { awaited, role, .. } = &inquiries[&worker];
-        let knows_better = |id: NodeId| {
-            let is_fresh = |it: &Inquiry| it.role != Role::Referee && it.awaited.is_empty();
-            referees.is_like_client(id) && inquiries.get(&id).is_none_or(is_fresh)
-        };
         let is_settled = *role == Role::Referee
             && awaited.is_empty()
             && self.witnesses.first.keys().all(|file| agreed.contains(file))
             && (referees.is_like_client(worker)
-                || !self.candidates(cx).into_iter().any(knows_better));
+                || !self.candidates(cx).into_iter().any(|id| referees.knows_better(id)));
         self.referees.is_settled |= is_settled;
     }
 }

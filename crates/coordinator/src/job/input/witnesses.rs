@@ -14,6 +14,8 @@ pub(super) struct Witnesses {
     pub copied: BTreeSet<u32>,
     /// Whether a run was read from another file than the client listed.
     pub has_unlisted: bool,
+    /// The files whose first has agreed with a witness of the very file that the client listed.
+    pub as_listed: BTreeSet<u32>,
 }
 
 impl Witnesses {
@@ -53,7 +55,7 @@ impl MapStage {
         worker: NodeId,
     ) -> bool {
         let (first, by) = self.witnesses.first.entry(file).or_insert((new, worker));
-        match first.hash.zip(new.hash) {
+        let agrees = match first.hash.zip(new.hash) {
             Some((one, other)) if one != other => {
                 let [one, other] = [*by, worker].map(|it| &cx.cluster.workers()[it].name);
                 let name = &self.locality.file(file).name;
@@ -69,7 +71,11 @@ impl MapStage {
                 true
             }
             None => false,
+        };
+        if agrees && self.is_as_listed(file, new) {
+            self.witnesses.as_listed.insert(file);
         }
+        agrees
     }
 
     /// Has this file hashed from now on. If its runs have no hash to compare with, it is begun again.
@@ -81,6 +87,7 @@ impl MapStage {
         self.witnesses.copied.insert(file);
         if self.witnesses.first[&file].0.hash.is_none() {
             self.witnesses.first.remove(&file);
+            self.witnesses.as_listed.remove(&file);
             self.referees.begin_again();
             self.undo(cx, file);
         }

@@ -45,6 +45,11 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
         {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }
+        _ if job.stages.map.awaits_client() => Some(format!(
+            "waiting for `sluice wait {}` to hash the input where it was submitted, since the workers \
+             have other copies",
+            job.core.id
+        )),
         _ => job.stages.map.awaited_holder().map(|holder| {
             format!("waiting to compare the input's copies on {}", cluster.workers()[holder].name)
         }),

@@ -1,0 +1,110 @@
+//! Holding the runs to the client's own files, where no worker has those.
+//!
+//! The workers' copies may all agree, and yet not be what was submitted. Only the client can tell, so once
+//! the [referee](super::referee) has hashed them, the job's status asks whoever waits for it to hash the
+//! originals. The job commits when all are equal. It fails if one differs, or if nobody answers.
+
+use super::*;
+use std::time::Duration;
+
+/// How many files a status asks for.
+const MAX_ASKED: usize = 256;
+/// A client that lacks the originals may be waiting beside one that has them.
+const PATIENCE_ONCE_LACKING: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Originals {
+    hashes: BTreeMap<u32, ContentId>,
+    /// The first of the files whose hashes are missing.
+    asked: Vec<u32>,
+    /// When those were first asked for, or a client last said that it has them.
+    last_news: Time,
+    /// A file that a client has said it lacks since.
+    lacking: Option<u32>,
+}
+
+impl MapStage {
+    /// Whether only the client can show that a file's runs are of what it submitted. One of an earlier
+    /// release has not said which file that was.
+    pub(super) fn needs_original(&self, file: u32) -> bool {
+        !self.witnesses.as_listed.contains(&file)
+            && self.locality.file(file).ids.contains_key(FileId::CLIENT)
+    }
+
+    /// Returns whether all runs are shown to be of the files that were submitted.
+    pub(super) fn compare_with_originals(&mut self, cx: &mut Context) -> bool {
+        let was_asking = !std::mem::take(&mut self.originals.asked).is_empty();
+        if !self.witnesses.has_unlisted || !self.referees.is_settled {
+            return !self.witnesses.has_unlisted;
+        }
+        let mut asked = Vec::new();
+        for (&file, (run, by)) in self.witnesses.first.iter() {
+            match (run.hash, self.originals.hashes.get(&file)) {
+                _ if !self.needs_original(file) => {}
+                (None, _) => {
+                    self.referees.begin_again();
+                    return false;
+                }
+                (_, None) => asked.extend((asked.len() < MAX_ASKED).then_some(file)),
+                (Some(hash), Some(original)) if hash == *original => {}
+                _ => {
+                    let (name, by) =
+                        (&self.locality.file(file).name, &cx.cluster.workers()[*by].name);
+                    cx.job.fail(format!(
+                        "{name} is not the same as the client and as {by} read it; give every \
+                         machine the same file, or upload it with `sluice data put`"
+                    ));
+                    return false;
+                }
+            }
+        }
+        let Some(&first) = asked.first() else { return true };
+        let Originals { last_news, lacking, .. } = &mut self.originals;
+        if !was_asking {
+            (*last_news, *lacking) = (cx.now(), None);
+        }
+        let (silence, name) =
+            (cx.now() - *last_news, &self.locality.file(lacking.unwrap_or(first)).name);
+        let advice = "use `sluice run`, or `sluice wait` where the job is submitted, or a data set";
+        if lacking.is_some() && silence > PATIENCE_ONCE_LACKING {
+            cx.job.fail(format!(
+                "{name} has changed, or else neither a worker nor the waiting client has the file \
+                 that was submitted; {advice}"
+            ));
+        } else if silence > cx.cluster.settings().input_timeout {
+            cx.job.fail(format!(
+                "the workers have other copies of {name} than the one that was submitted, and no \
+                 client has come to compare them; {advice}"
+            ));
+        }
+        self.originals.asked = asked;
+        self.look_for_better_referee(cx, first);
+        false
+    }
+
+    pub fn awaits_client(&self) -> bool {
+        !self.originals.asked.is_empty()
+    }
+
+    /// See [`JobStatus::to_hash`].
+    pub fn to_hash(&self) -> Vec<(u32, DataFile)> {
+        let Originals { asked, hashes, .. } = &self.originals;
+        let open = asked.iter().filter(|file| !hashes.contains_key(file));
+        open.map(|&file| (file, self.locality.file(file).clone())).collect()
+    }
+
+    /// Takes a client's word for the files that were asked for.
+    pub fn hashed(&mut self, cx: &mut Context, files: Vec<(u32, OwnFile)>) {
+        let Originals { hashes, asked, last_news, lacking } = &mut self.originals;
+        for (file, found) in files.into_iter().filter(|it| asked.binary_search(&it.0).is_ok()) {
+            match found {
+                OwnFile::Lacking => *lacking = Some(file),
+                _ => (*last_news, *lacking) = (cx.now(), None),
+            }
+            if let OwnFile::Hashed(hash) = found {
+                hashes.insert(file, hash);
+                self.comparison.look_at = cx.now();
+            }
+        }
+    }
+}
