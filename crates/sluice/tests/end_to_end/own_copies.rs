@@ -209,11 +209,15 @@ fn a_file_that_all_workers_have_in_place_of_the_clients_is_not_counted() {
 #[test]
 fn a_job_of_equal_copies_waits_for_the_clients_hashes_also_under_a_new_leader() {
     let Some((sandbox, client)) = client_with_own_files("--schedulers 3", "old\n") else { return };
+    // The other answers the new leader while that still waits for this one, and nobody else could.
+    sandbox.signal("worker-2", Signal::STOP);
+    until("it is missed", || sandbox.workers_up() == 1);
     sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
-    let is_asked = || sandbox.ok("status 1")["message"].to_string().contains("sluice wait 1");
+    let is_asked = || !sandbox.status(1).to_hash.is_empty();
     until("the client is asked", is_asked);
     sandbox.signal(&sandbox.leader(), Signal::KILL);
     until("the new leader asks too", is_asked);
+    sandbox.signal("worker-2", Signal::CONT);
     sandbox.shell(&format!("{client} client wait 1 -o out"));
     assert_eq!(sandbox.parts("out"), b"old\t40\n");
 }

@@ -176,7 +176,7 @@ impl MapStage {
 
     /// Compares what a worker has found with what the runs were read from.
     pub fn witnessed(&mut self, cx: &mut Context, worker: NodeId, mut answers: Vec<Testimony>) {
-        let inquiry = self.referees.inquiries.get_mut(&worker).filter(|_| cx.job.is_running());
+        let inquiry = self.referees.inquiries.get_mut(&worker).filter(|_| !cx.job.is_over());
         let Some(Inquiry { awaited, last_news, role }) = inquiry else { return };
         answers.retain(|(file, _)| awaited.remove(file));
         (*last_news, self.comparison.look_at) = (cx.now(), cx.now());
