@@ -17,7 +17,7 @@ of this is stored. A new leader asks again, and the client remembers its hashes.
 
 **Cost.** None if any worker sees the client's very files. Otherwise the referee and then the client each read those files once more, on one thread, in every job. If the client's
 are on a network mount, that read takes no slot. Such a job also needs its client: after `sluice submit`, a `sluice wait` on the same machine must come within
-`--input-timeout` of the end of mapping, and the status says so. That holds too for a mount that numbers inodes differently on each machine, and for a client of
-an earlier build of version 5, which does not answer. A data set has neither cost. Version 5 has one more request, and one more field in a status.
+`--input-timeout` of the end of mapping, and the status says so. That holds too for a mount that numbers inodes differently on each machine, for a file
+whose `ctime` has moved while its job was queued, and for a client of an earlier build of version 5, which does not answer. A data set has neither cost. Version 5 has one more request, and one more field in a status.
 
 **Left.** A client of version 4 does not say which file it has listed, so its jobs are held only to the referee's files.
