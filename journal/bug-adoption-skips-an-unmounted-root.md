@@ -29,7 +29,12 @@ had "never seen" a mount that was there for months. Workers now look every 5 s (
 
 **Cost.** A worker whose folder was deleted or made anew, or whose disk was replaced, is absent for that folder until its files are dropped from their data sets. So is
 one that an earlier build listed and that is emptied before its next listing. The mount point of a retired disk must be removed or marked, and so must a folder on which something was mounted only for a while.
-A mark that is left there hides the disk again if it is later put back and then goes missing.
+
+**A second independent attempt** found two bugs, with real processes. A mark that was left in the mount point hid the disk again, once that had been put back and had gone
+missing. A worker now stores when it found each point mounted, and a mark counts only if it is later (`a_disk_that_was_given_up_and_mounted_again_is_missed_again`). And a
+snapshot that had once been mounted under `.snapshot` blocked every adoption above it, though a listing passes over hidden folders
+(`a_snapshot_that_was_mounted_in_a_hidden_folder_is_not_missed`). By reading, the list also grew without end on a machine that starts containers under a root. Once over 1,000 points
+are not mounted, those that no longer exist are now forgotten; that has no test. A mount over an older copy of the same files is still taken for a move when it goes missing.
 
 **Left.** No adoption can refuse a mount point that nothing on its machine names and that was never seen mounted. Take two clusters. In one, a
 worker has an empty folder because it has no input tonight. In the other, someone means to mount a disk on that folder by hand, and has not. Every file

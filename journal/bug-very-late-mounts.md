@@ -17,5 +17,8 @@ folder that only the client has is missing from a parent that has other things i
 **Cost.** If everything in the input's folder is deleted after a job was submitted, or the workers have an empty folder where the client has the file,
 the job fails only after `--input-timeout`. Its status names the folder at once.
 
+An independent attempt to break the fix found that a worker's `/home/ada` with only a `.profile` in it passed for empty, so that a path which only the client has was waited for.
+Below a root, a hidden file that has content now shows that the folder is in use (`a_home_folder_that_has_only_hidden_files_is_no_bare_mount_point` in `worker`).
+
 **Left.** An unknown mount point that has other files in it is, to every worker, the same as a folder that lacks the file, and that must fail at once.
 That the client saw the file tells nothing, since it has seen every file that it submits. `known-issues/late-mount-over-other-files` shows it.

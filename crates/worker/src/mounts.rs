@@ -11,20 +11,26 @@ use sluice_mapreduce::Host;
 use sluice_protocol::{Failure, FileId, FoundFile};
 use sluice_store::Store;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::SystemTime;
 
 /// Beyond so many, the folders in which the catalog has no files are forgotten.
 const MAX_FOLDERS: usize = 20_000;
+/// Beyond so many, the mount points that no longer exist are forgotten, such as those of containers.
+const MAX_POINTS: usize = 1000;
 /// A file of this name in a former mount point says that nothing is to be mounted there any more.
 const GIVEN_UP: &str = ".sluice-not-mounted";
 
 pub struct Mounts {
     /// The roots that this process has seen to be mount points.
     roots: Mutex<BTreeSet<PathBuf>>,
+    /// The mount points under the roots, at the last look.
+    present: Mutex<BTreeSet<PathBuf>>,
     memory: Mutex<Memory>,
     store: Store,
 }
@@ -36,6 +42,8 @@ struct Memory {
     points: BTreeSet<PathBuf>,
     /// The folders in or below which files were listed, as they were at the last such listing.
     folders: BTreeMap<PathBuf, Listed>,
+    /// When each of the points was last found to have become mounted, in seconds and nanoseconds.
+    mounted_at: BTreeMap<PathBuf, (i64, i64)>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -59,9 +67,11 @@ impl Mounts {
     pub fn of(host: &Host, store: &Store) -> Mounts {
         let roots =
             Mutex::new(host.roots.iter().filter(|it| is_mount_point(it)).cloned().collect());
-        let saved = fs::read(memory_path(store)).unwrap_or_default();
+        let mut saved = fs::read(memory_path(store)).unwrap_or_default();
+        // Earlier builds did not store the last field. This reads as an empty one.
+        saved.push(0);
         let memory = Mutex::new(postcard::from_bytes(&saved).unwrap_or_default());
-        let mounts = Mounts { roots, memory, store: store.clone() };
+        let mounts = Mounts { roots, present: Mutex::default(), memory, store: store.clone() };
         mounts.remember(host, None, &[], &[]);
         mounts
     }
@@ -82,7 +92,7 @@ impl Mounts {
                 });
             }
         }
-        let points = under_roots(host, &mounted);
+        self.look(host);
         let known_before = lock(&self.memory).clone();
         let mut gone = &known_before.points - &mounted;
         gone.retain(|point| {
@@ -92,8 +102,7 @@ impl Mounts {
 
         let mut memory = lock(&self.memory);
         let before = memory.clone();
-        memory.points.retain(|point| !gone.contains(point));
-        memory.points.extend(points);
+        memory.forget(&gone);
         if memory.folders.len() + folders.len() > MAX_FOLDERS {
             let needed = BTreeSet::from_iter(known.iter().flat_map(|it| Path::new(it).ancestors()));
             memory.folders.retain(|folder, _| needed.contains(folder.as_path()));
@@ -104,12 +113,23 @@ impl Mounts {
         }
     }
 
-    /// Notes what has been mounted since the worker started. It forgets nothing.
+    /// Notes what has been mounted since the last look.
     pub fn look(&self, host: &Host) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = (now.as_secs() as i64, i64::from(now.subsec_nanos()));
         let points = under_roots(host, &mounted());
+        let mut gone = &lock(&self.memory).points - &points;
+        let are_too_many = gone.len() > MAX_POINTS;
+        gone.retain(|point| are_too_many && !point.exists());
+
         let mut memory = lock(&self.memory);
-        if !points.is_subset(&memory.points) {
-            memory.points.extend(points);
+        let before = std::mem::replace(&mut *lock(&self.present), points.clone());
+        let is_new = |point: &PathBuf| !before.contains(point) || !memory.points.contains(point);
+        let new = Vec::from_iter(points.into_iter().filter(is_new));
+        if !new.is_empty() || !gone.is_empty() {
+            memory.forget(&gone);
+            memory.points.extend(new.iter().cloned());
+            memory.mounted_at.extend(new.into_iter().map(|point| (point, now)));
             self.save(&memory);
         }
     }
@@ -152,7 +172,10 @@ impl Mounts {
                 continue;
             }
             let hides_files = |point: &&PathBuf| match found {
-                Some(found) => point.starts_with(found),
+                // A listing passes over hidden folders, such as those of snapshots.
+                Some(found) => {
+                    point.strip_prefix(found).is_ok_and(|below| !below.iter().any(is_hidden))
+                }
                 None => place.starts_with(point),
             };
             if let Some(point) = bare.iter().find(hides_files) {
@@ -175,14 +198,16 @@ impl Mounts {
             }
             if let Some(point) = unmounted(seen.iter(), &mounted).iter().find(is_missing) {
                 return Some(format!(
-                    "{} is no longer mounted (if nothing is to be, make an empty file {GIVEN_UP} in it)",
+                    "{} is no longer mounted (if nothing is to be, run `touch {GIVEN_UP}` in it)",
                     point.display()
                 ));
             }
             if is_mount_point(root) {
                 lock(&self.roots).insert(root.clone());
             } else if lock(&self.roots).contains(root) {
-                return Some(format!("its root {shown} is no longer mounted"));
+                return Some(format!(
+                    "its root {shown} is no longer mounted (if it is not to be, restart the worker)"
+                ));
             } else if !root.exists() {
                 return Some(format!("its root {shown} is missing"));
             }
@@ -212,7 +237,15 @@ impl Mounts {
         let real = real_path(path);
         let is_under_root =
             |it: &&Path| host.roots.iter().any(|root| it.starts_with(real_path(root)));
-        let bare = || real.ancestors().take_while(is_under_root).find(|it| is_empty(it));
+        // Hidden files that have content, as in a home folder, show that a folder is in use.
+        let is_bare = |folder: &&Path| {
+            let is_root = host.roots.iter().any(|root| *folder == real_path(root));
+            let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+            let has_content =
+                |it: fs::DirEntry| it.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+            is_empty(folder) && (is_root || !entries.any(has_content))
+        };
+        let bare = || real.ancestors().take_while(is_under_root).find(is_bare);
         self.doubt(host, file, None, &[])
             .or_else(|| bare().map(|folder| format!("the folder {} is empty", folder.display())))
             .map_or(failure, |why| Failure::Outage(format!("{file} is not there, and {why}")))
@@ -220,10 +253,18 @@ impl Mounts {
 }
 
 impl Memory {
-    /// Whether the disk that was mounted at `point` is not to come back: someone has said so, or has
-    /// moved a file that was listed on it to the same path.
+    fn forget(&mut self, points: &BTreeSet<PathBuf>) {
+        self.points.retain(|point| !points.contains(point));
+        self.mounted_at.retain(|point, _| !points.contains(point));
+    }
+
+    /// Whether the disk that was mounted at `point` is not to come back: someone has said so since it was
+    /// last mounted, or has moved a file that was listed on it to the same path.
     fn is_given_up(&self, point: &Path) -> bool {
-        point.join(GIVEN_UP).exists()
+        let is_current = |mark: fs::Metadata| {
+            self.mounted_at.get(point).is_none_or(|at| (mark.ctime(), mark.ctime_nsec()) > *at)
+        };
+        point.join(GIVEN_UP).metadata().is_ok_and(is_current)
             || self.folders.values().any(|it| it.point == point && it.file.exists())
     }
 
@@ -327,8 +368,12 @@ fn had_files(folder: &Path, state: &str) -> String {
 
 /// Hidden files do not count, since a mount point often has one, such as `.keep`.
 fn is_empty(folder: &Path) -> bool {
-    let is_hidden = |it: fs::DirEntry| it.file_name().as_encoded_bytes().starts_with(b".");
+    let is_hidden = |it: fs::DirEntry| is_hidden(&it.file_name());
     fs::read_dir(folder).is_ok_and(|mut entries| entries.all(|it| it.is_ok_and(is_hidden)))
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b".")
 }
 
 fn is_mount_point(folder: &Path) -> bool {

@@ -202,9 +202,13 @@ fn a_folder_whose_files_were_deleted_is_empty_also_after_a_restart() {
 
 /// Runs a script while the third worker has `disk` mounted on its `reads`, and restarts it without.
 fn with_a_mount(sandbox: &Sandbox, script: &str) {
+    with_a_mount_on(sandbox, "reads", script);
+}
+
+fn with_a_mount_on(sandbox: &Sandbox, point: &str, script: &str) {
     sandbox.shell(&format!(
         r#"trap 'kill $(jobs -p)' EXIT; mkdir -p disk
-        bwrap --die-with-parent --dev-bind / / --bind disk "$PWD/root-3/reads" --chdir "$PWD/cluster" \
+        bwrap --die-with-parent --dev-bind / / --bind disk "$PWD/root-3/{point}" --chdir "$PWD/cluster" \
             sluice worker --config worker-3.toml >mounted.log 2>&1 &
         until grep -qs 'in session' mounted.log; do sleep 0.05; done; {script}"#
     ));
@@ -254,6 +258,33 @@ fn a_file_does_not_hide_a_mount_point_that_was_only_seen() {
     // The disk is given up.
     sandbox.write("root-3/reads/.sluice-not-mounted", "");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+}
+
+#[test]
+fn a_disk_that_was_given_up_and_mounted_again_is_missed_again() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.write("root-3/reads/.sluice-not-mounted", "");
+    with_a_mount(&sandbox, "true");
+    sandbox.fails("data adopt reads reads", "nothing is mounted there");
+    sandbox.shell("touch root-3/reads/.sluice-not-mounted");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+}
+
+#[test]
+fn a_snapshot_that_was_mounted_in_a_hidden_folder_is_not_missed() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[3], "a", "a");
+    sandbox.shell("mkdir -p root-3/reads/.snapshot/monday");
+    with_a_mount_on(&sandbox, "reads/.snapshot/monday", "true");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+    sandbox.fails("data adopt monday reads/.snapshot/monday", "nothing is mounted there");
 }
 
 #[test]

@@ -54,6 +54,22 @@ async fn input_under_an_empty_or_missing_root_is_late_and_no_wrong_path() {
 }
 
 #[tokio::test]
+async fn a_home_folder_that_has_only_hidden_files_is_no_bare_mount_point() {
+    let rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    let (home, file) = (rig.path("dir/inside/ada"), rig.path("dir/inside/ada/data"));
+    fs::create_dir_all(&home).unwrap();
+    fs::write(&file, "fig\n").unwrap();
+    let [first, second] = [1, 2].map(|attempt| task_over(attempt, &file));
+    fs::remove_file(&file).unwrap();
+    fs::write(home.join(".keep"), "").unwrap();
+    assert!(matches!(leader.map(first).await, Err(Failure::Outage(_))));
+    fs::write(home.join(".profile"), "umask 077\n").unwrap();
+    let result = leader.map(second).await;
+    assert!(matches!(result, Err(Failure::Unreadable(_))), "{result:?}");
+}
+
+#[tokio::test]
 async fn input_that_changes_before_or_during_a_map_is_fatal() {
     let rig = Rig::start().await;
     let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
