@@ -12,4 +12,7 @@ elsewhere. If the worker already seems hung or its disk has stalled, 5 s and the
 
 **Cost.** A last holder that is only busy for that long costs the job its base.
 
-**Left.** If both holders are up and hang, the job still waits for them to time out, since one may be mended.
+**An independent check** had both holders hang and stay up. The simulated job ended only after 350 to 370 s, since each had to time out. The base is now given up after 100 s
+of silence if every other holder is sick, has stalled or seems hung. That still leaves time to mend one. All partitions then leave the workers that seem hung, and the jobs end after 85 to 110 s. The test is `a_base_is_given_up_if_both_holders_hang`.
+
+**Left.** A holder that has since finished another of the job's tasks no longer seems hung, and is tried again before the base is given up.

@@ -88,6 +88,16 @@ fn a_base_is_not_given_up_for_one_suspicion_and_one_timeout() {
 
 #[test]
 fn a_base_is_soon_given_up_if_one_holder_hangs_and_the_other_dies() {
+    base_is_given_up(true, ms(100_000));
+}
+
+#[test]
+fn a_base_is_given_up_if_both_holders_hang() {
+    base_is_given_up(false, ms(150_000));
+}
+
+/// Both holders of the base hang, one may then die, and the job commits `within` so long after that.
+fn base_is_given_up(one_dies: bool, within: Duration) {
     for seed in 0..10 {
         let mut world = staged_cluster(seed);
         (2..WORKERS).for_each(|node| world.kill(node));
@@ -105,9 +115,11 @@ fn a_base_is_soon_given_up_if_one_holder_hangs_and_the_other_dies() {
                 (0..2).for_each(|node| world.worker(node).speed = DEAD);
                 (0..2).for_each(|node| world.worker(node).health.send_rate = Some(0.01));
                 world.run(ms(2000 * (1 + seed)), |_| false);
-                world.kill(seed as usize % 2);
+                if one_dies {
+                    world.kill(seed as usize % 2);
+                }
             }
-            world.commits_within(ms(100_000), client, &format!("seed {seed}"));
+            world.commits_within(within, client, &format!("seed {seed}"));
         }
         assert!(world.marks.0.contains_key("a base was given up"), "seed {seed}");
     }

@@ -129,24 +129,28 @@ fn reading_time(cluster: &Cluster, bytes: u64) -> Duration {
     BASE_READ_PATIENCE + Duration::from_secs_f64(crawl_s.min(MIN_TASK_TIMEOUT.as_secs_f64()))
 }
 
-/// Whether a partition's reduce is silent, and only a worker that lacks the base's part could take over.
+/// Whether a partition's reduce is silent, and no sound worker that holds the base's part could take over.
 ///
 /// The base can be made again, so it is waited for no longer than any reduce. That is costly, so a
-/// shorter silence counts only if the job has another reason to suspect the worker.
+/// shorter silence counts only if the job has another reason to suspect the worker, and it must last twice
+/// as long while there is another holder, which may be mended.
 pub(in crate::job) fn is_holding_up(view: &ReduceView, partition: Partition) -> bool {
     let (ReduceView { cluster, job, .. }, entry) = (*view, &view.partitions[partition]);
     let holds_up = || {
         let (part, reducer) = (job.base.as_ref()?.parts().get(partition as usize)?, entry.reducer?);
         let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
+        let others = || readers(cluster, &job.program, part).filter(|id| *id != reducer);
         let mut allowed = SILENT_REDUCE_PATIENCE;
-        if job.seems_hung(reducer) || cluster.is_stalled(reducer) {
+        if others().next().is_some() {
+            allowed *= 2;
+        } else if job.seems_hung(reducer) || cluster.is_stalled(reducer) {
             allowed = allowed.min(reading_time(cluster, part.bytes.saturating_add(entry.bytes)));
         }
         let is_fit = |id: NodeId| id != reducer && !is_unwell(view, id) && job.crew.can_reduce(id);
         let mut all = cluster.workers().schedulable_for(cluster.now(), &job.program);
         Some(
             cluster.now() - heard > allowed
-                && readers(cluster, &job.program, part).all(|id| id == reducer)
+                && others().all(|id| is_unwell(view, id))
                 && all.any(|(id, _)| is_fit(id)),
         )
     };

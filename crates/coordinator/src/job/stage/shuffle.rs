@@ -252,8 +252,15 @@ impl Stage {
                 && base::is_holding_up(&self.view(cx.job, cx.cluster), partition)
             {
                 cx.set_seems_hung(reducer, true);
-                cx.give_up_base("the only holder of a part seems to hang");
-                self.prefer_another(cx, partition);
+                cx.give_up_base("every holder of a part seems to hang");
+                // Those that have moved before would otherwise stay until they time out.
+                for other in self.partitions.ids() {
+                    let is_stuck =
+                        self.partitions[other].reducer.is_some_and(|it| cx.job.seems_hung(it));
+                    if is_stuck && self.wants_reduce(cx.cluster, other) {
+                        self.prefer_another(cx, other);
+                    }
+                }
             } else if self.wants_reduce(cx.cluster, partition)
                 && let Some(left) = placement::patience(&self.view(cx.job, cx.cluster), partition)
             {
