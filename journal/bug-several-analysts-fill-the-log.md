@@ -19,9 +19,11 @@ A measurement stops the leader for as long as it takes to go through the metadat
 **Several analysts could then keep another's jobs out,** which breaks L13. Six who added a megabyte at a time shut out one who had 30 MB, and a few with
 the largest requests shut out everyone, since a request was not judged by its own size. Now it is. And the 64 MiB that had been left for one request too many are a
 reserve, which only jobs may use, and only while a user's jobs and outputs take at most 4 MiB. Her data sets do not count towards that.
-The tests are `several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort` and `a_dozen_analysts_with_the_largest_requests_cannot_shut_out_a_small_job`.
+The tests are `several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort` and `thirty_analysts_with_the_largest_requests_cannot_shut_out_a_small_job`.
 
-By arithmetic it now takes about twenty who work together, and `no_number_of_analysts_can_shut_out_a_small_job`, with thirty, is expected to fail. No rule
+About twenty could still fill that reserve. So an independent check divided it into steps: half for those who take up to 4 MiB, a quarter more up to 512 KiB, and the last quarter
+up to 32 KiB. By arithmetic, it takes 8, 40 and about 550 analysts to shut those out, besides the few who fill the rest; the first number had been 16. With seventy, a job on one file is
+accepted and one of 400 kB is not, so `no_number_of_analysts_can_shut_out_a_small_job` is still expected to fail. No rule
 of admission can end that. The room is finite and the leader does not know how many credentials there are. Each newcomer's small job must be accepted, and may not be
 thrown away, so enough newcomers fill any room. An analyst with more than 4 MiB of outputs must remove some to use the reserve, and there is none for new data sets.
 

@@ -9,7 +9,7 @@
 //! - **Space.** The metadata of a user's unfinished jobs and data sets has a fixed limit. And
 //!   nobody may add to hers if she would then have more than is left for all. So the log is never full,
 //!   and those who have little are the last to be refused. Beyond that lies a reserve for jobs, which
-//!   no data set can take, and of which no analyst gets more than a sixteenth.
+//!   no data set can take, and whose last parts are kept for those whose jobs take least.
 //!
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
@@ -27,9 +27,10 @@ const MAX_METADATA_BYTES: u64 = 256 << 20;
 /// What all metadata may take, encoded. With the reserve and with 640 entries of the log, it fits
 /// the 1 GiB that schedulers can send to each other.
 const ALL_METADATA_BYTES: u64 = 640 << 20;
-const RESERVE_BYTES: u64 = 64 << 20;
-/// A job may use the reserve if, with its user's other jobs and their outputs, it takes no more than this.
-const RESERVE_SHARE_BYTES: u64 = RESERVE_BYTES / 16;
+/// A job that, with its user's other jobs and their outputs, takes no more than the first of a pair may fill
+/// the reserve up to the second. It takes 8, another 32 and another 512 analysts to fill each step.
+const RESERVE_STEPS_BYTES: [(u64, u64); 3] =
+    [(4 << 20, 32 << 20), (512 << 10, 48 << 20), (32 << 10, 64 << 20)];
 /// Measuring all metadata takes time, and is needed only to see what has been removed.
 const MEASURE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 /// Enough to share each of the jobs that are remembered with a few users or groups.
@@ -125,8 +126,11 @@ impl Cluster {
         let verdict = footprint.check(&state.name);
         self.charge(client, cost_of_items(footprint.files));
         verdict?;
-        let is_modest = is_job && footprint.stored_for_jobs + bytes <= RESERVE_SHARE_BYTES;
-        if is_modest && self.stored() + bytes <= ALL_METADATA_BYTES + RESERVE_BYTES {
+        let fits = |(share, reserve)| {
+            footprint.stored_for_jobs + bytes <= share
+                && self.stored() + bytes <= ALL_METADATA_BYTES + reserve
+        };
+        if is_job && RESERVE_STEPS_BYTES.into_iter().any(fits) {
             return Ok(());
         }
         self.check_room_of(client, bytes)

@@ -604,7 +604,7 @@ fn several_analysts_together_cannot_shut_out_one_who_has_a_large_cohort() {
 }
 
 /// So many analysts each take all the room that they can get, with requests that are as large as will pass.
-/// Then one more submits a small job.
+/// Then one more submits a job on a single file, which must be accepted, and a small one on a hundred.
 fn submit_after_greedy_analysts(count: u64) {
     let mut scenario = Scenario::with(Settings { max_queued: 10_000, ..Settings::default() });
     for user in 0..=count {
@@ -623,12 +623,15 @@ fn submit_after_greedy_analysts(count: u64) {
             scenario.ask(session, Request::Submit(spec)).unwrap()
         };
         if user < count {
-            for files in [12_000, 4000, 900, 200, 50] {
+            for files in [12_000, 4000, 900, 200, 50, 10, 1] {
                 let mut tries = (0..100).map(|number| submit(format!("{files}-{number}"), files));
                 let refusal = tries.find_map(Result::err).unwrap();
                 assert!(refusal.reason.contains("metadata"), "{refusal}");
             }
-        } else if let Err(refusal) = submit("small".into(), 100) {
+            continue;
+        }
+        submit("tiny".into(), 1).expect("there is room for one who has next to nothing");
+        if let Err(refusal) = submit("small".into(), 100) {
             assert!(refusal.reason.contains("have room for only"), "{refusal}");
             panic!("the others keep her job from running");
         }
@@ -636,15 +639,15 @@ fn submit_after_greedy_analysts(count: u64) {
 }
 
 #[test]
-fn a_dozen_analysts_with_the_largest_requests_cannot_shut_out_a_small_job() {
-    submit_after_greedy_analysts(12);
+fn thirty_analysts_with_the_largest_requests_cannot_shut_out_a_small_job() {
+    submit_after_greedy_analysts(30);
 }
 
 /// This is expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the others keep her job from running"]
 fn no_number_of_analysts_can_shut_out_a_small_job() {
-    submit_after_greedy_analysts(30);
+    submit_after_greedy_analysts(70);
 }
 
 #[test]
