@@ -12,7 +12,7 @@ leave files out in silence.
 
 A user's own requests could still push out her oldest tokens, and a repeat was then a new job or edit. A memory of bounded size has the same state after two
 different sets of tokens, so it must either redo a repeat or refuse a new request. It now does the second. Eight bytes of the hash of a token that is pushed out
-are kept for good, and its repeat is refused. When a user has 2 million of those in a ledger, her new tokens are refused too. A Bloom filter would hold a few times as
+are kept for good, and its repeat is refused. When a user has 2 million of those in a ledger, no more are kept, and every token that she chooses is refused too. A Bloom filter would hold a few times as
 many, but would refuse sound requests at random long before. Only the leader consults these hashes, so old logs replay as before, and a ledger without any is stored as before.
 
 **Test.** `an_edits_token_does_not_edit_a_later_data_set_of_the_same_name`,
@@ -21,6 +21,11 @@ many, but would refuse sound requests at random long before. Only the leader con
 
 **Cost.** Up to about 20 MB of metadata. A script that rebuilds a data set needs new tokens for its edits.
 
-Each user can add up to 19 MB for jobs and as much for edits, which nothing removes. One who submits a job every minute needs a credential in a new name after four years.
+Each user can add up to 19 MB for jobs and as much for edits, which nothing removes.
+
+**An independent review** found that this limit locked a user out for good, even one who never gives a token: after four years at a job a minute. A token that a command makes up now begins
+with the same 64 random bits as its nonces, so the leader knows that no earlier command has used it, and accepts it at any time. A repeat with `--token` has other nonces, and is
+judged as before. The tests are `spent_tokens_are_stored_and_refused_and_bounded` and `a_token_that_a_program_makes_up_is_known_as_its_own`; no cluster was taken to the limit. Beyond
+it she can no longer choose tokens. The chance that a fresh token is taken for a spent one is below one in 10^12.
 
 **Left.** A token that an earlier build has pushed out is gone. The refusal of a job's spent token has no test of its own beyond the ledger's, since it takes 100,000 jobs.

@@ -14,7 +14,7 @@ use sluice_protocol::{
 };
 use sluice_wire::{Dialer, Security, Session};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
@@ -78,8 +78,18 @@ pub struct Command {
 impl Command {
     /// A command that has not been sent.
     pub fn new(proviso: Option<Proviso>) -> Command {
-        Command { nonce: rand::random(), proviso }
+        Command { nonce: own_number(), proviso }
     }
+}
+
+/// A token for a request whose user has given none. The leader [can tell](sluice_protocol::is_own_token) that it is new.
+pub fn own_token() -> String {
+    format!("{:032x}", own_number())
+}
+
+fn own_number() -> u128 {
+    static PROGRAM: LazyLock<u64> = LazyLock::new(rand::random);
+    u128::from(*PROGRAM) << 64 | u128::from(rand::random::<u64>())
 }
 
 /// When a call that finds no leader gives up.
@@ -343,4 +353,11 @@ impl Retries {
         sleep(self.backoff).await;
         self.backoff = MAX_BACKOFF.min(self.backoff * 2);
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_token_that_a_program_makes_up_is_known_as_its_own() {
+    let is_own = |token: String| sluice_protocol::is_own_token(&token, Command::new(None).nonce);
+    assert!(is_own(own_token()) && !is_own(crate::new_token()));
 }

@@ -40,7 +40,7 @@ mod s3_input;
 mod s3_output;
 mod upload;
 
-pub use call::{Client, Command, Notice};
+pub use call::{Client, Command, Notice, own_token};
 pub use contact::Contact;
 pub use destination::{Destination, StagingFolder};
 pub use early_upload::EarlyUpload;

@@ -166,6 +166,12 @@ impl Request {
 /// by another command.
 pub type Nonce = u128;
 
+/// Whether the program that sent this nonce has made up the token itself, so that no earlier one can have
+/// used it. Its nonces and its tokens all begin with the same 64 random bits.
+pub fn is_own_token(token: &str, nonce: Nonce) -> bool {
+    token.len() == 32 && token.starts_with(&format!("{:016x}", nonce >> 64))
+}
+
 /// One try of a request that changes something. If an earlier try has taken effect, the answer is
 /// that one's, whatever has happened since.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

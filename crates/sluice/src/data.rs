@@ -7,7 +7,7 @@ use crate::outcome::{Outcome, say};
 use crate::show;
 use anyhow::Result;
 use serde_json::json;
-use sluice_client::{Client, LocalFile, new_token};
+use sluice_client::{Client, LocalFile, own_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, DataFile, DatasetSummary, Edit, Request};
@@ -192,7 +192,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
     let mut client = global.client()?;
     Ok(match command {
         Command::Put { name, files, block_size, copies, token } => {
-            let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(new_token));
+            let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(own_token));
             match client.put(&name, &files, block_size, copies, &token, None).await {
                 Ok(()) => {
                     made(&name, files.len() as u64, files.iter().map(|file| file.bytes).sum())
@@ -212,7 +212,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         }
         Command::Add { name, files, replace, remove, block_size, token, .. } => {
             let (files, token) =
-                (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(new_token));
+                (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(own_token));
             let edit = Some(Edit { remove, replace });
             match client.put(&name, &files, block_size, DEFAULT_COPIES, &token, edit).await {
                 Ok(()) => describe(&mut client, &name).await,
@@ -220,7 +220,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             }
         }
         Command::Drop { name, files, token } => {
-            let token = token.unwrap_or_else(new_token);
+            let token = token.unwrap_or_else(own_token);
             let request = Request::RemoveFiles { name: name.clone(), token: token.clone(), files };
             match client.change(request).await {
                 Ok(()) => describe(&mut client, &name).await,
@@ -274,7 +274,7 @@ async fn adopt(
     edit: Option<Edit>,
     token: Option<String>,
 ) -> Outcome {
-    let token = token.unwrap_or_else(new_token);
+    let token = token.unwrap_or_else(own_token);
     let (may_leave_out, takes_all) =
         (options.allow_absent, options.only.is_empty() && !options.is_lazy);
     if let Err(error) = client.adopt(name, folder, options, edit, &token).await {

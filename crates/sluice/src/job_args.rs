@@ -252,7 +252,7 @@ impl Submission {
             legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),
-            token: self.args.token.unwrap_or_else(sluice_client::new_token),
+            token: self.args.token.unwrap_or_else(sluice_client::own_token),
             user: user.into(),
             priority: self.args.priority,
             program: self.program,

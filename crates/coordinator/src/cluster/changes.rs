@@ -99,6 +99,11 @@ impl Cluster {
         earlier
     }
 
+    /// Whether the program that makes a request has made up its token itself.
+    pub fn is_own_token(&self, id: RequestId, token: &str) -> bool {
+        self.tries.get(&id).is_some_and(|it| sluice_protocol::is_own_token(token, it.1))
+    }
+
     /// The try of a command that waits for its answer.
     pub fn try_of(&self, asker: &Asker) -> Option<RequestId> {
         self.tries.iter().find(|(_, other)| *other == asker).map(|(id, _)| *id)

@@ -140,7 +140,7 @@ impl Adoption {
         self.report_progress(cluster, request_id);
         let earlier = match self.dataset.edit {
             None => cluster.meta().added_by(&self.dataset.name, &self.dataset.token),
-            Some(_) => self.dataset.edited_before(cluster.meta()),
+            Some(_) => self.dataset.edited_before(cluster, request_id),
         };
         let earlier = match earlier {
             Ok(earlier) => earlier.cloned(),

@@ -3,7 +3,7 @@
 
 use super::{Adoption, Download, RunningExport, Upload};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Absences, Change, DatasetEdit, Entry, MetaState};
+use crate::meta::{Absences, Change, DatasetEdit, Entry};
 use crate::network::{Outcome, Route};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -164,12 +164,17 @@ impl Target {
     }
 
     /// The data set, if this is an edit that has been made already.
-    pub fn edited_before<'a>(&self, meta: &'a MetaState) -> Result<Option<&'a Entry>, Refusal> {
+    pub fn edited_before<'a>(
+        &self,
+        cluster: &'a Cluster,
+        id: RequestId,
+    ) -> Result<Option<&'a Entry>, Refusal> {
         let Some((_, request)) = self.edit else { return Ok(None) };
+        let (meta, is_own) = (cluster.meta(), cluster.is_own_token(id, &self.token));
         let entry = meta.editable(&self.name)?;
         if meta.has_had(&self.name, &self.token, request)? {
             return Ok(Some(entry));
         }
-        meta.receipts.check_new_edit(entry, &self.token).map(|()| None)
+        meta.receipts.check_new_edit(entry, &self.token, is_own).map(|()| None)
     }
 }

@@ -150,7 +150,7 @@ impl Leader {
                 let contents = || files.iter().map(|file| (&file.name, file.hash));
                 let dataset = if let Some(edit) = edit {
                     let dataset = to_edit(meta, name, token, edit.clone(), &identity(contents()))?;
-                    if dataset.edited_before(meta)?.is_some() {
+                    if dataset.edited_before(&self.cluster, request_id)?.is_some() {
                         return self.confirm_again(&dataset.name, &files).map(Some);
                     }
                     // The edit is judged again when it is made, but nothing need be sent in vain.
@@ -187,7 +187,7 @@ impl Leader {
             Request::RemoveFiles { name, token, files } => {
                 let dataset =
                     to_edit(meta, name, token, Edit { remove: files, replace: false }, &())?;
-                dataset.edited_before(meta)?;
+                dataset.edited_before(&self.cluster, request_id)?;
                 return self.change(request_id, dataset.change(Vec::new()));
             }
             Request::Fetch(blobs) => {
@@ -357,7 +357,8 @@ impl Leader {
         if let Some(job) = self.cluster.meta().repeated_job(&spec)? {
             return Ok(Err(Box::new(self.status(job)?)));
         }
-        self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token)?;
+        let is_own = self.cluster.is_own_token(request_id, &spec.token);
+        self.cluster.meta().receipts.check_new_job(&spec.user, &spec.token, is_own)?;
         let plan_size = check_job(self.cluster.meta(), &spec)?;
         self.cluster.charge(request_id.0, cost_of_items(plan_size));
         // A repeat must not be refused for want of the place that its own first try is about to

@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The most that one [`Ledger`] holds, for all users together.
 const MAX_LEDGER_WEIGHT: u64 = 100_000;
-/// A user who has had so many tokens pushed out of one [`Ledger`], which take 19 MB, gets no more into it.
+/// A user who has had so many tokens pushed out of one [`Ledger`], which take 19 MB, has no more of them kept.
+/// From then on, only a token that its command has made up itself is certainly new.
 const MAX_SPENT: usize = 2_000_000;
 /// So many marks of files weigh as much as one record.
 const MARKS_PER_WEIGHT: usize = 16;
@@ -164,22 +165,31 @@ impl<T> Ledger<T> {
             largest.weight -= weight;
             self.totals.weight -= weight;
             if let Some(token) = token(&oldest) {
-                self.totals.spent.entry(user.clone()).or_default().insert(token);
+                let spent = self.totals.spent.entry(user.clone()).or_default();
+                if spent.len() < MAX_SPENT {
+                    spent.insert(token);
+                }
             }
             self.users.retain(|_, account| !account.records.is_empty());
         }
     }
 
-    /// Refuses a token that has no record, unless it is new and can be remembered for good.
-    fn check_new(&self, user: &str, token: ContentId, what: &str) -> Result<(), Refusal> {
+    /// Refuses a token that has no record, unless it is certainly new.
+    fn check_new(
+        &self,
+        user: &str,
+        token: ContentId,
+        is_own: bool,
+        what: &str,
+    ) -> Result<(), Refusal> {
         match self.totals.spent.get(user) {
             Some(spent) if spent.contains(&token) => Err(Refusal::conflict(format!(
                 "this token was used for {what} long ago, and the rest is forgotten; if you mean \
                  to ask again, use a new token"
             ))),
-            Some(spent) if spent.len() >= MAX_SPENT => Err(Refusal::conflict(format!(
-                "{user} has used over {MAX_SPENT} tokens for {what}, and no more can be remembered; \
-                 go on with a credential and data sets in another name"
+            Some(spent) if spent.len() >= MAX_SPENT && !is_own => Err(Refusal::conflict(format!(
+                "{user} has used over {MAX_SPENT} tokens for {what}, so this one may be an old one; \
+                 give no token, and the command makes up its own"
             ))),
             _ => Ok(()),
         }
@@ -214,14 +224,14 @@ impl Receipts {
     }
 
     /// Refuses a job's token that is not known, unless it is certainly new.
-    pub fn check_new_job(&self, user: &str, token: &str) -> Result<(), Refusal> {
-        self.jobs.check_new(user, hash_of(&token).id(), "a job")
+    pub fn check_new_job(&self, user: &str, token: &str, is_own: bool) -> Result<(), Refusal> {
+        self.jobs.check_new(user, hash_of(&token).id(), is_own, "a job")
     }
 
     /// Refuses an edit's token that is not known, unless it is certainly new.
-    pub fn check_new_edit(&self, entry: &Entry, token: &str) -> Result<(), Refusal> {
+    pub fn check_new_edit(&self, entry: &Entry, token: &str, is_own: bool) -> Result<(), Refusal> {
         let key = (hash_of(&entry.dataset.name), hash_of(&token));
-        self.edits.check_new(&entry.owner, hash_of(&key).id(), "an edit")
+        self.edits.check_new(&entry.owner, hash_of(&key).id(), is_own, "an edit")
     }
 
     pub fn note_removed(&mut self, entry: &Entry) {
@@ -392,9 +402,14 @@ fn spent_tokens_are_stored_and_refused_and_bounded() {
     let stored = encode(5, &(&ledger, 9)).unwrap();
     assert!(stored.ends_with(&[128, 1, 1, 1, b'e', 1, 7, 18]), "{stored:?}");
     assert_eq!(decode::<(Ledger<u64>, i32)>(5, &stored).unwrap(), (ledger.clone(), 9));
-    let is_new =
-        |ledger: &Ledger<u64>, user, token| ledger.check_new(user, ContentId(token), "").is_ok();
+    let is_new = |ledger: &Ledger<u64>, user, token| {
+        ledger.check_new(user, ContentId(token), false, "").is_ok()
+    };
     assert!(!is_new(&ledger, "e", 7) && is_new(&ledger, "e", 6) && is_new(&ledger, "a", 7));
     (0..MAX_SPENT as u64).for_each(|token| add(&mut ledger, 9 + token, MAX_LEDGER_WEIGHT));
     assert!(!is_new(&ledger, "e", 6) && is_new(&ledger, "a", 6));
+    // She is not locked out, and what she goes on to ask takes no more room.
+    ledger.check_new("e", ContentId(6), true, "").unwrap();
+    add(&mut ledger, 6, MAX_LEDGER_WEIGHT);
+    assert_eq!(ledger.totals.spent["e"].len(), MAX_SPENT);
 }
