@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Left.** The cluster's metrics are missing for that time, since the credential may have been revoked.
+
+An independent review read the change and its alert, and found nothing to mend.
