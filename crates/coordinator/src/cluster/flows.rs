@@ -169,6 +169,10 @@ impl Cluster {
     fn note_copies(&mut self, route: Route, items: &[Item], outcome: &Outcome) {
         if *outcome == Outcome::Stored {
             self.replicas.forget_recalls(route.flow, items);
+            // The surplus copies may have been deleted already, if its job ended meanwhile.
+            if route.purpose == Purpose::Broadcast && !self.table.is_open(route.flow) {
+                self.repair.review_soon(self.now);
+            }
         }
         let (to, is_for_worker) = (route.to.node, self.workers.is_worker(route.to.node));
         for item in items.iter().filter(|_| is_for_worker) {
