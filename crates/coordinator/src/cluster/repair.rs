@@ -147,7 +147,8 @@ impl Cluster {
                     && !self.replicas.pinned.contains(&blob)
                     && !self.landmarks.is_ambiguous(blob)
                 {
-                    for &holder in surplus {
+                    let uncounted = self.replicas.long_unconfirmed(blob, now);
+                    for &holder in surplus.iter().chain(&uncounted) {
                         self.replicas.remove(blob, holder);
                         self.send(holder, FromLeader::Delete(vec![blob]));
                     }

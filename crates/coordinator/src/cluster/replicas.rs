@@ -307,6 +307,17 @@ impl Replicas {
         }
     }
 
+    /// The workers with a copy that was never counted, and that no transfer is about to confirm.
+    pub fn long_unconfirmed(&self, id: BlobId, now: Time) -> Vec<NodeId> {
+        let Some(blob) = self.blobs.get(&id).filter(|_| !self.is_copying(id)) else {
+            return Vec::new();
+        };
+        let is_old = |(worker, reported): &&(NodeId, Time)| {
+            now - *reported > crate::tuning::REPAIR_GRACE && !blob.holders.contains(worker)
+        };
+        blob.unconfirmed.iter().filter(is_old).map(|(worker, _)| *worker).collect()
+    }
+
     pub fn add_unconfirmed(&mut self, id: BlobId, worker: NodeId, now: Time) {
         let unconfirmed = &mut self.blobs.entry(id).or_default().unconfirmed;
         unconfirmed.retain(|it| it.0 != worker);
