@@ -1,0 +1,15 @@
+# Two kinds of surplus copy stayed for good
+
+**How it showed.** Two of the simulator's 10,000 seeds for each variation failed, after other changes had shifted its runs. In one, an attachment was still on five machines long after the last job.
+In the other, `data ls` said two copies where there were three. Nothing was lost in either.
+
+**Cause.** A copy of an attachment that was under way when its job ended could arrive after repair had deleted the surplus ones, and nothing had repair look again.
+And a copy whose transfer was aborted just as it finished is not counted, rightly. But if its blob got into the catalog by other copies, it was not deleted either.
+
+**Fix.** Such an arrival has repair look again. When repair finds that a blob has enough copies, it also deletes one that has been uncounted for 5 s, under the same conditions as any surplus copy.
+
+**Test.** The simulator's own checks. On 1c866030, seed 6952 of `mixed` and seed 8185 of `failing-reads` fail, and both pass with these changes. Later changes may move such runs to other seeds.
+
+**Cost.** None.
+
+**Left.** An uncounted copy waits for repair's next look, so until then the count can be too low.
