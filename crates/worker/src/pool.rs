@@ -45,6 +45,8 @@ struct State {
     idle: Vec<IdleThread>,
     last_thread: u64,
     pause_until: Option<Instant>,
+    /// When the tasks' progress was last measured.
+    measured_at: Option<Instant>,
 }
 
 /// A task that has started, and has neither ended nor been stopped.
@@ -67,7 +69,13 @@ impl Pool {
     /// Must be called on the runtime that will serve the worker.
     pub fn new(budget: Budget, executor_arguments: Vec<String>) -> Arc<Pool> {
         let queues = RunQueues::new(budget.threads);
-        let state = State { queues, idle: Vec::new(), last_thread: 0, pause_until: None };
+        let state = State {
+            queues,
+            idle: Vec::new(),
+            last_thread: 0,
+            pause_until: None,
+            measured_at: None,
+        };
         let pool = Arc::new(Pool {
             budget,
             executor_arguments,
@@ -109,7 +117,10 @@ impl Pool {
     /// The jobs whose watched tasks are taking long, and of which none is stuck. A task that waits
     /// counts as stuck unless another of its user's is advancing, since only those hold it up.
     pub fn advancing_jobs(&self) -> Vec<JobId> {
-        let (queues, now) = (&mut lock(&self.state).queues, Instant::now());
+        let (State { queues, measured_at, .. }, now) = (&mut *lock(&self.state), Instant::now());
+        // If this call comes late, a task may be old enough and yet never have been measured.
+        let last = measured_at.replace(now);
+        let is_old = |since| now - since >= PROGRESS_INTERVAL && Some(since) <= last;
         let (mut advancing_tasks, mut advancing_users) = (BTreeSet::new(), BTreeSet::new());
         for Running { ticket, task, .. } in &mut queues.running {
             if task.meter.has_advanced(task.executor.map(Usage::of).unwrap_or_default(), now) {
@@ -124,7 +135,7 @@ impl Pool {
         let running = queues.running.iter().map(|it| (&it.ticket, it.task.key.job));
         let waiting = queues.waiting().map(|(ticket, key)| (ticket, key.job));
         let advancing = running.chain(waiting).filter(|(ticket, job)| {
-            ticket.watched_since.is_some_and(|since| now - since >= PROGRESS_INTERVAL)
+            ticket.watched_since.is_some_and(is_old)
                 && advancing_users.contains(&ticket.user)
                 && !stuck_jobs.contains(job)
         });
