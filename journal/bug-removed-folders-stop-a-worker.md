@@ -18,3 +18,7 @@ its cluster if those have gone too, and at once reports all that was in it as lo
 
 **Left.** Single blobs that are removed are found only by reads and the scrub, like any other damage. A worker that is killed within a second of the removal may
 still refuse its folder, and names what to delete.
+
+An independent attempt to break this unmounted a running worker's disk. The worker laid its folder out anew in the bare mount point, and confirmed copies there, which were hidden
+when the disk came back. It now does so only on the file system that it started on. Otherwise it reports its blobs as lost and takes none, until the disk is back or it is restarted. The test is
+`a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point`.

@@ -3,7 +3,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// The cluster's id is kept in a file's name, which cannot be half written.
@@ -39,6 +39,8 @@ pub(crate) struct Folder {
     pub blobs: PathBuf,
     pub scratch: PathBuf,
     lock: File,
+    /// The file system that it was on when it was claimed.
+    device: u64,
 }
 
 impl Folder {
@@ -60,12 +62,18 @@ impl Folder {
             TryLockError::Error(error) => error,
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
-        let folder = Folder { path, blobs, scratch, lock };
+        let folder = Folder { device: path.metadata()?.dev(), path, blobs, scratch, lock };
         folder.lay_out().map(|()| folder)
     }
 
     /// Makes what is missing of the mark and the folders.
     pub fn lay_out(&self) -> io::Result<()> {
+        // What was stored in a bare mount point would be hidden when the disk came back.
+        if self.path.metadata()?.dev() != self.device {
+            return Err(io::Error::other(
+                "its disk is gone; mount it again, or restart the worker",
+            ));
+        }
         let mark = self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
         if !mark.try_exists()? {
             // The mark goes first, so that no crash leaves our own files without one.

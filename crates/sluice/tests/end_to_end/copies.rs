@@ -169,10 +169,12 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("text", "word");
     let empty = || sandbox.shell("cd cluster/worker-1; rm -r format-* cluster-* blobs");
+    let is_marked =
+        || sandbox.names("cluster/worker-1").iter().any(|it| it.starts_with("cluster-"));
+    // The leader counts a worker as up a moment before that has marked its folder.
+    until("it has joined", is_marked);
     empty();
-    until("it is noticed, though no blob comes", || {
-        sandbox.names("cluster/worker-1").iter().any(|name| name.starts_with("cluster-"))
-    });
+    until("it is noticed, though no blob comes", is_marked);
     sandbox.ok("data put first text");
     empty();
     sandbox.ok("data put second text");
@@ -182,4 +184,27 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
     });
     sandbox.signal("worker-1", Signal::KILL);
     sandbox.restart();
+}
+
+#[test]
+fn a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point() {
+    if !crate::full_schedulers::may_mount() {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.signal("worker-1", Signal::KILL);
+    let mount = "mount --bind disk cluster/worker-1";
+    sandbox.shell(&format!(
+        "mkdir disk && mount -t tmpfs tmpfs disk && mv cluster/worker-1/* disk && {mount}"
+    ));
+    sandbox.restart();
+    sandbox.write("text", "word");
+    sandbox.ok("data put old text");
+    sandbox.shell("umount --lazy cluster/worker-1");
+    let is_taken = || sandbox.path("cluster/worker-1/format-1").exists();
+    until("it is noticed", || is_taken() || copies(&sandbox) == 1);
+    assert!(!is_taken());
+    sandbox.shell(mount);
+    until("its copy counts again", || copies(&sandbox) == 2);
+    sandbox.shell("umount --lazy cluster/worker-1 disk");
 }

@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 const IS_INSIDE: &str = "SLUICE_TEST_MAY_MOUNT";
 
 /// Whether this test may mount. If not, it has been run again in a process that may.
-fn may_mount() -> bool {
+pub fn may_mount() -> bool {
     if env::var_os(IS_INSIDE).is_some() {
         return true;
     }
