@@ -19,3 +19,7 @@ that file. The refusal names the worker and says what to do.
 
 **Left.** A drained worker that is down is not named, even if new files were put on it, or if a restore has undone its `undrain`.
 `sluice nodes` shows it as drained. A namesake that has yet to call the present leader is a worker that nobody has told it of.
+
+An independent attempt to break this changed the leader and restored a backup, both with a worker that was only draining and with one that was retired. The first held adoptions up
+each time, and the second did not until the other copies of its files were deleted. The undone `undrain` still shows, as `known-issues/restore-retires-a-worker-again`. Only the lost log and the absent
+worker could know of it, so the restored leader sees just what it sees if the worker is retired.

@@ -21,7 +21,8 @@ as a warning. We do not refuse to replace a file that is only open, because a pa
 
 **Left.** Nothing tells a process that someone has a file open if the file is another user's (`known-issues/overwrite-cannot-see-who-writes-anothers-file`), or if the writer is on another machine. The kernel refuses the lease in the first case,
 and hides other users' descriptors in `/proc`. NFS and SMB refuse a lease for other reasons too, so none is asked for there. To keep every such file would leave a whole output behind each night, and to refuse would forbid
-`--overwrite` in shared folders. A store that answers a conditional completion with "not implemented" gets a plain one, and has the old gap.
+`--overwrite` in shared folders. A store that answers a conditional completion with "not implemented" gets a plain one, and has the old gap:
+`overwrite_spares_a_late_write_on_a_store_without_conditional_completion` is expected to fail.
 
 An independent attempt to break this tried other users' outputs, read-only ones, and a program that broke the lease hundreds of times, which ended no command. It found that
 [every overwrite would fail on Amazon's S3](bug-conditional-completion-on-other-stores.md), which is fixed.

@@ -16,3 +16,5 @@ A user's own removal is still undone by a restore.
 
 **Left.** A restore still undoes the dropping of single files, and the oldest removals once the withdrawals have outgrown 1 MB. The data set also stays if an
 unfinished job reads it when the leader learns of the removal, as may happen after a rollback.
+
+An independent attempt to break this found that the first case holds, and that a dropped file does return: `known-issues/dropped-adopted-file-returns-with-a-restore` is expected to fail.

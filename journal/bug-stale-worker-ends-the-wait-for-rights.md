@@ -16,3 +16,5 @@ that most workers have heard is made again first. If most are lost, the operator
 The leader then sees just what it sees if nothing was withdrawn and the others are dead, so it could refuse only by waiting for every worker. A rollback
 looks like a restart, after which analysts must be able to submit while most workers have yet to start. One worker still ends the wait then.
 A worker with an empty folder counts as back, and a revoked operator can drain the workers that know of her revocation while they are away.
+
+An independent attempt to break this restored a cluster that had lost four of its five workers. The refusal said what to do, and draining three of them ended it.

@@ -577,6 +577,34 @@ fn overwrite_spares_an_object_that_is_written_after_its_last_look() {
     }
 }
 
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "her write is lost"]
+fn overwrite_spares_a_late_write_on_a_store_without_conditional_completion() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    let ((stall, stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel::<()>());
+    let resumed = Mutex::new(resumed);
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        if request.starts_with("POST") && request.contains("match:") {
+            return bare_answer("501 Not Implemented");
+        } else if request.starts_with("POST") && request.contains("tsv?uploadId") {
+            _ = stall.send(());
+            _ = resumed.lock().unwrap().recv();
+        }
+        pass_on()
+    });
+    let mut held = sandbox.start("run wordcount new --overwrite -o s3://lab/out");
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
+    stalled.recv_timeout(sandbox.timeout).unwrap();
+    edit_object(&sandbox, "out/part-00000.tsv");
+    drop(resume);
+    held.ends();
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "mine\n", "her write is lost");
+}
+
 #[test]
 fn without_a_success_only_objects_that_sluice_has_written_are_replaced() {
     let mut sandbox = Sandbox::new();
