@@ -14,3 +14,7 @@ leader long. The test encodes its requests first, and fails at any hang-up.
 **Cost.** A node that dies just after it has sent a long message is missed that much later.
 
 **Left.** A leader whose thread does not run for three seconds sends no heartbeat either, so its nodes connect again.
+
+An independent attempt to break this found the test as strict as it first was, but saw it fail in about one run of thirty on two busy cores. A message that is being decoded also keeps its thread from
+the other sessions there, the workers' among them, and that still counted as their silence. Time in which an analyst's message has been decoded for over half a second now counts toward no session's timeout.
+A dead node is missed later by that time alone, and the holding of slots still goes by when a node was really heard. The test then passed 144 such runs of 144.

@@ -50,6 +50,7 @@ pub struct Driver {
     held: VecDeque<(Time, SessionId, Event)>,
     /// The sessions that are [decoding](Arrival::Decoding), and when the leader last heard so.
     decoding: FxHashMap<SessionId, Time>,
+    last_tick: Time,
     next_explanation: Time,
     pub pacing: Arc<Pacing>,
 }
@@ -74,6 +75,7 @@ impl Driver {
             next_session,
             held,
             decoding: FxHashMap::default(),
+            last_tick: now(),
             next_explanation,
             pacing,
         }
@@ -137,7 +139,12 @@ impl Driver {
                 self.leader.handle(*heard, Event::Receiving(*id));
             }
         }
-        self.handle(Event::Tick);
+        let (last, now) = (self.last_tick, now());
+        self.last_tick = now;
+        if self.pacing.has_held_up_a_thread() {
+            self.leader.excuse_silence(now, now - last);
+        }
+        self.leader.handle(now, Event::Tick);
     }
 
     pub fn applied(&mut self, change: Change) {

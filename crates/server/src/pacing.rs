@@ -8,10 +8,11 @@
 
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use sluice_protocol::Time;
+use sluice_protocol::{HEARTBEAT_INTERVAL, Time};
 use sluice_wire::{PerUser, Receiver, now};
 use std::io;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -34,11 +35,16 @@ pub struct Pacing {
     paid_off: Mutex<FxHashMap<String, Time>>,
     /// What a message costs is known only once it is decoded, so a user's go one at a time.
     turns: PerUser,
+    /// When the message of each user who has her turn began to be decoded.
+    decoding: Mutex<FxHashMap<String, Time>>,
+    /// Whether one that took long has ended since this was last asked.
+    was_slow: AtomicBool,
 }
 
 impl Default for Pacing {
     fn default() -> Pacing {
-        Pacing { paid_off: Mutex::default(), turns: PerUser::new(1) }
+        let (paid_off, decoding, was_slow) = Default::default();
+        Pacing { paid_off, turns: PerUser::new(1), decoding, was_slow }
     }
 }
 
@@ -50,7 +56,7 @@ impl Pacing {
         receiver: &mut Receiver<In>,
     ) -> io::Result<Option<In>> {
         let Some(bytes) = receiver.next_frame_bytes().await? else { return Ok(None) };
-        let _turn = match bytes > SHORT_BYTES {
+        let turn = match bytes > SHORT_BYTES {
             true => self.turns.of(user).acquire_owned().await.ok(),
             false => None,
         };
@@ -58,10 +64,25 @@ impl Pacing {
         if !pause.is_zero() {
             sleep(pause).await;
         }
+        let decoding = || self.decoding.lock().expect("nothing panics under this lock");
+        let began = turn.as_ref().map(|_| *decoding().entry(user.into()).or_insert(now()));
+        // The message is whole, so this does not wait, and cannot be cancelled.
         let message = receiver.recv_or_progress().await;
+        if let Some(began) = began {
+            self.was_slow.fetch_or(now() - began >= HEARTBEAT_INTERVAL, SeqCst);
+            decoding().remove(user);
+        }
         let bytes = bytes.max(receiver.last_list_bytes() / LIST_BYTES_PER_BYTE);
         self.charge(now(), user, PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX));
         message
+    }
+
+    /// Whether the decoding of a message has kept a thread long from its other sessions, since the
+    /// last call.
+    pub fn has_held_up_a_thread(&self) -> bool {
+        let decoding = self.decoding.lock().expect("nothing panics under this lock");
+        self.was_slow.swap(false, SeqCst)
+            || decoding.values().any(|began| now() - *began >= HEARTBEAT_INTERVAL)
     }
 
     /// Charges for some work, and returns how long the user's next message has to wait.

@@ -33,12 +33,18 @@ pub(crate) struct SessionState {
     pub port: Port,
     /// When the node last spoke, and when it was last sent anything but a heartbeat.
     pub last_heard: Time,
+    /// Its silence ends the session only as if it had begun then, if that is later.
+    excused: Time,
     last_sent: Time,
     /// The node's clock had passed the first reading when the leader's showed the second.
     anchor: (Time, Time),
 }
 
 impl SessionState {
+    fn silent_since(&self) -> Time {
+        self.last_heard.max(self.excused)
+    }
+
     /// A reading that the node's clock will have passed when the leader's shows `time`, even if it
     /// runs slow by one part in a thousand.
     pub(super) fn clock_by(&self, time: Time) -> Time {
@@ -231,6 +237,7 @@ impl Cluster {
             name: hello.name.clone(),
             port,
             last_heard: self.now,
+            excused: self.now,
             last_sent: self.now,
             anchor: (hello.clock, self.now),
         };
@@ -321,8 +328,15 @@ impl Cluster {
     }
 
     pub fn silent_sessions(&self) -> Vec<SessionId> {
-        let silent = self.sessions.values().filter(|it| self.now - it.last_heard > SESSION_TIMEOUT);
+        let silent =
+            self.sessions.values().filter(|it| self.now - it.silent_since() > SESSION_TIMEOUT);
         silent.map(|state| state.session).collect()
+    }
+
+    pub fn excuse_silence(&mut self, now: Time, span: std::time::Duration) {
+        for state in self.sessions.values_mut() {
+            state.excused = now.min(state.silent_since() + span);
+        }
     }
 
     /// Part of a message counts as a heartbeat, and is answered like one.

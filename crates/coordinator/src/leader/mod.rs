@@ -122,6 +122,12 @@ impl Leader {
         }
     }
 
+    /// For this span until now, sessions may have gone unread, so it counts toward no session's timeout.
+    /// The next event must not be earlier than `now`.
+    pub fn excuse_silence(&mut self, now: Time, span: Duration) {
+        self.cluster.excuse_silence(now, span);
+    }
+
     /// The last event was a request of this analyst, and took so long. She is charged for whatever
     /// the estimates have missed.
     pub fn charge_measured(&mut self, user: &str, took: Duration) {
