@@ -501,6 +501,14 @@ pub const LOOK_EVERY: Duration = Duration::from_secs(300);
 pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// About the largest order to do so.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
+/// About the most that one order to prove blobs has a worker read: a few seconds of a disk's time.
+pub const MAX_PROOF_BYTES: u64 = 256 << 20;
+pub const MAX_PROOF_BLOBS: u64 = 256;
+/// The blocks of a repeated upload that are being proved at once.
+pub const PROOF_WINDOW: usize = 128;
+/// A repeated upload is postponed if none has been for this long. A disk that hangs takes its worker
+/// out of the cluster much sooner.
+pub const PROOF_TIMEOUT: Duration = Duration::from_secs(1800);
 /// How often the outputs' ages are written to the log. A change of leader loses up to twice this.
 pub const LOG_AGES_EVERY: Duration = Duration::from_secs(300);
 /// How often changes of holders are written to the log.

@@ -163,6 +163,9 @@ pub enum ToLeader {
     /// Some of the answers to [`FromLeader::Witness`]. One without any says that hashing goes on.
     #[serde(with = "since::Variant::<5>")]
     Witnessed((JobId, Vec<Testimony>)),
+    /// The answer to [`FromLeader::ReadBlobs`]: its number, and the blobs that were sound.
+    #[serde(with = "since::Variant::<5>")]
+    BlobsRead((u64, Vec<BlobId>)),
 }
 
 impl ToLeader {
@@ -303,6 +306,9 @@ pub enum FromLeader {
     /// To a worker: keep this, and show it to every later leader.
     #[serde(with = "since::Variant::<5>")]
     Landmark(NewLandmark),
+    /// Read all of these blobs, which should have these hashes. The number is for the answer.
+    #[serde(with = "since::Variant::<5>")]
+    ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
 }
 
 /// What the catalog says of one worker's copy of an adopted file.

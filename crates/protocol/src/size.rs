@@ -142,6 +142,7 @@ impl ToLeader {
             | ToLeader::Reduced(..)
             | ToLeader::LostBlob(_)
             | ToLeader::FoundBlob(_)
+            | ToLeader::BlobsRead(_)
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
@@ -215,6 +216,7 @@ impl FromLeader {
             | FromLeader::StopList(_)
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)
+            | FromLeader::ReadBlobs(_)
             | FromLeader::SlowCommit(_)
             | FromLeader::Sample(..) => Instead::HangUp,
         }

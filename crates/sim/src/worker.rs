@@ -372,6 +372,11 @@ impl World {
             FromLeader::DropDamaged(blobs) => {
                 return blobs.iter().for_each(|blob| self.drop_damaged(node, *blob));
             }
+            FromLeader::ReadBlobs((number, blobs)) => {
+                let held = &self.worker(node).disk.blobs;
+                let sound = blobs.iter().map(|it| it.0).filter(|it| held.contains(it)).collect();
+                return self.report(node, ToLeader::BlobsRead((*number, sound)));
+            }
             FromLeader::LookAt((number, copies)) => {
                 let are_lost = self.worker(node).has_lost_adopted_files;
                 let verdicts = Vec::from_iter(copies.iter().map(|copy| match copy.drain {

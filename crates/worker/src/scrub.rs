@@ -5,8 +5,8 @@ use crate::export::Exports;
 use crate::worker::Worker;
 use rand::seq::IndexedRandom;
 use sluice_exchange::Exchange;
-use sluice_protocol::{BlobId, ToLeader};
-use sluice_store::{Scrub, Store};
+use sluice_protocol::{BlobId, ContentHash, Failure, ToLeader};
+use sluice_store::{Blob, Scrub, Store};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
@@ -65,6 +65,19 @@ pub fn report_changes(worker: &Arc<Worker>) {
             }
         });
     });
+}
+
+/// Reads all of these blobs at once, and returns those that are sound. The store reports the others.
+pub fn sound_among(store: &Store, blobs: Vec<(BlobId, ContentHash)>) -> Vec<BlobId> {
+    let mut buffer = vec![0; 1 << 20];
+    let mut read = |id, hash| -> Result<(), Failure> {
+        let mut blob = Blob::open(store, id, hash)?;
+        (0..blob.bytes()).step_by(buffer.len()).try_for_each(|offset| {
+            let bytes = (blob.bytes() - offset).min(buffer.len() as u64);
+            blob.read_exact_at(offset, &mut buffer[..bytes as usize])
+        })
+    };
+    blobs.into_iter().filter(|&(id, hash)| read(id, hash).is_ok()).map(|it| it.0).collect()
 }
 
 /// Checks the blobs slowly, and hardly at all while a task, a transfer or an export wants the disk.

@@ -324,6 +324,12 @@ impl Node {
                 let (worker, uplink) = (worker.clone(), session.uplink());
                 spawn_blocking(move || look::answer(&worker, number, copies, &uplink));
             }
+            FromLeader::ReadBlobs((number, blobs)) => {
+                let (store, uplink) = (worker.store.clone(), session.uplink());
+                spawn_blocking(move || {
+                    uplink.send(ToLeader::BlobsRead((number, scrub::sound_among(&store, blobs))))
+                });
+            }
             FromLeader::DropDamaged(blobs) => {
                 let store = worker.store.clone();
                 spawn_blocking(move || store.drop_damaged(&blobs));

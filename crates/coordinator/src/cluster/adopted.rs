@@ -103,6 +103,7 @@ impl Cluster {
         workers[worker].draining
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
             && replicas.damaged_on(worker).all(|blob| replicas.is_safe(blob, workers))
+            && self.to_prove_for(worker).all(|(blob, since)| self.is_proved(blob, since))
             && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
     }
 

@@ -232,6 +232,7 @@ impl Cluster {
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;
+            self.proofs.drains.insert(worker, self.now);
             self.look_at_all_copies();
             self.repair.review_soon(self.now);
         }

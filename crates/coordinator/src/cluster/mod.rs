@@ -14,6 +14,7 @@
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `landmarks` | whether another log has committed blobs that this one lacks |
 //! | `adopted` | whether the copies of adopted files are still there |
+//! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
 //! | `missing_files` | which workers wait for a job's files |
@@ -30,6 +31,7 @@ mod landmarks;
 mod links;
 mod missing_files;
 mod pending_uploads;
+mod proofs;
 pub(crate) mod quota;
 mod reachability;
 mod recall;
@@ -133,6 +135,7 @@ pub(crate) struct Cluster {
     repair: Repair,
     joins: joins::Joins,
     adopted: adopted::AdoptedCopies,
+    proofs: proofs::Proofs,
     ages: expiry::Ages,
     kept: KeptFiles,
     missing_files: MissingFiles,
@@ -213,6 +216,7 @@ impl Cluster {
             repair: Repair::default(),
             joins: Default::default(),
             adopted: Default::default(),
+            proofs: Default::default(),
             ages: expiry::Ages::new(now),
             kept,
             missing_files: MissingFiles::new(),

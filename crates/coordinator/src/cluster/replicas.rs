@@ -57,6 +57,8 @@ struct Blob {
     /// Workers whose copy was never confirmed, and when each reported it. Such a copy counts only
     /// as a last resort, and is deleted with the others.
     unconfirmed: Vec<(NodeId, Time)>,
+    /// The workers that have [proved](super::proofs) their copies, and when each was last asked to.
+    read: Vec<(NodeId, Time)>,
     owner: Option<Owner>,
     /// The name of its data set, if it has one.
     dataset: Option<Arc<str>>,
@@ -152,6 +154,18 @@ impl Replicas {
         let holders = self.holders(blob).iter().copied();
         workers.machines(holders.filter(|holder| workers[*holder].up && !workers[*holder].draining))
             >= copies.into()
+    }
+
+    pub(super) fn last_read(&self, blob: BlobId, worker: NodeId) -> Option<Time> {
+        self.blobs.get(&blob)?.read.iter().find(|it| it.0 == worker).map(|it| it.1)
+    }
+
+    pub(super) fn note_read(&mut self, id: BlobId, worker: NodeId, asked: Time) {
+        let asked = self.last_read(id, worker).map_or(asked, |last| last.max(asked));
+        if let Some(blob) = self.blobs.get_mut(&id) {
+            blob.read.retain(|it| it.0 != worker);
+            blob.read.push((worker, asked));
+        }
     }
 
     /// Sets how many copies a flow wants of the blobs that it keeps from now on.

@@ -259,6 +259,7 @@ impl Cluster {
         self.note_arrival(node);
         self.expect_mounts(node);
         self.adopted.worker_joined(node);
+        self.proofs.worker_joined(node);
         self.workers.join(self.now, node, machine, inventory);
         self.recall_health(node);
         let name = &self.workers[node].name;
@@ -387,6 +388,9 @@ impl Cluster {
                 self.replicas.add(blob, node);
                 self.repair.review_soon(now);
                 return Some((node, message));
+            }
+            ToLeader::BlobsRead((number, sound)) if is_worker => {
+                self.blobs_read(node, number, &sound)
             }
             ToLeader::Looked((number, verdicts)) if is_worker => {
                 self.adopted.answered(node, number, &verdicts)

@@ -6,6 +6,7 @@ mod export;
 mod lazy_adoption;
 mod operation;
 mod render_ahead;
+mod repeat;
 mod upload;
 
 pub(crate) use adoption::Adoption;
@@ -14,4 +15,5 @@ pub(crate) use export::RunningExport;
 pub(crate) use lazy_adoption::{LazyAdoptions, awaited, unfound_bytes};
 pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use render_ahead::RenderAhead;
+pub(crate) use repeat::Repeat;
 pub(crate) use upload::Upload;

@@ -1,7 +1,7 @@
 //! Long-running requests: uploads, downloads, exports, adoptions and probes. Each ends with its
 //! client's session.
 
-use super::{Adoption, Download, RunningExport, Upload};
+use super::{Adoption, Download, Repeat, RunningExport, Upload};
 use crate::cluster::{Cluster, RequestId};
 use crate::meta::{Absences, Change, DatasetEdit, Entry};
 use crate::network::{Outcome, Route};
@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 pub(crate) enum Operation {
     Upload(Upload),
+    Repeat(Repeat),
     Download(Download),
     Export(RunningExport),
     Adoption(Adoption),
@@ -34,6 +35,7 @@ impl Operation {
     ) -> Option<OperationResult> {
         match self {
             Operation::Upload(upload) => upload.advance(cluster, request_id),
+            Operation::Repeat(repeat) => repeat.advance(cluster, request_id),
             Operation::Download(download) => download.advance(cluster, request_id),
             Operation::Export(export) => export.advance(cluster, request_id),
             Operation::Adoption(adoption) => adoption.advance(cluster, request_id),

@@ -179,6 +179,7 @@ impl Leader {
         if self.cluster.is_settled() {
             self.cluster.sweep();
             self.cluster.advance_repair();
+            self.cluster.prove_drains();
         }
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + Duration::from_secs(1);

@@ -151,7 +151,7 @@ impl Leader {
                 let dataset = if let Some(edit) = edit {
                     let dataset = to_edit(meta, name, token, edit.clone(), &identity(contents()))?;
                     if dataset.edited_before(&self.cluster, request_id)?.is_some() {
-                        return self.confirm_again(&dataset.name, &files).map(Some);
+                        return self.confirm_again(request_id, &dataset.name, &files);
                     }
                     // The edit is judged again when it is made, but nothing need be sent in vain.
                     meta.entry(&dataset.name)?.displaced_by(&edit, contents())?;
@@ -162,7 +162,7 @@ impl Leader {
                     {
                         return Err(earlier.token_conflict());
                     }
-                    return self.confirm_again(&name, &files).map(Some);
+                    return self.confirm_again(request_id, &name, &files);
                 } else {
                     Target { copies, ..new_dataset(name, &user, token)? }
                 };

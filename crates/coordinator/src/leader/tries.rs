@@ -4,6 +4,7 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::cost_of_request;
+use crate::data::{Operation, Repeat};
 use crate::meta::{Asker, Change, blocks};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
@@ -116,9 +117,14 @@ impl Leader {
         }
     }
 
-    /// Answers a new command that repeats an upload. That is confirmed only while its blocks have all
+    /// Takes up a new command that repeats an upload. That is confirmed only while its blocks have all
     /// their copies, except for the files that later edits have taken out.
-    pub(super) fn confirm_again(&self, name: &str, files: &[UploadFile]) -> Result<Reply, Refusal> {
+    pub(super) fn confirm_again(
+        &mut self,
+        request_id: RequestId,
+        name: &str,
+        files: &[UploadFile],
+    ) -> Result<Option<Reply>, Refusal> {
         let (cluster, present) = (&self.cluster, self.still_in(name, files));
         let is_adopted = |file: &&&DataFile| !matches!(file.location, Location::Blocks(_));
         if let Some(DataFile { name: file, .. }) = present.iter().find(is_adopted) {
@@ -131,17 +137,21 @@ impl Leader {
             self.check_held(name, files)?;
         }
         let is_short = |block: &Block| !cluster.replicas().is_safe(block.blob, cluster.workers());
-        match blocks(present).find(|(_, block)| is_short(block)) {
-            None => Ok(Reply::Done),
-            Some((DataFile { name: file, .. }, _)) => Err(Refusal::unavailable(
+        if let Some((DataFile { name: file, .. }, _)) =
+            blocks(present.clone()).find(|(_, block)| is_short(block))
+        {
+            return Err(Refusal::unavailable(
                 format!(
                     "this token has uploaded {file} to {name} before, but it lacks copies now; wait \
                      for its workers or its repair, or upload it again with `sluice data add {name} \
                      FILE...` and a new token"
                 ),
                 Duration::from_secs(1),
-            )),
+            ));
         }
+        let repeat = Repeat::new(blocks(present).map(|it| it.1.blob).collect(), cluster.now());
+        let user = cluster.caller(request_id).user;
+        self.start_operation(request_id, &user, Operation::Repeat(repeat))
     }
 
     /// Removes the data set that has this id. If that one is gone, there is nothing left to do.

@@ -208,3 +208,46 @@ fn a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point() {
     until("its copy counts again", || copies(&sandbox) == 2);
     sandbox.shell("umount --lazy cluster/worker-1 disk");
 }
+
+#[test]
+fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("text", numbers());
+    sandbox.ok("data put text text");
+    // The worker without a copy gets a spare one while a holder is drained.
+    let holder = sandbox.nodes().workers.iter().position(|it| it.stored_bytes > 0).unwrap();
+    let name = format!("worker-{}", holder + 1);
+    let drain = || {
+        sandbox.ok(&format!("admin drain {name}"));
+        until("it is drained", || sandbox.nodes().workers[holder].drained);
+    };
+    drain();
+    sandbox.ok(&format!("admin undrain {name}"));
+    let mut others = large_blobs(&sandbox);
+    others.retain(|copy| !copy.iter().any(|folder| *folder == *name));
+    assert_eq!(others.len(), 2);
+    let sound = fs::read(&others[0]).unwrap();
+    others.iter().for_each(|copy| damage(copy, &[3]));
+
+    drain();
+    sandbox.signal(&name, Signal::KILL);
+    assert!(others.iter().all(|copy| fs::read(copy).unwrap() == sound), "a copy is damaged");
+    sandbox.ok("data get text -o copy");
+    assert!(sandbox.parts("copy") == numbers().as_bytes());
+}
+
+#[test]
+fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("text", numbers());
+    let put = "data put text text --token nightly";
+    sandbox.ok(put);
+    let copies = large_blobs(&sandbox);
+    let sound = fs::read(&copies[0]).unwrap();
+    damage(&copies[0], &[3]);
+    sandbox.ok(put);
+    assert!(fs::read(&copies[0]).unwrap() == sound, "it was confirmed before its repair");
+
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    sandbox.fails(put, "no worker has all of it");
+}

@@ -1,0 +1,104 @@
+//! Having the copies of blobs read before an answer relies on them.
+//!
+//! A copy that has rotted or been deleted counts until something reads it. That will not do where the
+//! answer tells someone that she may give up a good one: when a worker is called drained, and when an
+//! upload is confirmed again. A copy is *proved* for these once its worker has read all of it, after
+//! the question arose. One that fails is reported and repaired like any other.
+
+use super::Cluster;
+use crate::network::NodeId;
+use crate::tuning::*;
+use sluice_protocol::{BlobId, ContentHash, FromLeader, Item, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct Proofs {
+    /// The number and the time of each order that is under way. A worker has at most one for each user
+    /// and one for the drains, so nobody can flood it or shut the others out.
+    unanswered: BTreeMap<NodeId, BTreeMap<Option<String>, (u64, Time)>>,
+    orders: u64,
+    /// When each worker was last told to drain, if that was in this term.
+    pub drains: BTreeMap<NodeId, Time>,
+    /// When the draining workers' blobs are next gone through.
+    due: Time,
+}
+
+impl Proofs {
+    pub fn worker_joined(&mut self, worker: NodeId) {
+        self.unanswered.remove(&worker);
+    }
+}
+
+impl Cluster {
+    /// The holders of a blob that are to stay, and whether each has read it since then and since it joined.
+    fn readers_of(&self, blob: BlobId, since: Time) -> impl Iterator<Item = (NodeId, bool)> {
+        let holders = self.replicas.holders(blob).iter().map(|id| (*id, &self.workers[*id]));
+        holders.filter(|(_, it)| it.up && !it.draining).map(move |(id, it)| {
+            (id, self.replicas.last_read(blob, id) >= it.since.max(Some(since)))
+        })
+    }
+
+    /// Whether as many copies as are wanted of a blob have been read since then.
+    pub fn is_proved(&self, blob: BlobId, since: Time) -> bool {
+        let proved = self.readers_of(blob, since).filter(|it| it.1).map(|it| it.0);
+        self.workers.machines(proved) >= self.replicas.wanted_copies(blob).into()
+    }
+
+    /// Has the first of these blobs read that are not proved since their times. Call it until all are.
+    pub fn prove(&mut self, user: Option<String>, blobs: impl IntoIterator<Item = (BlobId, Time)>) {
+        let mut orders = BTreeMap::<NodeId, (u64, Vec<(BlobId, ContentHash)>)>::new();
+        let is_busy = |id| self.proofs.unanswered.get(&id).is_some_and(|it| it.contains_key(&user));
+        for (blob, since) in blobs.into_iter().filter(|it| !self.is_proved(it.0, it.1)) {
+            let Some(Item::Blob { bytes, hash, .. }) = self.replicas.catalog_item(blob) else {
+                continue;
+            };
+            for (id, _) in self.readers_of(blob, since).filter(|it| !it.1 && !is_busy(it.0)) {
+                let (size, order) = orders.entry(id).or_default();
+                if *size < MAX_PROOF_BYTES {
+                    *size += bytes.max(MAX_PROOF_BYTES / MAX_PROOF_BLOBS);
+                    order.push((blob, hash));
+                }
+            }
+        }
+        for (worker, (_, blobs)) in orders {
+            self.proofs.orders += 1;
+            let (number, unanswered) = (self.proofs.orders, &mut self.proofs.unanswered);
+            unanswered.entry(worker).or_default().insert(user.clone(), (number, self.now));
+            self.send(worker, FromLeader::ReadBlobs((number, blobs)));
+        }
+    }
+
+    pub(super) fn blobs_read(&mut self, worker: NodeId, number: u64, sound: &[BlobId]) {
+        let orders = self.proofs.unanswered.entry(worker).or_default();
+        for (_, (_, sent)) in orders.extract_if(.., |_, order| order.0 == number) {
+            sound.iter().for_each(|blob| self.replicas.note_read(*blob, worker, sent));
+        }
+    }
+
+    /// The blobs of data sets that would lose a copy with this worker, each with the start of its drain.
+    /// There are none once it is down, since it can then no longer be kept.
+    pub(super) fn to_prove_for(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, Time)> {
+        let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.began);
+        let held = self.replicas.held_by(worker).map(|(blob, _)| blob);
+        held.chain(self.replicas.damaged_on(worker))
+            .take_while(move |_| self.workers[worker].up)
+            .filter(|blob| self.replicas.catalog_item(*blob).is_some())
+            .map(move |blob| (blob, since))
+    }
+
+    /// Has the copies read on which the drains rely.
+    pub fn prove_drains(&mut self) {
+        if self.meta.draining.is_empty() || self.now < self.proofs.due {
+            return;
+        }
+        let leaving = self.workers.ids().filter(|id| self.workers[*id].draining);
+        let mut blobs = Vec::from_iter(leaving.flat_map(|id| self.to_prove_for(id)));
+        // However many blobs there are, this takes a small part of the leader's time.
+        let pause = Duration::from_millis(100) + Duration::from_micros(20) * blobs.len() as u32;
+        self.proofs.due = self.now + pause;
+        blobs.sort_by_key(|&(blob, since)| (blob, std::cmp::Reverse(since)));
+        blobs.dedup_by_key(|it| it.0);
+        self.prove(None, blobs);
+    }
+}
