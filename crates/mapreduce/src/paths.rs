@@ -55,7 +55,7 @@ impl Host {
             failure(&error, format!("{shown}: {error}; check that every worker can read it"))
         };
         let (folder, name) = found.map_err(unreadable)?;
-        let problem = if !resolved(&self.roots).any(|root| real.starts_with(root)) {
+        let problem = if !self.is_under_root(&real) {
             "is outside this worker's roots; move it, or add a --root"
         } else if self.is_private(&real) {
             "is one of the worker's own files, which no job may read"
@@ -73,6 +73,16 @@ impl Host {
         let mut real = PathBuf::new();
         let found = self.resolve(path, &mut real);
         found.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) && self.is_shared(&real)
+    }
+
+    /// Whether `path` leads to something that is shared with the job's user, but is under no root.
+    pub fn is_outside_roots(&self, path: &Path) -> bool {
+        let mut real = PathBuf::new();
+        self.resolve(path, &mut real).is_ok() && self.is_shared(&real) && !self.is_under_root(&real)
+    }
+
+    fn is_under_root(&self, real: &Path) -> bool {
+        resolved(&self.roots).any(|root| real.starts_with(root))
     }
 
     /// Finds the open folder and the name in it that `path` leads to. Whether or not that succeeds,

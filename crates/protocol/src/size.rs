@@ -67,6 +67,7 @@ impl Failure {
             | Failure::Outage(why)
             | Failure::Damaged(why)
             | Failure::TooNew(why)
+            | Failure::OutsideRoots(why)
             | Failure::LacksFile(_, why) => shorten(why),
             // These are paths, which must stay as they are.
             Failure::Touched(_) | Failure::NotShared(_) => {}

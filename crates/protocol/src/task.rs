@@ -433,7 +433,7 @@ pub enum Failure {
     /// wrong.
     #[error("{0}")]
     UncertainBoundary(String),
-    /// The job cannot go on: bad options, a path outside the roots, input that changed.
+    /// The job cannot go on: bad options, a path that no job may read, input that changed.
     #[error("{0}")]
     Fatal(String),
     /// The job's own code failed, and may not the next time.
@@ -486,6 +486,10 @@ pub enum Failure {
     #[error("{0}")]
     #[serde(with = "since::Variant::<5>")]
     TooNew(String),
+    /// This file on shared storage is outside this worker's roots. Other workers may have other roots.
+    #[error("{0}")]
+    #[serde(with = "since::Variant::<5>")]
+    OutsideRoots(String),
 }
 
 /// Whose fault a [`Failure`] is.
@@ -508,7 +512,7 @@ impl Failure {
         match self {
             Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | TooNew(_) => Blame::Job,
             Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
-            Unreadable(_) | Outage(_) => Blame::Storage,
+            Unreadable(_) | Outage(_) | OutsideRoots(_) => Blame::Storage,
             UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) => Blame::Nobody,
         }
     }

@@ -547,6 +547,28 @@ fn a_wrong_path_fails_a_job_at_once_however_many_files_it_has() {
 }
 
 #[test]
+fn a_path_outside_the_roots_fails_a_job_at_once_unless_some_worker_has_it_under_a_root() {
+    for (files, readers) in [1, 8, 500].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 7)]) {
+        let mut world = cluster(files as u64);
+        world.checker.input = vec![4000; files];
+        world.workload.poison = (readers == 0).then_some((JobId(1), u64::MAX));
+        let outside = Failure::OutsideRoots("outside".into());
+        (readers..WORKERS).for_each(|node| world.worker(node).refuses = Some(outside.clone()));
+        // No late mount can change a worker's roots, so a restart earns it no time.
+        world.run(ms(10_000), |_| false);
+        (0..WORKERS).for_each(|node| world.restart(node, ms(100)));
+        world.run(ms(4000), |_| false);
+        let (client, case) = (world.submit("ada", 0), format!("{files} files, {readers} readers"));
+        if readers == 0 {
+            assert!(world.answers_within(ms(2000), &[client]), "{case}");
+            assert_eq!(world.status(client).message.as_deref(), Some("outside"));
+        } else {
+            world.commits_within(ms(600_000), client, &case);
+        }
+    }
+}
+
+#[test]
 fn workers_that_are_back_before_their_mounts_do_not_make_a_new_job_fail() {
     for seed in 0..6 {
         let mut world = cluster(seed);

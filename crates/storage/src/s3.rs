@@ -132,9 +132,12 @@ impl Object {
             });
         }
         if host.is_some_and(|host| !host.roots.iter().any(is_under)) {
-            return Err(Failure::Fatal(format!(
-                "{url} is outside this worker's roots; add a --root s3://BUCKET/PREFIX"
-            )));
+            let why =
+                format!("{url} is outside this worker's roots; add a --root s3://BUCKET/PREFIX");
+            return Err(match access {
+                StorageAccess::Read => Failure::OutsideRoots(why),
+                StorageAccess::Write => Failure::Fatal(why),
+            });
         }
         Object::parse(url)
     }

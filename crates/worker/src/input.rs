@@ -55,9 +55,12 @@ impl Input {
             host.shared.iter_mut().for_each(|shared| shared.push(listed.path.clone().into()));
             Ok(host)
         };
-        let excuse = |listed: &PlainFile, failure| match host() {
-            Ok(host) => worker.mounts.excuse(&host, &listed.path, failure),
-            Err(_) => failure,
+        let excuse = |listed: &PlainFile, failure| match (host(), failure) {
+            (Ok(host), Failure::Fatal(why)) if host.is_outside_roots(listed.path.as_ref()) => {
+                Failure::OutsideRoots(why)
+            }
+            (Ok(host), failure) => worker.mounts.excuse(&host, &listed.path, failure),
+            (Err(_), failure) => failure,
         };
         let backing = match source {
             Source::Plain(listed)

@@ -113,3 +113,19 @@ fn a_job_goes_round_a_worker_whose_scratch_is_no_folder() {
     sandbox.ok("run wordcount --split-size 50kB --reducers 6 -o out numbers");
     assert_eq!(sandbox.parts("out").len(), 100_000 * "100000\t1\n".len());
 }
+
+#[test]
+fn a_shared_path_fails_its_job_only_if_it_is_outside_the_roots_of_all_workers() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    ["wide/text", "narrow/text", "nobodys/text"]
+        .iter()
+        .for_each(|it| sandbox.write(it, "word\n".repeat(200_000)));
+    sandbox.shell(
+        r#"sed -i "s|^root = .*|root = ['$PWD/wide']|" cluster/worker-[12].toml
+           sed -i "s|^root = .*|root = ['$PWD/wide', '$PWD/narrow']|" cluster/worker-3.toml"#,
+    );
+    sandbox.reconfigure_workers("");
+    sandbox.ok("run wordcount --split-size 50kB -o out narrow/text wide/text");
+    assert_eq!(sandbox.parts("out"), b"word\t400000\n");
+    sandbox.fails("run wordcount wide/text nobodys/text", "outside this worker's roots");
+}

@@ -26,8 +26,9 @@ async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
     ];
     for (attempt, (path, why)) in (1..).zip(refused) {
         let result = leader.map(task_over(attempt, &path)).await;
+        let kind = if why == "outside" { Failure::OutsideRoots } else { Failure::Fatal };
         assert!(
-            matches!(&result, Err(Failure::Fatal(text)) if text.contains(why)),
+            matches!(&result, Err(it) if *it == kind(it.to_string()) && it.to_string().contains(why)),
             "{path:?}: {result:?}"
         );
     }

@@ -33,6 +33,8 @@ pub(super) struct Readers {
 #[derive(Default)]
 struct Refusals {
     by: BTreeSet<NodeId>,
+    /// Those of them whose roots lack the file. That is certain, but says nothing of the others.
+    barred: BTreeSet<NodeId>,
     reason: String,
 }
 
@@ -64,7 +66,7 @@ impl MapStage {
     /// Fails the job if a file's path is wrong, and else asks those workers that have yet to say.
     fn look_into_refusals(&mut self, cx: &mut Context) {
         let most = self.readers.refused.iter().max_by_key(|(_, it)| it.by.len());
-        let Some((&file, Refusals { by, reason })) = most else { return };
+        let Some((&file, Refusals { by, barred, reason })) = most else { return };
         let (now, workers) = (cx.now(), cx.cluster.workers());
         let others = Vec::from_iter(self.witnesses(cx).into_iter().filter(|id| !by.contains(id)));
         // Those that are away may be the very ones that can read it.
@@ -77,9 +79,9 @@ impl MapStage {
         let are_all = others.is_empty()
             && away.len() + cx.cluster.unseen_within(timeout) < by.len()
             && away.iter().all(|it| now >= it.mounts_due);
-        let are_enough = by.len() >= ENOUGH_REFUSALS
+        let are_enough = by.len() - barred.len() >= ENOUGH_REFUSALS
             && self.attempts.iter().all(|(_, it)| it.split.file != file);
-        if by.len() > 1 && (are_all || are_enough) {
+        if (by.len() > 1 || !barred.is_empty()) && (are_all || are_enough) {
             return cx.job.fail(reason.clone());
         }
         self.ask_to_check(cx, others, &[file]);
@@ -162,14 +164,15 @@ impl MapStage {
         cx.job.faults.bench(worker, now);
         self.shares.replan_soon();
         // An earlier leader may have seen the file read.
-        if matches!(why, Failure::Unreadable(_))
-            && !readers.read.contains(&file)
+        let is_missing = matches!(why, Failure::Unreadable(_))
             && !readers.restarted.contains(&worker)
             && now >= cx.cluster.workers()[worker].mounts_due
-            && !cx.job.is_inherited
-        {
+            && !cx.job.is_inherited;
+        let is_barred = matches!(why, Failure::OutsideRoots(_));
+        if (is_missing || is_barred) && !readers.read.contains(&file) {
             let refused = readers.refused.entry(file).or_default();
             refused.by.insert(worker);
+            refused.barred.extend(is_barred.then_some(worker));
             refused.reason = why.to_string();
         }
     }
