@@ -17,6 +17,8 @@ pub const MAX_PAUSE_DOUBLINGS: u32 = 4;
 pub const MAX_DAMAGE_PAUSE: Duration = Duration::from_secs(600);
 /// A path is taken to be wrong if so many workers are refused it, and none has read it or is trying.
 pub const ENOUGH_REFUSALS: usize = 32;
+/// A job's status says that it waits for S3 once all of its running maps from there are this old.
+pub const LONG_MAP_FROM_S3: Duration = Duration::from_secs(30);
 /// How much later than a worker that restarts its mounts may be, without a path being taken for wrong.
 pub const LATE_MOUNT: Duration = Duration::from_secs(10);
 /// The same for one that comes from an earlier leader. All machines may have restarted, and the file

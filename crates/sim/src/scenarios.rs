@@ -505,6 +505,21 @@ fn with_one_long_split(seed: u64) -> World {
 }
 
 #[test]
+fn a_job_whose_reads_from_s3_all_hang_says_so_and_foretells_no_end() {
+    let mut world = cluster(0);
+    (0..WORKERS).for_each(|node| *world.worker(node) = Worker::new(1.0, 1));
+    let client = world.submit("ada", 0);
+    let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { unreachable!() };
+    spec.inputs = shared_files(&[1_200_000], "s3://lab/reads");
+    let says_so = |world: &World| {
+        let status = world.client(client).status.as_ref();
+        status.and_then(|it| it.message.as_ref()).is_some_and(|it| it.contains("from S3"))
+    };
+    assert!(!world.run(ms(25_000), says_so) && world.run(ms(35_000), says_so));
+    assert_eq!(world.status(client).report.remaining_s, None);
+}
+
+#[test]
 fn two_outages_during_one_long_split_do_not_count_as_one() {
     for seed in 0..6 {
         let mut world = with_one_long_split(seed);

@@ -106,6 +106,22 @@ impl MapStage {
         self.ask_to_check(cx, witnesses, &files);
     }
 
+    /// The worker of the oldest running map, if all of them read from S3 and are taking long. A request
+    /// that hangs is reported only when it has timed out.
+    pub fn awaited_reader_of_s3(&self, now: Time) -> Option<NodeId> {
+        let mut oldest = None;
+        for (_, attempt) in self.attempts.iter().filter(|(_, it)| it.holds_thread()) {
+            attempt.mapping_since().filter(|since| now - *since > LONG_MAP_FROM_S3)?;
+            match &self.locality.file(attempt.split.file).location {
+                Location::Shared(it) if it.path.starts_with("s3://") => {
+                    oldest = oldest.or(Some(attempt.worker))
+                }
+                _ => return None,
+            }
+        }
+        oldest
+    }
+
     /// Grows whenever [`MapStage::reader_sets`] may have changed.
     pub fn readers_version(&self) -> u64 {
         self.readers.version

@@ -50,6 +50,12 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
              have other copies",
             job.core.id
         )),
+        _ if let Some(worker) = job.stages.map.awaited_reader_of_s3(cluster.now()) => {
+            Some(format!(
+                "waiting for splits from S3 that are slow to be read or mapped, as on {}",
+                cluster.workers()[worker].name
+            ))
+        }
         _ => job.stages.map.awaited_holder().map(|holder| {
             format!("waiting to compare the input's copies on {}", cluster.workers()[holder].name)
         }),
