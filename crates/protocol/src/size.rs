@@ -133,6 +133,9 @@ impl ToLeader {
                 ToLeader::KeptFiles { gained, lost: Vec::new() },
                 ToLeader::KeptFiles { gained: Vec::new(), lost },
             ]),
+            ToLeader::BlobsRead((number, all)) => {
+                halves(all, |it| ToLeader::BlobsRead((number, it)))
+            }
             // Copies for which no answer comes cease to count.
             ToLeader::Looked(_) => Instead::Send(Vec::new()),
             ToLeader::Request(number, _) => refuse(number),
@@ -143,7 +146,6 @@ impl ToLeader {
             | ToLeader::Reduced(..)
             | ToLeader::LostBlob(_)
             | ToLeader::FoundBlob(_)
-            | ToLeader::BlobsRead(_)
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
@@ -186,6 +188,9 @@ impl FromLeader {
             FromLeader::Delete(blobs) => halves(blobs, FromLeader::Delete),
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),
+            FromLeader::ReadBlobs((number, all)) => {
+                halves(all, |it| FromLeader::ReadBlobs((number, it)))
+            }
             FromLeader::LookAt((number, copies)) => {
                 Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
             }
@@ -217,7 +222,6 @@ impl FromLeader {
             | FromLeader::StopList(_)
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)
-            | FromLeader::ReadBlobs(_)
             | FromLeader::SlowCommit(_)
             | FromLeader::Sample(..) => Instead::HangUp,
         }

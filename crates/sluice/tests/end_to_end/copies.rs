@@ -238,7 +238,7 @@ fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
 
 #[test]
 fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
     let put = "data put text text --token nightly";
     sandbox.ok(put);
@@ -246,7 +246,9 @@ fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
     let sound = fs::read(&copies[0]).unwrap();
     damage(&copies[0], &[3]);
     sandbox.ok(put);
-    assert!(fs::read(&copies[0]).unwrap() == sound, "it was confirmed before its repair");
+    let mut copies = large_blobs(&sandbox);
+    copies.retain(|copy| fs::read(copy).is_ok_and(|it| it == sound));
+    assert_eq!(copies.len(), 2, "it was confirmed before its repair");
 
     copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
     sandbox.fails(put, "no worker has all of it");
