@@ -10,7 +10,7 @@ for a tunnel (`server/src/tunnel.rs`). The follower checks her credential, conne
 client and the leader make their own TLS handshake through it, so revocations, limits and pacing apply as on any connection. Relaying
 messages, as the HTTP API does, would have needed each of those a second time.
 
-**Test.** `a_client_that_is_cut_off_from_every_leader_is_served_through_a_follower` in `survival`.
+**Test.** `a_client_that_is_cut_off_from_the_leader_is_served_through_a_follower` in `survival`.
 
 **Cost.** Each session of such a client takes about 2 s to open, and two of the follower's sockets. The control port has a new kind of opening.
 

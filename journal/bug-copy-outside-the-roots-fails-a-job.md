@@ -11,4 +11,4 @@ left the roots, had taken the place of one copy.
 
 **Cost.** None.
 
-**Left.** A path on shared storage must still be under a root of every worker, and a link out of what is shared with an analyst still fails her job.
+**Left.** A link out of what is shared with an analyst still fails her job. A path on shared storage [was mended later](bug-shared-path-outside-one-workers-roots.md).

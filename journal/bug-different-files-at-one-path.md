@@ -24,7 +24,7 @@ other tests of `own_copies` cover small files, equal copies and kept pileups.
 it maps a part of. One such machine brings that on all workers of the job, and what was mapped before it was noticed may be mapped again.
 Version 5 has four more fields. A true shared file system is read less than with the sample: the small second night of the tests, with 34 MB of input, read 5.9 MB in place of 14.4 MB.
 
-**Left.** The client's file is not read, so if only the client has another, the answer is that of the workers' file. The name of a network
+**Left.** The client's file was not read, which [has since been fixed](bug-no-worker-has-the-clients-file.md). The name of a network
 file system was tested on tables of mounts, and not on a real server.
 
 An independent attempt to break the fix found that files which are mapped whole were [still mixed](bug-whole-files-of-two-versions.md). By reading, it found that
