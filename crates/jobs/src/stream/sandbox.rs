@@ -116,6 +116,7 @@ impl Sandbox {
             // Whoever started this process may have left files open in it. Linux can do this since 5.11.
             // SAFETY: this only sets a flag of each descriptor.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+            heed_all_signals();
             fcntl_setfd(&filter, FdFlags::empty())?;
             fcntl_setfd(&verdict_writer, FdFlags::empty())?;
             Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)
@@ -194,6 +195,18 @@ impl Drop for Sandbox {
     fn drop(&mut self) {
         self.watch.kill();
         let _ = self.wait();
+    }
+}
+
+/// Whoever started this process may have had it ignore or block signals, as `nohup` does. A command
+/// would inherit that, and so behave differently from one worker to the next.
+fn heed_all_signals() {
+    // SAFETY: these calls may be made between fork and exec, and a set of zeros is empty.
+    unsafe {
+        for signal in 1..=libc::SIGRTMAX() {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
     }
 }
 

@@ -141,7 +141,8 @@ fn a_try_is_made_again_if_others_could_fill_its_disk_and_empty_it_during_a_pause
         return;
     }
     let scene = r#"mkdir disk && mount -t tmpfs -o size=64m tmpfs disk || exit
-        cd disk; ln -s ../program ../line .; TMPDIR=$PWD; start; ready; kill -STOP $job; sleep 1.1
+        cd disk; ln -s ../program ../line .; TMPDIR=$PWD; start; ready; kill -STOP $job
+        await '! grep -h ^State /proc/$job/task/*/status | grep -qv stopped'; sleep 1.1
         cat /dev/zero >other 2>/dev/null; tell 'echo whole >file; cat file; : >over'
         await 'test -e ${go%go}over'; rm other; kill -CONT $job; finish"#;
     assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
@@ -169,6 +170,15 @@ fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more()
 #[test]
 fn a_command_gets_no_file_that_was_left_open_for_sluice() {
     let scene = "echo secret >key; exec 77<key; start; tell 'cat <&77; echo whole'; finish";
+    assert_eq!(play("", scene), "whole\n");
+}
+
+#[test]
+fn a_command_heeds_the_signals_that_sluice_was_started_without() {
+    let scene = r#"start perl -MPOSIX -e '$SIG{$_} = q(IGNORE) for qw(HUP INT QUIT);
+            sigprocmask SIG_BLOCK, POSIX::SigSet->new(SIGUSR1); exec @ARGV'
+        tell 'for it in HUP INT QUIT USR1; do perl -e "kill $it => \$\$; print q($it)"; done; echo whole'
+        finish"#;
     assert_eq!(play("", scene), "whole\n");
 }
 

@@ -1,0 +1,14 @@
+# A stream program ignored the signals that its worker was started without
+
+**How it showed.** `a_command_begins_untraced_and_heeds_an_interrupt` failed when the suite was started in the background under `nohup`.
+
+**Cause.** A signal that is ignored or blocked stays so in every program that is started, and bash cannot undo that. So a script that ends a helper
+with such a signal behaved differently from one worker to the next.
+
+**Fix.** Before bubblewrap starts, every signal gets its default action, and none is blocked.
+
+**Test.** `a_command_heeds_the_signals_that_sluice_was_started_without`.
+
+**Cost.** None. The sandbox has a process group of its own, so a terminal's signals do not reach it.
+
+**Left.** Nothing is known.
