@@ -7,6 +7,6 @@ took 1.1 % of a core by itself. Only `--hang-timeout` would have ended the wait.
 
 **Fix.** The time of that thread is not counted.
 
-**Test.** `the_time_of_a_thread_that_only_watches_is_not_counted` in `worker`.
+**Test.** `the_time_of_a_thread_or_a_child_that_only_watches_is_not_counted` in `worker`.
 
 **Cost.** None.
