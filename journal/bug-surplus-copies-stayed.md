@@ -10,6 +10,9 @@ And a copy whose transfer was aborted just as it finished is not counted, rightl
 
 **Test.** The simulator's own checks. On 1c866030, seed 6952 of `mixed` and seed 8185 of `failing-reads` fail, and both pass with these changes. Later changes may move such runs to other seeds.
 
+**An independent check** found a bug in this fix by reading. A transfer of many blobs confirms them all at its end. If the first was committed with other copies while a slow disk synced the rest,
+it could be deleted as uncounted, and then be counted though it was gone. It now stays while any transfer is bringing it (`an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it`).
+
 **Cost.** None.
 
 **Left.** An uncounted copy waits for repair's next look, so until then the count can be too low.

@@ -78,6 +78,11 @@ impl Rig {
     /// Commits a data set of such a blob.
     fn upload(&mut self, name: &str) -> BlobId {
         let blob = self.store();
+        self.commit(name, blob);
+        blob
+    }
+
+    fn commit(&mut self, name: &str, blob: BlobId) {
         let hash = ContentHash::of(name.as_bytes());
         let block = Block { blob, hash, range: 0..9, holders: vec![] };
         let files = vec![DataFile::new(name.into(), 9, None, Location::Blocks(vec![block]))];
@@ -86,7 +91,6 @@ impl Rig {
         let change = Change::Add { dataset, owner, token, absences };
         self.meta.apply(&change);
         self.happen(Event::Applied(change));
-        blob
     }
 
     /// The same, on the side of a cut that then loses. A scheduler that is cloned while it runs gives
@@ -390,6 +394,38 @@ fn a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time() {
     assert!(!rig.sent.contains(&abort));
     rig.wait(130, Duration::from_secs(1));
     assert!(rig.sent.contains(&abort), "a disk that hangs is waited for without end");
+}
+
+/// A copy that is deleted before its transfer reports it as stored would be counted, though it is gone.
+#[test]
+fn an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it() {
+    let mut rig = Rig::new(None);
+    rig.join(OTHER, Vec::new());
+    let transfer = loop {
+        rig.wait(1, Duration::from_millis(100));
+        if let Some((_, FromLeader::Transfer(TransferOrder::Prepare(it)))) = rig.sent.last() {
+            break it.transfer;
+        }
+    };
+    for event in [TransferEvent::Ready, TransferEvent::Drained] {
+        rig.happen(Event::Received(OTHER, ToLeader::Transfer(transfer, event)));
+    }
+    // The first blob is synced, and is committed with other copies while the disk is at the second.
+    rig.happen(Event::Received(OTHER, ToLeader::Kept(PARTS[0])));
+    rig.wait(1, Duration::from_secs(1));
+    rig.join(SessionId(2), PARTS.into());
+    rig.commit("again", PARTS[0]);
+    rig.wait(6, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a copy that is about to be counted is deleted");
+    rig.happen(Event::Received(OTHER, ToLeader::Transfer(transfer, TransferEvent::Stored)));
+
+    rig.join(SessionId(3), Vec::new());
+    rig.happen(Event::Received(SessionId(3), ToLeader::Kept(PARTS[0])));
+    rig.wait(10, Duration::from_secs(1));
+    rig.join(SessionId(2), PARTS.into());
+    rig.wait(10, Duration::from_secs(1));
+    assert_eq!(rig.deleted(), [PARTS[0]]);
+    assert!(rig.sent.contains(&(SessionId(3), FromLeader::Delete(vec![PARTS[0]]))));
 }
 
 /// Its workers' joins take no time, and all fall short.

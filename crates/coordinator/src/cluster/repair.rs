@@ -147,7 +147,12 @@ impl Cluster {
                     && !self.replicas.pinned.contains(&blob)
                     && !self.landmarks.is_ambiguous(blob)
                 {
-                    let uncounted = self.replicas.long_unconfirmed(blob, now);
+                    let mut uncounted = self.replicas.long_unconfirmed(blob, now);
+                    // A transfer of many blobs confirms them all at its end, even one that is gone.
+                    if uncounted.iter().any(|worker| self.table.is_bringing(blob, *worker)) {
+                        uncounted.clear();
+                        self.repair.review_soon(now);
+                    }
                     for &holder in surplus.iter().chain(&uncounted) {
                         self.replicas.remove(blob, holder);
                         self.send(holder, FromLeader::Delete(vec![blob]));

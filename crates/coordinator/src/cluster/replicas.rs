@@ -321,7 +321,7 @@ impl Replicas {
         }
     }
 
-    /// The workers with a copy that was never counted, and that no transfer is about to confirm.
+    /// The workers with a copy that was never counted, unless another copy is being made.
     pub fn long_unconfirmed(&self, id: BlobId, now: Time) -> Vec<NodeId> {
         let Some(blob) = self.blobs.get(&id).filter(|_| !self.is_copying(id)) else {
             return Vec::new();

@@ -338,6 +338,13 @@ impl SlotTable {
         }
     }
 
+    /// Whether a transfer may yet report that this node has stored this blob.
+    pub fn is_bringing(&self, blob: sluice_protocol::BlobId, node: NodeId) -> bool {
+        self.transfers.values().any(|Transfer { batch, .. }| {
+            batch.route.to.node == node && batch.items.iter().any(|it| it.blob() == Some(blob))
+        })
+    }
+
     /// The last byte of a granted transfer has crossed the switch.
     fn drained(&mut self, now: Time, id: TransferId) {
         self.time_ports(id, Some(now));
