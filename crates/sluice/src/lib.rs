@@ -42,6 +42,9 @@ use std::process::ExitCode;
 
 /// Runs the command that this process was started with, knowing the jobs in `registry`.
 pub fn main(registry: Registry) -> ExitCode {
+    // If whoever started this process had it ignore this signal, no child could be waited for.
+    // SAFETY: this only restores the default action.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     let arguments: Vec<OsString> = std::env::args_os().collect();
     // A worker starts these by the dozen, so they do without the parser.
     if arguments.get(1).is_some_and(|word| word == sluice_worker::Config::EXECUTOR) {

@@ -175,7 +175,7 @@ fn a_command_gets_no_file_that_was_left_open_for_sluice() {
 
 #[test]
 fn a_command_heeds_the_signals_that_sluice_was_started_without() {
-    let scene = r#"start perl -MPOSIX -e '$SIG{$_} = q(IGNORE) for qw(HUP INT QUIT);
+    let scene = r#"start perl -MPOSIX -e '$SIG{$_} = q(IGNORE) for qw(HUP INT QUIT CHLD);
             sigprocmask SIG_BLOCK, POSIX::SigSet->new(SIGUSR1); exec @ARGV'
         tell 'for it in HUP INT QUIT USR1; do perl -e "kill $it => \$\$; print q($it)"; done; echo whole'
         finish"#;
