@@ -28,3 +28,6 @@ go with it still count as its own. The limit on memory refuses no call, and need
 several allocations that each fit, or a quota or strict overcommit refuses. A large `fallocate` is not held for a 32-bit program, before Linux 5.5, or in a container
 that holds calls itself. The kernel keeps no count of these refusals, so only following each write could see them, and that gave wrong answers of its own.
 Doubting every late look would repeat sound tries without end on a busy machine with a small disk.
+
+**A second independent attempt** found that the held `fallocate` survives a pause, leaves no process behind if Sluice is killed, and still runs where `seccomp` is forbidden or
+has another listener. It tried no old kernel. It found that these two fixes have brought [two lesser bugs](bug-guards-of-the-disk-harm-sound-stream-programs.md).
