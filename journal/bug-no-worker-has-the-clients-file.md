@@ -9,7 +9,7 @@ The same happened if the only worker with the client's files was down, or had no
 status then asks its owner for those, and a waiting client hashes them, provided that it has the very files that were listed. The job commits only when
 all hashes are equal (`coordinator/src/job/input/originals.rs` and `client/src/originals.rs`). A worker that comes meanwhile with the client's files is made the referee, and no client is needed.
 
-The job fails if a hash differs, ten seconds after a client has said that it lacks a file unless another is at work, or after `--input-timeout` without any client. Nothing
+The job fails if a hash differs, if its owner's client has been saying for ten seconds that it lacks a file and no other is at work, or after `--input-timeout` without any client. Nothing
 of this is stored. A new leader asks again, and the client remembers its hashes.
 
 **Test.** In `own_copies`: `a_file_that_all_workers_have_in_place_of_the_clients_is_not_counted`, and for sound use
@@ -20,4 +20,9 @@ are on a network mount, that read takes no slot. Such a job also needs its clien
 `--input-timeout` of the end of mapping, and the status says so. That holds too for a mount that numbers inodes differently on each machine, for a file
 whose `ctime` has moved while its job was queued, and for a client of an earlier build of version 5, which does not answer. A data set has neither cost. Version 5 has one more request, and one more field in a status.
 
-**Left.** A client of version 4 does not say which file it has listed, so its jobs are held only to the referee's files.
+**Left.** A client of version 4 does not say which file it has listed, so its jobs are held only to the referee's files. It cannot hash them either, so the only fix would be to
+refuse all of its jobs on shared files. `a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients` is expected to fail. So is
+`a_job_of_equal_copies_commits_without_its_client`, since only the client can tell that job from one whose copies differ from the client's.
+
+An independent attempt to break this used 600 files, and a client that was killed and started again, one that was paused, the Python client, and another analyst's. It found only that
+[a wait on another machine failed the job](bug-wait-elsewhere-fails-the-job.md).

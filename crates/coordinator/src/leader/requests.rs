@@ -212,10 +212,13 @@ impl Leader {
                 self.render_ahead.begin(&self.cluster, job, format);
                 Reply::Done
             }
-            Request::Hashed((job, files)) => {
+            Request::Hashed((job, mut files)) => {
                 if !self.may_hash(caller, job) {
                     return Err(Refusal::invalid("only a job's owner can vouch for its input"));
                 }
+                // An operator who watches from elsewhere must not end the job while its owner is away.
+                let is_owner = meta.owner(&Resource::Job(job)) == Some(&caller.user);
+                files.retain(|(_, found)| is_owner || *found != OwnFile::Lacking);
                 self.jobs.with(&mut self.cluster, job, |job, cluster| job.hashed(cluster, files));
                 Reply::Done
             }

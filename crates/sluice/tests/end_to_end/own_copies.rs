@@ -2,6 +2,8 @@
 
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
+use sluice_client::{Client, Contact};
+use sluice_protocol::{Input, JobSpec, Program};
 
 /// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined.
 const START_OTHERS: &str = r#"
@@ -236,4 +238,57 @@ fn a_worker_that_comes_late_with_the_clients_files_vouches_in_its_place() {
         sluice fetch 1 -o out"#
     ));
     assert_eq!(sandbox.parts("out"), b"old\t100000\n");
+}
+
+#[test]
+fn an_operator_who_waits_on_another_machine_does_not_fail_the_job() {
+    let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "old\n") else { return };
+    sandbox.shell(&format!("{client} client submit --user ada wordcount data/*.txt"));
+    until("the client is asked", || !sandbox.status(1).to_hash.is_empty());
+    sandbox.shell(&format!(
+        "{client} timeout 13 sluice wait --user bob 1 || true; client wait --user ada 1 -o out"
+    ));
+    assert_eq!(sandbox.parts("out"), b"old\t40\n");
+}
+
+#[test]
+fn a_wait_on_another_machine_that_is_interrupted_does_not_fail_the_job() {
+    let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "old\n") else { return };
+    sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
+    until("the client is asked", || !sandbox.status(1).to_hash.is_empty());
+    sandbox.shell(&format!(
+        "{client} timeout 2 sluice wait 1 || true; sleep 11; client wait 1 -o out"
+    ));
+    assert_eq!(sandbox.parts("out"), b"old\t40\n");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[tokio::test]
+#[should_panic = "another file is counted"]
+async fn a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.shell("echo listed >text; echo others >other; touch -r text other");
+    let mut inputs = sluice_client::inputs(&[sandbox.path("text")]).unwrap();
+    let Input::File(file) = &mut inputs[0] else { unreachable!() };
+    file.ids.clear(); // Version 4 has no such field.
+    sandbox.shell("mv other text");
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), inputs);
+    Client::new(&contact).unwrap().submit(&spec).await.unwrap();
+    let said = sandbox.shell("sluice wait 1 -o out >&2 && cat out/part-* || true");
+    assert!(!said.contains("others"), "another file is counted");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it needs its client"]
+fn a_job_of_equal_copies_commits_without_its_client() {
+    let scene = client_with_own_files("--schedulers 1", "old\n");
+    let (sandbox, client) = scene.expect("without bubblewrap, take it that it needs its client");
+    sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
+    until("it is committed", || {
+        let status = sandbox.status(1);
+        assert!(status.to_hash.is_empty(), "it needs its client");
+        status.output.is_some()
+    });
 }

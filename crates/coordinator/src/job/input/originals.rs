@@ -11,6 +11,7 @@ use std::time::Duration;
 const MAX_ASKED: usize = 256;
 /// A client that lacks the originals may be waiting beside one that has them.
 const PATIENCE_ONCE_LACKING: Duration = Duration::from_secs(10);
+const ADVICE: &str = "use `sluice run`, or `sluice wait` where the job is submitted, or a data set";
 
 #[derive(Default)]
 pub(super) struct Originals {
@@ -19,8 +20,6 @@ pub(super) struct Originals {
     asked: Vec<u32>,
     /// When those were first asked for, or a client last said that it has them.
     last_news: Time,
-    /// A file that a client has said it lacks since.
-    lacking: Option<u32>,
 }
 
 impl MapStage {
@@ -59,22 +58,14 @@ impl MapStage {
             }
         }
         let Some(&first) = asked.first() else { return true };
-        let Originals { last_news, lacking, .. } = &mut self.originals;
         if !was_asking {
-            (*last_news, *lacking) = (cx.now(), None);
+            self.originals.last_news = cx.now();
         }
-        let (silence, name) =
-            (cx.now() - *last_news, &self.locality.file(lacking.unwrap_or(first)).name);
-        let advice = "use `sluice run`, or `sluice wait` where the job is submitted, or a data set";
-        if lacking.is_some() && silence > PATIENCE_ONCE_LACKING {
-            cx.job.fail(format!(
-                "{name} has changed, or else neither a worker nor the waiting client has the file \
-                 that was submitted; {advice}"
-            ));
-        } else if silence > cx.cluster.settings().input_timeout {
+        if cx.now() - self.originals.last_news > cx.cluster.settings().input_timeout {
+            let name = &self.locality.file(first).name;
             cx.job.fail(format!(
                 "the workers have other copies of {name} than the one that was submitted, and no \
-                 client has come to compare them; {advice}"
+                 client has come to compare them; {ADVICE}"
             ));
         }
         self.originals.asked = asked;
@@ -93,18 +84,26 @@ impl MapStage {
         open.map(|&file| (file, self.locality.file(file).clone())).collect()
     }
 
-    /// Takes a client's word for the files that were asked for.
+    /// Takes a client's word for the files that were asked for. One that lacks some fails the job only if it
+    /// stays, so that a `wait` on the wrong machine can be interrupted.
     pub fn hashed(&mut self, cx: &mut Context, files: Vec<(u32, OwnFile)>) {
-        let Originals { hashes, asked, last_news, lacking } = &mut self.originals;
+        let (Originals { hashes, asked, last_news }, mut lacking) = (&mut self.originals, None);
         for (file, found) in files.into_iter().filter(|it| asked.binary_search(&it.0).is_ok()) {
             match found {
-                OwnFile::Lacking => *lacking = Some(file),
-                _ => (*last_news, *lacking) = (cx.now(), None),
+                OwnFile::Lacking => lacking = Some(file),
+                _ => *last_news = cx.now(),
             }
             if let OwnFile::Hashed(hash) = found {
                 hashes.insert(file, hash);
                 self.comparison.look_at = cx.now();
             }
+        }
+        if let Some(file) = lacking.filter(|_| cx.now() - *last_news > PATIENCE_ONCE_LACKING) {
+            let name = &self.locality.file(file).name;
+            cx.job.fail(format!(
+                "{name} has changed, or else neither a worker nor the waiting client has the file \
+                 that was submitted; {ADVICE}"
+            ));
         }
     }
 }
