@@ -5,13 +5,22 @@ use sluice::local_cluster::Signal;
 use sluice_client::{Client, Contact};
 use sluice_protocol::{Input, JobSpec, Program};
 
-/// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined.
+/// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined. One that finds
+/// its folder still held by a killed predecessor is started again.
 const START_OTHERS: &str = r#"
     trap 'kill $(jobs -p)' EXIT
-    for worker in 2 3; do
+    start_worker() {
         bwrap --die-with-parent --dev-bind / / --bind own "$PWD/data" --chdir "$PWD/cluster" \
             sluice worker --config worker-$worker.toml >worker-$worker.log 2>&1 &
-        until grep -qs 'in session' worker-$worker.log; do sleep 0.05; done
+    }
+    for worker in 2 3; do
+        start_worker
+        until grep -qs 'in session' worker-$worker.log; do
+            if grep -qs 'another worker is using it' worker-$worker.log; then
+                wait $! || :; rm worker-$worker.log; start_worker
+            fi
+            sleep 0.05
+        done
     done"#;
 
 /// A cluster of which only the first worker is up, and `data/text`.
