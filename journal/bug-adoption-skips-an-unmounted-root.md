@@ -17,7 +17,7 @@ system below it had files. One whose file system is gone, together with that fil
 An independent attempt to break the fix found that one stray file hid a mount point that `/etc/fstab` names, if nothing had been listed there before. A mount point that
 is named must now be mounted, whatever it holds (`a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed`), so a stale line there makes its worker absent.
 One that was only seen mounted was still believed once it had gained a file, because that was also how a disk was given up. Now it too must be mounted,
-whatever it holds. A disk is given up by removing the folder, by moving a listed file to the same path, or by an empty file `.sluice-not-mounted`
+whatever it holds. A disk is given up by removing the folder, or by an empty file `.sluice-not-mounted`
 (`a_file_does_not_hide_a_mount_point_that_was_only_seen`).
 
 A second look at the argument below found it sound, but its premise too wide. A worker that started before its disk was mounted, and listed nothing while it was,
@@ -34,7 +34,7 @@ one that an earlier build listed and that is emptied before its next listing. Th
 missing. A worker now stores when it found each point mounted, and a mark counts only if it is later (`a_disk_that_was_given_up_and_mounted_again_is_missed_again`). And a
 snapshot that had once been mounted under `.snapshot` blocked every adoption above it, though a listing passes over hidden folders
 (`a_snapshot_that_was_mounted_in_a_hidden_folder_is_not_missed`). By reading, the list also grew without end on a machine that starts containers under a root. Once over 1,000 points
-are not mounted, those that no longer exist are now forgotten; that has no test. A mount over an older copy of the same files is still taken for a move when it goes missing.
+are not mounted, those that no longer exist are now forgotten; that has no test. [A third attempt](bug-older-copy-under-a-mount.md) found three more ways in.
 
 **Left.** No adoption can refuse a mount point that nothing on its machine names and that was never seen mounted. Take two clusters. In one, a
 worker has an empty folder because it has no input tonight. In the other, someone means to mount a disk on that folder by hand, and has not. Every file

@@ -97,8 +97,10 @@ impl Listing {
             let top = find(host, folder)?;
             let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
             // A mount may come or go during the walk.
-            let (before, files) = (doubt(), top.as_ref().map(|top| walk(host, folder, top)));
-            let why = before.or_else(doubt);
+            let (before, mut linked) = (doubt(), Vec::new());
+            let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked));
+            let why =
+                before.or_else(doubt).or_else(|| worker.mounts.doubt_links(host, folder, &linked));
             let is_doubted = why.is_some();
             if let Some(why) = why {
                 warning.send(ToLeader::Unmounted((number, why)));
@@ -206,8 +208,14 @@ fn hash_ends(file: &File, bytes: u64) -> std::io::Result<ContentHash> {
     Ok(ContentHash::of(&ends))
 }
 
-/// The files below `folder`, which is at `top`. They are not yet hashed.
-fn walk(host: &Host, folder: &str, top: &Path) -> Result<Vec<FoundFile>> {
+/// The files below `folder`, which is at `top`. They are not yet hashed. The places to which links
+/// have led are added to `linked`.
+fn walk(
+    host: &Host,
+    folder: &str,
+    top: &Path,
+    linked: &mut Vec<PathBuf>,
+) -> Result<Vec<FoundFile>> {
     let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) = host.open(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
@@ -222,10 +230,14 @@ fn walk(host: &Host, folder: &str, top: &Path) -> Result<Vec<FoundFile>> {
                 )));
             } else if name.as_bytes().starts_with(b".") || host.is_private(&path) {
                 continue;
-            } else if host.open(&path, OFlags::PATH | OFlags::DIRECTORY).is_ok() {
+            } else if let Ok((real, _)) = host.open(&path, OFlags::PATH | OFlags::DIRECTORY) {
+                linked.extend((real != path).then_some(real));
                 folders.push(below);
             } else if !is_index(&path) {
-                found.push(describe(host, &path, &below)?);
+                let file = describe(host, &path, &below)?;
+                let real = Path::new(&file.file.path);
+                linked.extend((real != path).then(|| real.into()));
+                found.push(file);
             }
         }
     }

@@ -29,7 +29,7 @@ const GIVEN_UP: &str = ".sluice-not-mounted";
 pub struct Mounts {
     /// The roots that this process has seen to be mount points.
     roots: Mutex<BTreeSet<PathBuf>>,
-    /// The mount points under the roots, at the last look.
+    /// The mount points of and under the roots, at the last look.
     present: Mutex<BTreeSet<PathBuf>>,
     memory: Mutex<Memory>,
     store: Store,
@@ -38,7 +38,7 @@ pub struct Mounts {
 /// What outlives the process, since it is at a restart that mounts go missing.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Memory {
-    /// The mount points that have been seen under the roots.
+    /// The mount points of and under the roots that have been seen.
     points: BTreeSet<PathBuf>,
     /// The folders in or below which files were listed, as they were at the last such listing.
     folders: BTreeMap<PathBuf, Listed>,
@@ -117,7 +117,7 @@ impl Mounts {
     pub fn look(&self, host: &Host) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let now = (now.as_secs() as i64, i64::from(now.subsec_nanos()));
-        let points = under_roots(host, &mounted());
+        let points = of_roots(host, &mounted());
         let mut gone = &lock(&self.memory).points - &points;
         let are_too_many = gone.len() > MAX_POINTS;
         gone.retain(|point| are_too_many && !point.exists());
@@ -223,6 +223,15 @@ impl Mounts {
             .find_map(|folder| memory.doubt(folder, known(), &mounted))
     }
 
+    /// Why a listing of `folder` may lack files, if it has followed links to the `linked` folders or files.
+    pub fn doubt_links(&self, host: &Host, folder: &str, linked: &[PathBuf]) -> Option<String> {
+        let (seen, wanted) = (lock(&self.memory).points.clone(), wanted_points(Path::new("/etc")));
+        let absent = unmounted(seen.union(&wanted), &mounted());
+        let is_near =
+            |to: &&PathBuf| absent.iter().any(|it| it.starts_with(to) || to.starts_with(it));
+        linked.iter().filter(is_near).find_map(|to| self.doubt(host, folder, Some(to), &[]))
+    }
+
     /// Turns the refusal of a shared file into an outage, if the storage that should have it is not
     /// there. The job's client has seen the file, so an empty folder on the way to it is no
     /// sign of a wrong path: it may be a mount point that nothing has told of.
@@ -259,13 +268,12 @@ impl Memory {
     }
 
     /// Whether the disk that was mounted at `point` is not to come back: someone has said so since it was
-    /// last mounted, or has moved a file that was listed on it to the same path.
+    /// last mounted. Files of the same names prove nothing, since they may be an older or a partial copy.
     fn is_given_up(&self, point: &Path) -> bool {
         let is_current = |mark: fs::Metadata| {
             self.mounted_at.get(point).is_none_or(|at| (mark.ctime(), mark.ctime_nsec()) > *at)
         };
         point.join(GIVEN_UP).metadata().is_ok_and(is_current)
-            || self.folders.values().any(|it| it.point == point && it.file.exists())
     }
 
     /// Why a folder may lack files, if some of the `known` ones are in or below it.
@@ -314,10 +322,12 @@ fn mounted() -> BTreeSet<PathBuf> {
     points(Path::new("/proc/self/mounts"))
 }
 
-fn under_roots(host: &Host, points: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+/// Those of the `points` whose file systems have a root, or a folder under one.
+fn of_roots(host: &Host, points: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
     let roots = host.roots.iter().filter(|it| !sluice_storage::is_s3(it));
     let roots = Vec::from_iter(roots.map(|it| real_path(it)));
-    points.iter().filter(|it| roots.iter().any(|root| it.starts_with(root))).cloned().collect()
+    let under = points.iter().filter(|it| roots.iter().any(|root| it.starts_with(root)));
+    under.chain(roots.iter().filter_map(|root| point_of(root, points))).cloned().collect()
 }
 
 /// Where the file system that has a folder is mounted.

@@ -208,7 +208,7 @@ fn with_a_mount(sandbox: &Sandbox, script: &str) {
 fn with_a_mount_on(sandbox: &Sandbox, point: &str, script: &str) {
     sandbox.shell(&format!(
         r#"trap 'kill $(jobs -p)' EXIT; mkdir -p disk
-        bwrap --die-with-parent --dev-bind / / --bind disk "$PWD/root-3/{point}" --chdir "$PWD/cluster" \
+        bwrap --die-with-parent --dev-bind / / --bind disk "$(realpath root-3/{point})" --chdir "$PWD/cluster" \
             sluice worker --config worker-3.toml >mounted.log 2>&1 &
         until grep -qs 'in session' mounted.log; do sleep 0.05; done; {script}"#
     ));
@@ -241,7 +241,54 @@ fn a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it() {
     (0..2).for_each(|_| _ = sandbox.fails("data adopt reads reads", "no longer mounted"));
     // The disk is given up, and its files are moved.
     sandbox.shell("cp disk/old root-3/reads");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
+    sandbox.shell("touch root-3/reads/.sluice-not-mounted");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 2);
+}
+
+#[test]
+fn an_older_copy_under_a_mount_does_not_pass_for_the_disk() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[3], "a", "old");
+    sandbox.write("disk/a", "new");
+    sandbox.write("disk/b", "more");
+    // The listing that has `a` alone makes that the file by which the disk is known.
+    with_a_mount(&sandbox, "mv disk/b b; sluice data adopt before reads; mv b disk");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
+}
+
+#[test]
+fn a_mount_above_a_root_is_remembered() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[3], "a", "old");
+    sandbox.write("disk/root/reads/a", "new");
+    sandbox.shell("mkdir above; mv root-3 above/root; ln -s above/root root-3");
+    with_a_mount_on(&sandbox, "..", "sluice data adopt before reads");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
+    sandbox.shell("touch above/.sluice-not-mounted");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+}
+
+#[test]
+fn a_mount_is_missed_by_an_adoption_that_follows_a_link_to_it() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[3], "a", "a");
+    sandbox.shell("cd root-3/reads; mkdir .disk; ln -s .disk more");
+    with_a_mount_on(&sandbox, "reads/.disk", "true");
+    sandbox.fails("data adopt reads reads", "nothing is mounted there");
+    sandbox.shell("cd root-3/reads; echo old >.disk/b; ln -sfn .disk/b more");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
+    sandbox.shell("rm root-3/reads/more");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
 }
 
 #[test]
