@@ -27,6 +27,9 @@ accepted and one of 400 kB is not, so `no_number_of_analysts_can_shut_out_a_smal
 of admission can end that. The room is finite and the leader does not know how many credentials there are. Each newcomer's small job must be accepted, and may not be
 thrown away, so enough newcomers fill any room. An analyst with more than 4 MiB of outputs must remove some to use the reserve, and there is none for new data sets.
 
+A second reader took the steps for a trade that is worth it. They protect jobs under 512 KiB from more analysts than before, and those between that and 4 MiB from fewer. The passing test now has the
+workload that had been expected to fail, with greedier analysts, so it is stricter. No test covers the range that lost.
+
 An independent attempt to break the fix had an operator take all the room while an analyst's adoption waited for its listing. The adoption
 failed with the reason, both could still remove data sets, and she was served again 10 s later
 (`an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back`).

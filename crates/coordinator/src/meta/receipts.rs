@@ -413,3 +413,18 @@ fn spent_tokens_are_stored_and_refused_and_bounded() {
     add(&mut ledger, 6, MAX_LEDGER_WEIGHT);
     assert_eq!(ledger.totals.spent["e"].len(), MAX_SPENT);
 }
+
+/// This is expected to fail: see the README's known issues.
+#[cfg(test)]
+#[test]
+#[should_panic = "a late try is taken for a new request"]
+fn a_late_try_of_a_command_is_refused_however_many_tokens_its_user_has_spent() {
+    let mut ledger = Ledger::default();
+    let last = MAX_SPENT as u64;
+    for token in 0..=last {
+        ledger.add("e", token, MAX_LEDGER_WEIGHT + 1, |it| Some(ContentId(*it)));
+    }
+    let is_refused = |token| ledger.check_new("e", ContentId(token), true, "").is_err();
+    assert!(is_refused(last - 1));
+    assert!(is_refused(last), "a late try is taken for a new request");
+}
