@@ -13,6 +13,8 @@ job wants lies outside the chunks. It then counts by the chunks as before, so th
 **Cost.** A worker with a copy of its own, or a mount that numbers inodes differently, gains nothing from an index. Nothing changes for the others.
 
 **Left.** That look guesses where a split's first record begins, and nothing confirms the guess. So it can miss a read of a file that both differs and misleads the guess.
+`known-issues/misled-check-of-an-index` shows that with a file that is replaced just after the proof. When the workers had such a file in place of the client's, it passed this look,
+but [the client's hash](bug-no-worker-has-the-clients-file.md) failed the job.
 
 An independent attempt to break this gave the workers equal copies of BAM files with spliced, clipped and unmapped reads, under a `.bai` and a `.csi`, with four sets of regions and
 two sizes of split. None was refused, and all gave one machine's output.
