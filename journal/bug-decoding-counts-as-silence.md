@@ -18,3 +18,6 @@ leader long. The test encodes its requests first, and fails at any hang-up.
 An independent attempt to break this found the test as strict as it first was, but saw it fail in about one run of thirty on two busy cores. A message that is being decoded also keeps its thread from
 the other sessions there, the workers' among them, and that still counted as their silence. Time in which an analyst's message has been decoded for over half a second now counts toward no session's timeout.
 A dead node is missed later by that time alone, and the holding of slots still goes by when a node was really heard. The test then passed 144 such runs of 144.
+
+A second reader found that this had no bound. Analysts are paced by the length of their messages, so on a slow machine several could keep one being decoded at all times, and a dead worker
+would never be missed. At most 12 s of a silence are now excused. `a_dead_worker_is_missed_even_if_messages_are_decoded_without_a_break` shows it on the leader alone. It was not tried with real processes.

@@ -446,6 +446,8 @@ pub const DEPARTURES_LAST: Duration = Duration::from_secs(24 * 3600);
 
 /// How long after an election the workers are given to come and say what they hold.
 pub const SETTLE: Duration = Duration::from_secs(2);
+/// At most so much of a node's silence is put down to the decoding of others' messages.
+pub const MAX_EXCUSED: Duration = Duration::from_secs(12);
 /// A worker that is running calls a leader again within this time, however long there has been none.
 pub const REJOIN_TIME: Duration = Duration::from_secs(4);
 /// If the last leader was only paused, its workers return late and all at once. That wave is taken

@@ -336,7 +336,8 @@ impl Cluster {
 
     pub fn excuse_silence(&mut self, now: Time, span: std::time::Duration) {
         for state in self.sessions.values_mut() {
-            state.excused = now.min(state.silent_since() + span);
+            state.excused =
+                now.min(state.silent_since() + span).min(state.last_heard + MAX_EXCUSED);
         }
     }
 

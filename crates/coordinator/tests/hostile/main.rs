@@ -11,6 +11,7 @@ mod privacy;
 mod repeats;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod slow_messages;
 
 use rig::hello;
 use sluice_coordinator::{Command, Event, Leader, SessionId, Settings};
