@@ -17,9 +17,8 @@ worker that it has refused for its name until that one is let in or has been sil
 copied again. A retired worker holds adoptions up again if the other copies of a file that it had are deleted while the catalog still lists
 that file. The refusal names the worker and says what to do.
 
-**Left.** A drained worker that is down is not named, even if new files were put on it, or if a restore has undone its `undrain`.
+**Left.** A drained worker that is down is not named, even if new files were put on it, or if a rollback has undone its `undrain`.
 `sluice nodes` shows it as drained. A namesake that has yet to call the present leader is a worker that nobody has told it of.
 
 An independent attempt to break this changed the leader and restored a backup, both with a worker that was only draining and with one that was retired. The first held adoptions up
-each time, and the second did not until the other copies of its files were deleted. The undone `undrain` still shows, as `known-issues/restore-retires-a-worker-again`. Only the lost log and the absent
-worker could know of it, so the restored leader sees just what it sees if the worker is retired.
+each time, and the second did not until the other copies of its files were deleted. It also showed [the undone `undrain`](bug-restore-retires-a-worker-again.md).

@@ -59,3 +59,5 @@ form ranges, which the rules for garbage rest on. That was not built either.
 
 The hash of one entry also misses logs of one term that differ earlier but agree in that entry. The independent attempt tried it on sound clusters of three and five, through
 compactions, a scheduler that was 560 changes behind, and kills of the leader. No scheduler stopped, no landmark was taken for unknown, and all removed blobs were deleted.
+
+A second reader of the fix for two blobs with one id found the renamed test as strict as before, and no place where an ambiguous id stops a repair or a purge.

@@ -91,3 +91,52 @@ fn a_few_workers_that_may_have_missed_a_revocation_do_not_end_the_wait() {
     assert!(is_served(&mut leader, now, Role::Operator, drain()));
     assert!(is_served(&mut leader, now, Role::Client, Request::Datasets));
 }
+
+/// A cluster has retired a worker, and is then restored or only restarted. Returns whether an adoption
+/// waits for that worker, after a further restart and these changes.
+fn misses_a_retired_worker(is_restored: bool, later: &[Change]) -> bool {
+    let mut backup = MetaState::default();
+    backup.apply(&Change::Found(1));
+    ["w", "old"].iter().for_each(|&name| backup.apply(&Change::RegisterWorker(name.into())));
+    backup.apply(&Change::Configure(Setting::Drain("old".into(), true)));
+    let mut meta = if is_restored { MetaState::default() } else { backup.clone() };
+    for term in 1..=2 {
+        while let Some(step) = meta.next_step_to_serve(term, term, Some(&backup), &mut rand::rng())
+        {
+            meta.apply(&step);
+        }
+    }
+    later.iter().for_each(|change| meta.apply(change));
+    let (settings, policies, seed, mut now) = Default::default();
+    let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
+    let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
+    let inventory = Some(Inventory::default());
+    happen(leader, now, Event::Opened(worker, hello("w", "w", inventory), Role::Worker));
+    for _ in 0..30 {
+        now = now + Duration::from_secs(1);
+        let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        happen(leader, now, Event::Received(worker, heartbeat));
+        happen(leader, now, Event::Tick);
+    }
+    happen(leader, now, Event::Opened(operator, hello("root", "desk", None), Role::Operator));
+    let (name, folder, (token, options, edit)) = ("a".into(), "/a".into(), Default::default());
+    let adopt = ToLeader::Request(1, Request::Adopt { name, token, folder, options, edit });
+    let mut commands = happen(leader, now, Event::Received(operator, adopt));
+    commands.extend(happen(leader, now, Event::Tick));
+    let verdict = commands.iter().find_map(|command| match command {
+        Command::Send(_, FromLeader::List(..)) => Some(false),
+        Command::Send(_, FromLeader::Reply(1, Err(it))) if it.reason.contains("(old)") => {
+            Some(true)
+        }
+        _ => None,
+    });
+    verdict.expect("the adoption neither began nor named the worker")
+}
+
+#[test]
+fn a_retirement_in_a_backup_is_not_believed_until_the_worker_is_drained_again() {
+    assert!(!misses_a_retired_worker(false, &[]));
+    assert!(misses_a_retired_worker(true, &[]), "it may have been undrained since the backup");
+    let drain = Change::Configure(Setting::Drain("old".into(), true));
+    assert!(!misses_a_retired_worker(true, &[drain]));
+}

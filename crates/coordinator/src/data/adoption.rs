@@ -495,12 +495,17 @@ fn is_up(cluster: &Cluster, worker: &str) -> bool {
 
 /// The workers that are not present, of those that have ever joined or are expected. One that is
 /// drained and down is retired, and so is not among the expected ones either. One that is only
-/// draining is not. A worker that is refused for having another's name has files too.
+/// draining is not, nor one that has not been drained again since a restore. A worker that is refused
+/// for having another's name has files too.
 pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Absent {
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
-    let is_retired = |id: NodeId| !workers[id].up && cluster.is_drained_of_data(id);
+    let is_retired = |id: NodeId| {
+        !workers[id].up
+            && !meta.workers.is_doubted(&workers[id].name)
+            && cluster.is_drained_of_data(id)
+    };
     names.retain(|name| is_present(cluster, name) || !workers.find(name).is_some_and(is_retired));
     let never_joined = settings.expect_workers.saturating_sub(names.len() as u32);
     let down = names.into_iter().filter(|name| !is_present(cluster, name)).cloned();
@@ -520,8 +525,8 @@ pub(super) fn name_absent(Absent { down, unmounted, never_joined }: Absent) -> O
 fn would_leave_out(who: &str) -> Refusal {
     let reason = format!(
         "files would be left out if only absent workers have them ({who}); name the files that you \
-         expect, start those workers, or give --allow-absent. If one is gone for good, drain it, \
-         drop the files that only it had, and lower --expect-workers"
+         expect, start those workers, or give --allow-absent. If one is gone for good, drain it \
+         (again, after a restore), drop the files that only it had, and lower --expect-workers"
     );
     Refusal::unavailable(reason, SESSION_TIMEOUT)
 }

@@ -3,17 +3,20 @@
 //! A worker is gone once it has left and nothing that it sent or received can still be crossing the
 //! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
 //! only for the others.
+//!
+//! A worker is *doubted* if all that says it is draining is a backup, since an `undrain` may have followed.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// It is stored as a list of all names, followed by those that are gone once more. Earlier builds
-/// stored only the first part, and read the whole as a set.
+/// It is stored as a list of all names, followed by those that are gone once more, and those that are
+/// doubted twice more. Earlier builds stored only the first part, and read the whole as a set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<String>", into = "Vec<String>")]
 pub(crate) struct KnownWorkers {
     all: BTreeSet<String>,
     gone: BTreeSet<String>,
+    doubted: BTreeSet<String>,
 }
 
 impl KnownWorkers {
@@ -28,6 +31,18 @@ impl KnownWorkers {
 
     pub fn is_gone(&self, name: &str) -> bool {
         self.gone.contains(name)
+    }
+
+    pub(super) fn doubt(&mut self, names: &BTreeSet<String>) {
+        self.doubted = &self.all & names;
+    }
+
+    pub(super) fn end_doubt(&mut self, name: &str) {
+        self.doubted.remove(name);
+    }
+
+    pub fn is_doubted(&self, name: &str) -> bool {
+        self.doubted.contains(name)
     }
 
     /// Those that may be in a transfer.
@@ -48,15 +63,16 @@ impl From<Vec<String>> for KnownWorkers {
     fn from(names: Vec<String>) -> KnownWorkers {
         let mut workers = KnownWorkers::default();
         for name in names {
-            workers.gone.extend(workers.all.replace(name));
+            let twice = workers.all.replace(name).and_then(|name| workers.gone.replace(name));
+            workers.doubted.extend(twice.and_then(|name| workers.gone.take(&name)));
         }
         workers
     }
 }
 
 impl From<KnownWorkers> for Vec<String> {
-    fn from(KnownWorkers { all, gone }: KnownWorkers) -> Vec<String> {
-        all.into_iter().chain(gone).collect()
+    fn from(KnownWorkers { all, gone, doubted }: KnownWorkers) -> Vec<String> {
+        all.into_iter().chain(gone).chain(doubted.clone()).chain(doubted).collect()
     }
 }
 
@@ -66,11 +82,12 @@ mod tests {
 
     #[test]
     fn it_is_stored_so_that_a_plain_set_reads_it_and_is_read_by_it() {
-        let names = BTreeSet::from(["a", "b", "c"].map(String::from));
+        let names = BTreeSet::from(["a", "b", "c", "d"].map(String::from));
         let stored = postcard::to_stdvec(&names).unwrap();
         let mut workers: KnownWorkers = postcard::from_bytes(&stored).unwrap();
         assert!(workers.not_gone().eq(&names));
-        workers.note_gone(&["b".into(), "unknown".into()]);
+        workers.note_gone(&["b".into(), "c".into(), "unknown".into()]);
+        workers.doubt(&["c", "d", "unknown"].map(String::from).into());
         let stored = postcard::to_stdvec(&workers).unwrap();
         assert_eq!(postcard::from_bytes(&stored), Ok(workers));
         assert_eq!(postcard::from_bytes(&stored), Ok(names));

@@ -402,6 +402,7 @@ impl MetaState {
                 let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
                 restored.restores.push(rng.random());
                 restored.note_restored();
+                restored.workers.doubt(&backup.draining);
                 Some(Change::Restore(Box::new(restored)))
             }
             // A new cluster has a new identity, so no earlier id can be taken for one of its own.
@@ -507,10 +508,13 @@ impl MetaState {
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
-            Change::Configure(Setting::Drain(worker, true)) => {
-                _ = self.draining.insert(worker.clone())
+            Change::Configure(Setting::Drain(worker, is_draining)) => {
+                self.workers.end_doubt(worker);
+                match is_draining {
+                    true => self.draining.insert(worker.clone()),
+                    false => self.draining.remove(worker),
+                };
             }
-            Change::Configure(Setting::Drain(worker, false)) => _ = self.draining.remove(worker),
         }
     }
 
