@@ -130,7 +130,18 @@ impl Authority {
 
     /// Every credential that this authority has issued, oldest first.
     pub fn issued(&self) -> io::Result<Vec<Credential>> {
-        let path = self.dir.join(RECORD_FILE);
+        Authority::issued_in(&self.dir)
+    }
+
+    /// The names of the `.pem` files that an authority has written into `dir`. Its key is not needed.
+    pub fn pem_files_in(dir: &Path) -> io::Result<Vec<String>> {
+        let file = |Credential { role, name, .. }| Identity { role, name }.label() + ".pem";
+        let issued = Authority::issued_in(dir)?.into_iter().map(file);
+        Ok(issued.chain([KEY_FILE, CERTIFICATE_FILE].map(String::from)).collect())
+    }
+
+    fn issued_in(dir: &Path) -> io::Result<Vec<Credential>> {
+        let path = dir.join(RECORD_FILE);
         let text = match fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
             text => text.map_err(|error| at(path.display(), error))?,

@@ -248,8 +248,12 @@ impl LocalCluster {
             };
             remove_own(&self.dir.join(&node.name), is_own)?;
         }
-        let is_issued = |name: &str| name.ends_with(".pem") || name == "issued.txt";
-        remove_own(&self.dir.join("credentials"), is_issued)?;
+        let credentials = self.dir.join("credentials");
+        // If their list cannot be read, they stay with it.
+        if let Ok(own) = sluice_wire::Authority::pem_files_in(&credentials) {
+            remove_own(&credentials, |name| own.iter().any(|it| it == name))?;
+            remove_own(&credentials, |name| name == "issued.txt")?;
+        }
         let of_nodes =
             self.nodes.iter().flat_map(|node| [".toml", ".log"].map(|end| node.name.clone() + end));
         let next_record = RECORD.replace(".json", ".next");
@@ -270,11 +274,11 @@ impl LocalCluster {
 
 /// Removes the entries of a folder that have our names, and then the folder unless it has others. A link
 /// to a folder is not ours.
-fn remove_own(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
+fn remove_own(folder: &Path, is_own: impl Fn(&str) -> bool) -> Result<()> {
     if folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
         for entry in folder.read_dir()? {
             let entry = entry?;
-            if entry.file_name().to_str().is_some_and(is_own) {
+            if entry.file_name().to_str().is_some_and(&is_own) {
                 remove(&entry.path())?;
             }
         }

@@ -72,6 +72,16 @@ fn down_spares_what_a_user_has_put_into_the_folders_of_nodes_and_credentials() {
 }
 
 #[test]
+fn down_deletes_only_the_credentials_that_its_authority_has_written() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let hers = ["mine.pem", "worker-9.pem"];
+    hers.iter().for_each(|it| sandbox.write(&format!("cluster/credentials/{it}"), "her key"));
+    sandbox.shell("mv cluster/credentials/authority.pem .");
+    sandbox.ok("cluster down --dir cluster");
+    assert_eq!(sandbox.names("cluster/credentials"), hers);
+}
+
+#[test]
 fn a_worker_removes_only_its_own_files_from_a_folder_that_it_has() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.signal("worker-1", Signal::KILL);
