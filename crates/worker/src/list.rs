@@ -180,6 +180,14 @@ impl Listing {
     ) -> Result<()> {
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
+        // A file that has only just been given its first bytes has a length by the second look.
+        let has_no_length = || file.metadata().is_ok_and(|now| now.len() == 0);
+        if metadata.len() == 0 && file.read_exact_at(&mut [0], 0).is_ok() && has_no_length() {
+            return Err(Failure::Fatal(format!(
+                "{}: its length is given as 0, but it has content; copy it, and adopt the copy",
+                path.display()
+            )));
+        }
         let stamp;
         (stamp, found.hash) = if self.options.is_lazy {
             (Stamp::of(&metadata), ContentHash::default())

@@ -230,3 +230,14 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
     sandbox.ok(&format!("{count} -o sets data:one data:two"));
     assert!(sandbox.vcf("sets") == sandbox.vcf("paths"));
 }
+
+#[test]
+fn a_file_whose_length_hides_its_content_is_not_adopted() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let folder = "/proc/sys/fs/inotify";
+    sandbox.fails(&format!("data adopt limits {folder}"), "it has content");
+    sandbox.fails(&format!("data adopt limits {folder} --trust-copies"), "it has content");
+    sandbox.fails(&format!("run wordcount -o out --adopt {folder} data:limits"), "it has content");
+    sandbox.write("reads/empty", "");
+    sandbox.ok(&format!("data adopt empty {}", sandbox.path("reads").display()));
+}

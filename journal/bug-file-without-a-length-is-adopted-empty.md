@@ -1,0 +1,14 @@
+# An adopted file that gives its length as 0 was counted as empty
+
+**How it showed.** After `data adopt limits /proc/sys/fs/inotify`, a job counted no word of those files, with status 0.
+
+**Cause.** Only the client [checked a length of 0](bug-file-without-a-length-is-stored-empty.md), and the workers list an adoption.
+
+**Fix.** A worker tries to read a byte of each file of length 0 that it is to adopt, also lazily or with `--trust-copies`. If it gets one, and the length is
+still 0, the listing fails and names the file.
+
+**Test.** `a_file_whose_length_hides_its_content_is_not_adopted`.
+
+**Cost.** One more read for each empty file.
+
+**Left.** A data set that an earlier build adopted keeps such files as empty ones. A length that is too small but not 0 is still believed.
