@@ -1,7 +1,11 @@
-//! Hashing a job's shared files, when no worker has the very ones that were submitted.
+//! Hashing a job's shared files, when no worker has the very ones that were submitted, or when they may
+//! have been uploaded into one of its data sets.
 
-use crate::LocalFile;
-use sluice_protocol::{ContentHasher, DataFile, FileId, HASH_CHUNK_BYTES, Location, OwnFile};
+use crate::error::{Error, Result};
+use crate::{Client, LocalFile};
+use sluice_protocol::{
+    ContentHasher, DataFile, FileId, HASH_CHUNK_BYTES, Input, Location, OwnFile, RefusalCode,
+};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
@@ -33,6 +37,60 @@ impl Originals {
             }
         }
         asked.iter().filter_map(|(number, _)| Some((*number, *found.get(number)?))).collect()
+    }
+}
+
+impl Client {
+    /// Refuses a shared file that was uploaded into one of these data sets, and only touched since. The
+    /// leader cannot tell that from a file that was written again, since it has no hash of it.
+    pub(crate) async fn refuse_touched_sources(&mut self, inputs: &[Input]) -> Result<()> {
+        let inode = |file: &DataFile| {
+            let id = file.ids.get(FileId::CLIENT).filter(|_| file.bytes > 0)?;
+            Some((file.bytes, id.inode, id.born_ns?))
+        };
+        let (mut shared, mut names) = (BTreeMap::new(), Vec::new());
+        for input in inputs {
+            match input {
+                Input::File(file) => shared.extend(inode(file).map(|inode| (inode, file))),
+                Input::Dataset(name) => names.push(name),
+            }
+        }
+        for name in names.into_iter().filter(|_| !shared.is_empty()) {
+            let dataset = match self.dataset(name).await {
+                // The submission will say so, unless it makes that data set.
+                Err(Error::Refused(refusal))
+                    if matches!(refusal.code, RefusalCode::NotFound | RefusalCode::Forbidden) =>
+                {
+                    continue;
+                }
+                answer => answer?.0,
+            };
+            for upload in dataset.files.iter() {
+                let Some(&file) = inode(upload).and_then(|it| shared.get(&it)) else { continue };
+                let as_of = upload.ids[FileId::CLIENT].uploaded_as_of();
+                // The leader knows a file that has not been touched.
+                if matches!(&file.location, Location::Shared(it) if it.modified_ns == as_of) {
+                    continue;
+                }
+                let wanted = Arc::<Found>::default();
+                let (listed, wanted_by) = (file.clone(), Arc::downgrade(&wanted));
+                let own = tokio::task::spawn_blocking(move || hash(&listed, &wanted_by)).await;
+                let why = match own {
+                    Ok(Some(OwnFile::Hashed(own)))
+                        if upload.hash.is_some_and(|it| it.id() != own) =>
+                    {
+                        continue;
+                    }
+                    Ok(Some(_)) => "is given twice",
+                    _ => "is changing or cannot be read, and may be given twice",
+                };
+                return Err(Error::Local(format!(
+                    "{} {why}, also as {} of data:{name}; leave one of them out",
+                    file.name, upload.name
+                )));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -39,6 +39,7 @@ impl Client {
     /// Submits a job as this command, which may [adopt](Proviso::Adopting) its input in the same step.
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
+        self.refuse_touched_sources(&spec.inputs).await?;
         let (spec, attached) = detach_options(spec)?;
         self.hold(&spec.program.on_demand);
         // The output cannot be fetched without its options, so they need as many copies.

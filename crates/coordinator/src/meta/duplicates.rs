@@ -34,6 +34,8 @@ enum Clue<'a> {
     Times(i64, i64),
     Name(&'a str),
     Version(Version),
+    /// An inode, when that was made, and what it held. A `touch` changes none of these.
+    Content(u64, i64, ContentHash),
 }
 
 /// A file in one state: its inode and time of writing, and when it was made or else its device.
@@ -73,7 +75,7 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
                         && match place.zip(*other_place) {
                             Some((one, another)) if one.is(another) => true,
                             Some(_) => matches!(clue, Clue::Path(_)) && are_copies(file, other),
-                            None if let Clue::Version(_) = clue => {
+                            None if let Clue::Version(_) | Clue::Content(..) = clue => {
                                 [file, other].iter().any(is_upload)
                             }
                             None => are_copies(file, other),
@@ -88,8 +90,10 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
                 }
             }
             for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
-                let most =
-                    if let Clue::Version(_) = clue { MAX_OF_ONE_VERSION } else { usize::MAX };
+                let most = match clue {
+                    Clue::Version(_) | Clue::Content(..) => MAX_OF_ONE_VERSION,
+                    _ => usize::MAX,
+                };
                 let all = seen.entry(clue).or_default();
                 all.extend((all.len() < most).then_some((named, place)));
             }
@@ -116,6 +120,11 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     };
     let source = data.ids.get(FileId::CLIENT).filter(|_| is_upload(&data));
     clues.extend(source.and_then(|id| version(id, id.uploaded_as_of())));
+    let content = |id: &FileId| {
+        let hash = data.hash.filter(|_| data.bytes > 0)?;
+        Some((Clue::Content(id.inode, id.born_ns?, hash), None))
+    };
+    clues.extend(source.and_then(content));
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
         let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
@@ -125,6 +134,7 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
         let all = place.paths().map(Clue::Path).chain(inode).chain(times);
         clues.extend(all.map(|clue| (clue, Some(place))));
         clues.extend(place.id.and_then(|id| version(id, file.modified_ns)));
+        clues.extend(place.id.and_then(content));
     }
     clues
 }
@@ -213,6 +223,23 @@ mod tests {
         assert!(!is_same(adopted("b", "/in/two", 7)));
         assert!(!is_same(with_id(link(), |id| id.born_ns = Some(2))), "the inode was used again");
         assert!(!is_same(DataFile { hash: Some(ContentHash::of(b"y")), ..file.clone() }));
+    }
+
+    #[test]
+    fn a_touched_source_is_its_upload_but_an_inode_that_was_used_again_is_not() {
+        let file = adopted("a", "/in/one", 7);
+        let is_its_upload = |born_ns, content: &[u8]| {
+            // The field `machine` has its time of writing, which is not that of the file.
+            let id = FileId { machine: 2, device: 1, inode: 7, born_ns, real_path: None };
+            let (hash, blocks) = (Some(ContentHash::of(content)), Location::Blocks(Vec::new()));
+            let ids = [(FileId::CLIENT.into(), id)].into();
+            let upload = DataFile { ids, ..DataFile::new("two".into(), 1, hash, blocks) };
+            check_distinct(vec![(Some("first"), &file), (Some("second"), &upload)]).is_err()
+        };
+        assert!(is_its_upload(Some(1), b"x"));
+        assert!(!is_its_upload(Some(1), b"y"));
+        assert!(!is_its_upload(Some(2), b"x"));
+        assert!(!is_its_upload(None, b"x"));
     }
 
     #[test]

@@ -62,6 +62,22 @@ fn an_upload_is_the_file_that_it_was_read_from_until_that_is_written_again() {
 }
 
 #[test]
+fn an_upload_is_still_the_file_that_it_was_read_from_after_a_touch() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("reads/run/one", "word");
+    sandbox.ok("data put uploaded reads/run/one");
+    sandbox.shell("touch -d 2001-01-01 reads/run/one; ln reads/run/one hard; cp -p hard copy");
+    sandbox.ok(&format!("data adopt adopted {}", sandbox.path("reads").display()));
+    for other in ["reads/run/one", "hard", "data:adopted"] {
+        sandbox.fails(&format!("run wordcount data:uploaded {other}"), "is given twice");
+    }
+    sandbox.ok("run wordcount -o out data:uploaded copy");
+    assert_eq!(sandbox.parts("out"), b"word\t2\n");
+    sandbox.ok("data add uploaded hard");
+    sandbox.fails("run wordcount data:uploaded", "also as hard of data:uploaded");
+}
+
+#[test]
 fn a_file_that_was_moved_or_restored_after_its_adoption_is_still_counted_once() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let at = |folder: &str| sandbox.path(folder).display().to_string();
