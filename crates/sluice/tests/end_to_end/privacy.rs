@@ -158,6 +158,8 @@ fn a_files_name_forges_no_line_of_the_log_and_commands_no_terminal() {
     assert!(run(&format!("{EVE} run wordcount '{path}'")).contains(NOT_SHARED));
     let logs = sandbox.shell("cat cluster/*.log");
     run(&format!("{EVE} data adopt --lazy lazy '{}'", sandbox.path("eve/x\nforged\n.").display()));
+    // A lazy adoption returns before the workers have said that they lack the folder.
+    sluice_testing::until("the list names the folder", || run("data ls").contains("forged"));
     let listed = run("data ls");
     assert!(listed.contains("forged"), "{listed}");
     for text in [logs, listed, run("jobs"), run("status 1"), run("report 1")] {
