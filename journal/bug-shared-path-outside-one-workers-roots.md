@@ -14,4 +14,9 @@ with the user, and a worker's own files, are refused as before.
 **Cost.** The refusal takes one more round of messages. It waits while a worker has only just left, or half of them are away, since those may be the ones that can read the file. Protocol 5 has one more
 kind of failure.
 
-**Left.** A worker that refuses one of a job's files pauses for all of them, so such a job is slower than it need be.
+**An independent attempt to break the fix** found that a path which no worker has, or a link to it, still fails at once. But input that was spread over the roots of different workers
+hardly moved. All workers take the next piece of one list, and each paused for up to 16 s whenever that was another's. With 500 files in two folders, a simulated job gave up after its
+half hour. A worker now passes over the folders in which it has met such a file, for as long as there is other input, and that job takes 18 to 34 s.
+`workers_with_different_roots_do_not_keep_pausing_at_each_others_files` shows it.
+
+**Left.** A worker still pauses once for each folder that is outside its roots, so a job over many such folders is slow. Nor does this help if a root, or a link, divides one folder's files between workers.

@@ -584,6 +584,28 @@ fn a_path_outside_the_roots_fails_a_job_at_once_unless_some_worker_has_it_under_
 }
 
 #[test]
+fn workers_with_different_roots_do_not_keep_pausing_at_each_others_files() {
+    const FOLDERS: [&str; 2] = ["/east/", "/west/"];
+    for seed in 0..4 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![4000; 500];
+        for node in 0..WORKERS {
+            world.worker(node).refuses = Some(Failure::OutsideRoots("outside".into()));
+            world.worker(node).refused_folder = Some(FOLDERS[usize::from(node == 0)]);
+        }
+        let client = world.submit("ada", 0);
+        let Request::Submit(spec) = &mut world.client_mut(client).script[0] else { unreachable!() };
+        for (index, input) in spec.inputs.iter_mut().enumerate() {
+            let Input::File(DataFile { location: Location::Shared(file), .. }) = input else {
+                unreachable!()
+            };
+            file.path = format!("{}{index}", FOLDERS[index % 2]);
+        }
+        world.commits_within(ms(120_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
 fn workers_that_are_back_before_their_mounts_do_not_make_a_new_job_fail() {
     for seed in 0..6 {
         let mut world = cluster(seed);

@@ -107,6 +107,8 @@ pub(crate) struct Worker {
     pub failure: Option<Failure>,
     /// What its maps and checks end with at once, since it cannot open the input.
     pub refuses: Option<Failure>,
+    /// If it is set, that goes only for the files on shared storage in this folder.
+    pub refused_folder: Option<&'static str>,
     /// Whether no segment can be read from its disk.
     pub corrupts_all: bool,
     /// Whether all of its guesses at a first record are wrong.
@@ -445,11 +447,17 @@ impl World {
         });
     }
 
+    fn refusal_of(&mut self, node: usize, source: &Source) -> Option<Failure> {
+        let worker = self.worker(node);
+        let is_in = |folder| matches!(source, Source::Plain(it) if it.path.starts_with(folder));
+        worker.refuses.clone().filter(|_| worker.refused_folder.is_none_or(is_in))
+    }
+
     /// A check takes no time.
     fn check_input(&mut self, node: usize, key: TaskKey, files: &[InputCheck]) {
-        let refusal = self.worker(node).refuses.clone();
         let failure = |file: &InputCheck| {
-            Some((file.file, refusal.clone().or_else(|| self.stale_mount(node, &file.source))?))
+            let refusal = self.refusal_of(node, &file.source);
+            Some((file.file, refusal.or_else(|| self.stale_mount(node, &file.source))?))
         };
         let failures = files.iter().filter_map(failure).collect();
         self.worker(node).state.finish(key, Ok(Product::Checked(failures)));
@@ -483,7 +491,7 @@ impl World {
     }
 
     fn start_map(&mut self, node: usize, key: TaskKey, task: MapTask) {
-        if let Some(refusal) = self.worker(node).refuses.clone() {
+        if let Some(refusal) = self.refusal_of(node, &task.source) {
             return self.after(Duration::from_millis(1), move |world| {
                 world.finish(node, key, |_| Err(refusal));
             });

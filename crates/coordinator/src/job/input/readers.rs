@@ -24,6 +24,8 @@ pub(super) struct Readers {
     asked: BTreeMap<NodeId, Time>,
     /// The workers that have left during the job, and so may be back before their mounts.
     restarted: BTreeSet<NodeId>,
+    /// The folders in which each worker has found a file to be outside its roots.
+    outside: BTreeMap<NodeId, BTreeSet<String>>,
     /// The copies of adopted files that could not be read.
     pauses: BTreeMap<(u32, NodeId), Backoff>,
     /// What a worker last said of a file whose content it found bad.
@@ -56,7 +58,26 @@ impl Readers {
     }
 }
 
+/// The folder of a file on shared storage.
+fn folder_of(file: &DataFile) -> Option<&str> {
+    let Location::Shared(listed) = &file.location else { return None };
+    Some(listed.path.rsplit_once('/')?.0)
+}
+
 impl MapStage {
+    /// Puts first a piece that is not thought to be outside a worker's roots, if the group has one.
+    /// Otherwise workers with different roots would pause at each other's pieces all through the job.
+    pub(super) fn put_readable_first(&mut self, group: usize, worker: NodeId) {
+        let Some(outside) = self.readers.outside.get(&worker) else { return };
+        let may_read = |file: &u32| {
+            folder_of(self.locality.file(*file)).is_none_or(|it| !outside.contains(it))
+        };
+        let mut files = self.shares.groups()[group].pieces.iter().rev().map(|it| it.split.file);
+        if let Some(file) = files.find(may_read) {
+            self.shares.put_first(group, file);
+        }
+    }
+
     /// The workers whose word counts on whether a path is wrong.
     fn witnesses(&self, cx: &Context) -> Vec<NodeId> {
         let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
@@ -185,6 +206,9 @@ impl MapStage {
             && now >= cx.cluster.workers()[worker].mounts_due
             && !cx.job.is_inherited;
         let is_barred = matches!(why, Failure::OutsideRoots(_));
+        if is_barred && let Some(folder) = folder_of(self.locality.file(file)) {
+            readers.outside.entry(worker).or_default().insert(folder.into());
+        }
         if (is_missing || is_barred) && !readers.read.contains(&file) {
             let refused = readers.refused.entry(file).or_default();
             refused.by.insert(worker);

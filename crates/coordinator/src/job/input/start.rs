@@ -44,6 +44,7 @@ impl MapStage {
 
     /// Has a worker map about `bytes` of a locality group.
     fn start(&mut self, cx: &mut Context, worker: NodeId, group: usize, bytes: u64) {
+        self.put_readable_first(group, worker);
         let bytes = policy::split_size::fitted(&self.view(cx.job, cx.cluster), group, bytes);
         let file_bytes = |split: &Split| self.locality.file(split.file).bytes;
         let (split, position) = self.shares.take(group, worker, bytes, file_bytes);
