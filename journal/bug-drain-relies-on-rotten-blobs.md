@@ -15,4 +15,7 @@ repaired as any other, from the worker that is leaving if need be.
 **Cost.** A drain reads every other copy of the worker's blobs once, on their own disks and at full speed. Nothing more crosses the switch. A new leader has them read again, and so does
 a repeated `admin drain`; the worker is shown as `draining` meanwhile. Protocol 5 has two more messages.
 
+**An independent attempt to break the fix** damaged the other copies of three blocks after a worker was drained, and restarted all schedulers. The worker was killed as soon as it was called drained
+again, and all data read back.
+
 **Left.** A copy can rot after it was read, and a read may be answered from the page cache. A worker that is already down is called drained by the count alone, since it can no longer be kept.

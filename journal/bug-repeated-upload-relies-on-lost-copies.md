@@ -12,5 +12,8 @@ repair. If all do, it is refused, and says how to upload the file again. The sam
 **Cost.** A repeat used to be answered at once, and now reads every copy once. The client has just read the same bytes to hash them. Each worker has at most one order of
 about 256 MB under way for each user, so repeats cannot hold up a drain or each other's users.
 
-**Left.** Blocks are not read back within one upload: not after their sync, not when an interrupted upload is resumed, and not when the same command asks again because its answer was lost.
-Damage in that time is found by the scrub, as it is just after the confirmation.
+**An independent attempt to break the fix** repeated an upload with a holder paused and with one killed, and it was confirmed after the repair. While a holder's read hung, the repeat waited,
+and another upload went on. But [a resumed upload](bug-resumed-upload-relies-on-lost-copies.md) had the same bug.
+
+**Left.** Blocks are not read back within one command: not after their sync, and not when it asks again because its answer was lost. Their copies were checked and synced while it ran,
+and a further read could be followed by damage just as well. Damage in that time is found by the scrub, as it is just after the confirmation.

@@ -1,8 +1,8 @@
 //! Uploads that have begun and not ended. The metadata names their blobs, so a client that comes
 //! back, to this leader or to another, sends only the blocks that no worker has.
 
-use crate::cluster::Cluster;
-use crate::meta::{Change, PendingUpload};
+use crate::cluster::{Cluster, RequestId};
+use crate::meta::{Asker, Change, PendingUpload};
 use crate::tuning::*;
 use sluice_protocol::{BlobId, ContentHash, Time};
 use std::collections::BTreeMap;
@@ -14,12 +14,17 @@ struct Tracked {
     upload: PendingUpload,
     /// When a client was last working on it. `None` once its end is proposed.
     last_active: Option<Time>,
+    /// The command that last worked on it, if this leader knows it, and when that took it over.
+    command: Option<(Asker, Option<Time>)>,
 }
 
 impl PendingUploads {
     pub fn inherit(uploads: &[PendingUpload], now: Time) -> PendingUploads {
         let track = |upload: &PendingUpload| {
-            (upload.first, Tracked { upload: upload.clone(), last_active: Some(now) })
+            (
+                upload.first,
+                Tracked { upload: upload.clone(), last_active: Some(now), command: None },
+            )
         };
         PendingUploads(uploads.iter().map(track).collect())
     }
@@ -49,10 +54,23 @@ impl Cluster {
         }
         let first = BlobId(self.fresh_ids(blocks));
         let upload = PendingUpload { owner: owner.into(), request, first, blocks };
-        let tracked = Tracked { upload: upload.clone(), last_active: Some(self.now) };
+        let tracked =
+            Tracked { upload: upload.clone(), last_active: Some(self.now), command: None };
         self.uploads.0.insert(first, tracked);
         self.propose(Change::BeginUpload(upload.clone()), None);
         (upload, false)
+    }
+
+    /// Notes which command works on an upload. Returns when it took that over, unless it is known to have
+    /// begun it. A command that merely calls again keeps its time, and so what has been proved for it.
+    pub fn take_upload(&mut self, first: BlobId, by: RequestId, is_resumed: bool) -> Option<Time> {
+        let (asker, tracked) = (self.tries.get(&by), self.uploads.0.get_mut(&first)?);
+        let since = match &tracked.command {
+            Some((earlier, since)) if Some(earlier) == asker => *since,
+            _ => is_resumed.then_some(self.now),
+        };
+        tracked.command = asker.map(|it| (it.clone(), since));
+        since
     }
 
     /// Notes that a client is working on an upload. Returns false if its end has been proposed, after

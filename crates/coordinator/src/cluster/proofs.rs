@@ -2,8 +2,9 @@
 //!
 //! A copy that has rotted or been deleted counts until something reads it. That will not do where the
 //! answer tells someone that she may give up a good one: when a worker is called drained, and when an
-//! upload is confirmed again. A copy is *proved* for these once its worker has read all of it, after
-//! the question arose. One that fails is reported and repaired like any other.
+//! upload is confirmed again, or to a command that has not sent all of it. A copy is *proved* for these
+//! once its worker has read all of it, after the question arose. One that fails is reported and
+//! repaired like any other.
 
 use super::Cluster;
 use crate::network::NodeId;
@@ -41,16 +42,21 @@ impl Cluster {
 
     /// Whether as many copies as are wanted of a blob have been read since then.
     pub fn is_proved(&self, blob: BlobId, since: Time) -> bool {
-        let proved = self.readers_of(blob, since).filter(|it| it.1).map(|it| it.0);
-        self.workers.machines(proved) >= self.replicas.wanted_copies(blob).into()
+        self.has_proved_copies(blob, self.replicas.wanted_copies(blob), since)
     }
 
-    /// Has the first of these blobs read that are not proved since their times. Call it until all are.
+    pub fn has_proved_copies(&self, blob: BlobId, copies: u8, since: Time) -> bool {
+        let proved = self.readers_of(blob, since).filter(|it| it.1).map(|it| it.0);
+        self.workers.machines(proved) >= copies.into()
+    }
+
+    /// Has the first copies of these blobs read that have not been since their times. Call it until all
+    /// are proved.
     pub fn prove(&mut self, user: Option<String>, blobs: impl IntoIterator<Item = (BlobId, Time)>) {
         let mut orders = BTreeMap::<NodeId, (u64, Vec<(BlobId, ContentHash)>)>::new();
         let is_busy = |id| self.proofs.unanswered.get(&id).is_some_and(|it| it.contains_key(&user));
-        for (blob, since) in blobs.into_iter().filter(|it| !self.is_proved(it.0, it.1)) {
-            let Some(Item::Blob { bytes, hash, .. }) = self.replicas.catalog_item(blob) else {
+        for (blob, since) in blobs {
+            let Some(Item::Blob { bytes, hash, .. }) = self.replicas.owned_item(blob) else {
                 continue;
             };
             for (id, _) in self.readers_of(blob, since).filter(|it| !it.1 && !is_busy(it.0)) {
@@ -99,6 +105,7 @@ impl Cluster {
         self.proofs.due = self.now + pause;
         blobs.sort_by_key(|&(blob, since)| (blob, std::cmp::Reverse(since)));
         blobs.dedup_by_key(|it| it.0);
+        blobs.retain(|it| !self.is_proved(it.0, it.1));
         self.prove(None, blobs);
     }
 }

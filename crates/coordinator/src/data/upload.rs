@@ -17,6 +17,9 @@ pub(crate) struct Upload {
     pub pending: PendingUpload,
     /// An earlier session began it, so workers may hold blocks that this one has not sent.
     is_resumed: bool,
+    /// When its command took it over from what may have been another. Copies then count only once they
+    /// have been read, since they may have been lost before this command began.
+    taken_over: Option<Time>,
     files: Vec<UploadFile>,
     blocks: Vec<(u32, Block)>,
     /// The indexes of the blocks that are not yet known to have all their copies.
@@ -29,6 +32,7 @@ pub(crate) struct Upload {
 impl Upload {
     pub fn new(
         cluster: &mut Cluster,
+        request_id: RequestId,
         dataset: Target,
         files: Vec<UploadFile>,
         block_bytes: u64,
@@ -61,6 +65,7 @@ impl Upload {
         let contents = files.iter().map(|it| (&it.name, it.bytes, it.hash, &it.block_hashes));
         let request = hash_of(&(name, token, Vec::from_iter(contents), block_bytes, copies, edit));
         let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
+        let taken_over = cluster.take_upload(pending.first, request_id, is_resumed);
         let mut blocks = Vec::new();
         for (index, file) in (0..).zip(&files) {
             for (range, &hash) in block_ranges(file.bytes, block_bytes).zip(&file.block_hashes) {
@@ -72,6 +77,7 @@ impl Upload {
             dataset,
             pending,
             is_resumed,
+            taken_over,
             files,
             blocks,
             under_replicated: BTreeSet::new(),
@@ -104,11 +110,11 @@ impl Upload {
             return None;
         }
         let is_safe = |cluster: &Cluster, index: usize| {
-            cluster.replicas().has_copies(
-                self.blocks[index].1.blob,
-                self.dataset.copies,
-                cluster.workers(),
-            )
+            let (blob, copies) = (self.blocks[index].1.blob, self.dataset.copies);
+            match self.taken_over {
+                Some(since) => cluster.has_proved_copies(blob, copies, since),
+                None => cluster.replicas().has_copies(blob, copies, cluster.workers()),
+            }
         };
         let window = |blocks: &BTreeSet<usize>| {
             blocks.iter().take(UPLOAD_WINDOW).copied().collect::<Vec<_>>()
@@ -131,6 +137,10 @@ impl Upload {
                 self.last_progress = cluster.now();
             }
         }
+        if let Some(since) = self.taken_over {
+            let blobs = window(&self.under_replicated).into_iter().map(|it| self.blocks[it].1.blob);
+            cluster.prove(Some(self.dataset.owner.clone()), blobs.map(|blob| (blob, since)));
+        }
         if cluster.now() - self.last_progress <= SPACE_TIMEOUT {
             return None;
         }
@@ -145,11 +155,6 @@ impl Upload {
     /// Starts a block's next transfer if need be. Returns false if no worker can take it.
     fn push(&mut self, cluster: &mut Cluster, request_id: RequestId, index: usize) -> bool {
         let (file, block) = &self.blocks[index];
-        if self.sending.contains(&block.blob)
-            || cluster.replicas().has_copies(block.blob, self.dataset.copies, cluster.workers())
-        {
-            return true;
-        }
         let item = Item::Upload {
             file: *file,
             extents: block.extents(self.files[*file as usize].bytes),
@@ -157,6 +162,11 @@ impl Upload {
             hash: block.hash,
         };
         cluster.keep_blob(block.blob, item.bytes(), block.hash, request_id.flow());
+        if self.sending.contains(&block.blob)
+            || cluster.replicas().has_copies(block.blob, self.dataset.copies, cluster.workers())
+        {
+            return true;
+        }
         let mut holders = cluster.replicas().holders(block.blob).to_vec();
         holders.retain(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder));
         let is_sound = |cluster: &Cluster, worker| {

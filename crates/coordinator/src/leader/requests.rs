@@ -170,8 +170,14 @@ impl Leader {
                 // The user's own blocks count twice, so that one user cannot use up the allowance.
                 let all = self.operations.values().chain(self.operations_of(&user));
                 let under_way = all.map(Operation::blocks).sum();
-                let upload =
-                    Upload::new(&mut self.cluster, dataset, files, block_bytes, under_way)?;
+                let upload = Upload::new(
+                    &mut self.cluster,
+                    request_id,
+                    dataset,
+                    files,
+                    block_bytes,
+                    under_way,
+                )?;
                 return self.start_operation(request_id, &user, Operation::Upload(upload));
             }
             Request::Adopt { name, token, folder, options, edit } => {

@@ -253,3 +253,27 @@ fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
     copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
     sandbox.fails(put, "no worker has all of it");
 }
+
+#[test]
+fn a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("text", numbers().repeat(2));
+    let put = |name| format!("data put set{name} text --block-size 4KiB --token nightly{name}");
+    let blocks = 2 * numbers().len() / 4096;
+    for name in 0..10 {
+        let (earlier, first) = (sandbox.blobs(), sandbox.start(&put(name)));
+        // The leader has counted the first blocks before it asks for later ones.
+        until("some blocks are stored", || sandbox.blobs().len() > earlier.len() + 80);
+        drop(first);
+        let mut sent = sandbox.blobs();
+        sent.retain(|copy| !earlier.contains(copy) && copy.extension().is_none());
+        // On a busy machine it may have been interrupted too late.
+        if sent.len() < 2 * (blocks - 20) {
+            sent.iter().for_each(|copy| _ = fs::remove_file(copy));
+            sandbox.ok(&put(name));
+            sandbox.ok(&format!("data get set{name} -o copy"));
+            return assert!(sandbox.parts("copy") == numbers().repeat(2).as_bytes());
+        }
+        sandbox.ok(&put(name));
+    }
+}
