@@ -21,6 +21,8 @@ pub(in crate::job) struct Attempt {
     pub rival: Option<AttemptId>,
     /// The workers that have been set to race it, and when.
     pub raced_by: Vec<(NodeId, Time)>,
+    /// Whether this leader has told its mapper where the first record is.
+    pub was_told_start: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,6 +50,7 @@ impl Attempt {
             needs: Vec::new(),
             rival: None,
             raced_by: Vec::new(),
+            was_told_start: false,
         }
     }
 

@@ -105,6 +105,7 @@ impl MapStage {
             (attempt.split.clone(), self.locality.file(attempt.split.file).bytes);
         let wave = attempt.wave;
         let guessed_its_start = split.range.start > 0 && self.input.known_start(&split).is_none();
+        let may_have_guessed = split.range.start > 0 && !attempt.was_told_start;
         match failure {
             Failure::NotLocal(offset)
                 if offset < file_bytes && attempt.needs.len() < MAX_REMOTE_RANGES =>
@@ -122,6 +123,11 @@ impl MapStage {
                 self.abandon(cx, id);
                 self.input.claim(&split, Claim::Uncertain);
                 self.verify(cx, split.file);
+            }
+            // The start has become known since it began, so the next try need not guess.
+            Failure::UncertainBoundary(_) if may_have_guessed => {
+                self.abandon(cx, id);
+                self.shares.invalidate();
             }
             Failure::Input(reason) | Failure::UncertainBoundary(reason) => {
                 self.abandon(cx, id);

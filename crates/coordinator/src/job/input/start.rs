@@ -176,7 +176,10 @@ impl MapStage {
                 .attempts
                 .update_running(id, |it| it.state = AttemptState::Fetching(ranges));
         }
-        self.attempts.update_running(id, |it| it.state = AttemptState::Mapping(cx.now()));
+        let first = self.input.known_start(&self.attempts[id].split);
+        self.attempts.update_running(id, |it| {
+            (it.state, it.was_told_start) = (AttemptState::Mapping(cx.now()), first.is_some())
+        });
         let Attempt { worker, split, needs, .. } = &self.attempts[id];
         let file = self.locality.file(split.file);
         let source = self.locality.source(cx.cluster.replicas(), split.file, needs, *worker);
@@ -192,7 +195,7 @@ impl MapStage {
                 && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,
             content: self.locality.identity(split.file).id(),
-            first: self.input.known_start(split),
+            first,
             wants_hash: self.witnesses.wants_hash(split.file, split.range == (0..file.bytes)),
             likely_first: self.input.likely_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {

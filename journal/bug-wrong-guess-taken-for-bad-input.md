@@ -1,0 +1,14 @@
+# A wrong guess was taken for bad input
+
+**How it showed.** On ba05a80d, seed 6803 of the simulator's `edge-cases` failed a job whose input was sound, because of one worker's stale mount.
+
+**Cause.** A map guessed its first record, the leader changed, and the guess then broke the map. The new leader knew the true start by then, and assumed that the mapper had been told it.
+So it held the failure against the file. The stale mount was then the second worker to complain, which fails a job.
+
+**Fix.** Each attempt notes whether this leader told it its start. If one that was not told fails in that way, the split is mapped again from the known start, and nobody is blamed.
+
+**Test.** That seed of `every_promise_holds_with_difficult_input_and_a_busy_operator` fails without the fix. Later changes may move such a run to another seed.
+
+**Cost.** Input that is really bad may be mapped once more before the job fails.
+
+**Left.** Nothing that is known.
