@@ -39,4 +39,5 @@ Nothing can be done in the sender's kernel instead. Without privileges a process
 **An independent check** found [two abuses by borrowers](bug-borrower-abuses-held-slots.md), which are fixed. It accepts the second and third arguments. The first holds for a port that lets small packets pass its queue,
 as the lab's does. Where the reset waits behind the data, a receiver could notice that it is late, and nothing makes use of that. If the end of the session waits there too, the sender is silent, and its slot is held.
 Three seeds of `torture --slowness` broke no promise. The full `failover`, untimed on a busy machine, gave the right answer, and a recount of its 6.4 million packets found the meter's 160,050 transfers
-and its peak of 48 with 48 slots. `thousand` has not been run since this change to the exchange.
+and its peak of 48 with 48 slots. `thousand` was run at 7f6023c8, after the last change to the exchange, also untimed on a busy machine. It gave the right answer.
+The meter counted 148,195 transfers, and a recount of the 1.9 million packets 148,041. Both found a peak of 116 with 120 slots.
