@@ -6,12 +6,19 @@
 **Cause.** Both come from [the fixes for refused writes](bug-stream-write-refused-unseen.md). A call that seccomp holds can be interrupted by a signal that is handled
 without `SA_RESTART`. A pause in which others could have filled the disk puts a try in doubt, and without a cluster that uses up one of the task's tries.
 
-**Fix.** None. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was built and did not help: in alternating runs 73, 47 and 278 calls failed with it, and 99, 43 and 57 without. It
-covers only the time after the judge has woken. Nothing was tried for the pauses, since tries without a bound would never end where the doubt has a lasting cause.
+**Fix.** The interruption cannot be prevented while calls are held. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` alone did not help: in alternating runs 73, 47 and 278 calls
+failed with it, and 99, 43 and 57 without. It covers only the time after the judge has woken. But an interruption can be seen, because the kernel numbers the held calls in turn,
+including those that are withdrawn before anyone has looked. Sluice makes one held call of its own before the command and one after it. Unless it has let go as many calls as lie
+between the two numbers, the try is in doubt and is made again. The flag is set too, so that a call which was let go is not interrupted after all.
 
-**Test.** `known-issues/signal-interrupts-a-held-fallocate` and `known-issues/pauses-use-up-a-local-stream-run`, which are expected to fail.
+The watch now notes whether a try was paused for over a second. Without a cluster, a doubt about such a try does not use up the task's four tries, whichever doubt it is, since
+a pause also hides how many processes the machine had. These tries have a bound of their own, 1,000, for a command that stalls its machine each time.
 
-**Cost.** None.
+**Test.** `a_try_is_made_again_if_a_signal_interrupts_a_held_allocation` and `pauses_use_up_no_tries_without_a_cluster`.
 
-**Left.** Both. The fixes are kept, because the bugs that they cure were worse: any careless script could give a short answer. The first of these needs a large call, such a
-handler and a signal in that instant, and gives a wrong answer only if the program also overlooks the error. The second gives no answer and says why.
+**Cost.** Each command starts two more threads, each for one call. A try is also made again if its call was restarted and came to no harm, as under `SA_RESTART`, because the two
+look alike from outside. The manual does not promise that the numbers come in turn. On a kernel where they did not, every try would be in doubt, and no answer would be wrong.
+
+**Left.** A program that is interrupted in every try now fails and says why, where it gave a wrong answer (`known-issues/signal-interrupts-a-held-fallocate`). Holding fewer calls
+would bring back the short answer of any careless script, which was worse, and was not built. Before Linux 5.19 there is no such flag, and some later kernels are reported to
+honour it imperfectly. There a signal that comes just as the call is let go can interrupt it unseen. No test can aim at that instant, and no old kernel was tried.

@@ -45,7 +45,7 @@ pub use cache::{Cache, Make};
 pub use division::{divide, sample};
 pub use input::{Lines, Reader};
 pub use kept::Reusable;
-pub use local::{LocalOptions, LocalOutput, run_locally, run_locally_as};
+pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};

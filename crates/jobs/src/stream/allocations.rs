@@ -3,6 +3,10 @@
 //! A refused write leaves a full disk behind, which the watch finds. A refused `fallocate` can leave
 //! nothing. So the kernel holds each large one until it has been compared with the free room. No
 //! other call is held, and nothing is traced.
+//!
+//! A signal can make a held call fail, before it has even been seen. But the kernel numbers the calls
+//! in turn. So a number is taken before the command and one after it, and the try is in doubt unless
+//! every call between the two was let go.
 
 use super::limits::Room;
 use super::machine;
@@ -11,6 +15,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use sluice_protocol::units::show_bytes;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
+
+const NO_FILE: i32 = -1;
 
 /// Where the held calls are announced, if this machine can hold them.
 pub struct Allocations(Option<OwnedFd>);
@@ -25,7 +31,12 @@ impl Allocations {
         // A smaller one fits as long as the disk has its reserve.
         let mut rules = rules(u32::try_from(room.reserve() / 2).unwrap_or(u32::MAX));
         let program = libc::sock_fprog { len: rules.len() as u16, filter: rules.as_mut_ptr() };
-        let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+        let (mode, mut flags) =
+            (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+        // Without this, a signal can still interrupt a call just as it is let go.
+        if machine::has_linux(5, 19) {
+            flags |= libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+        }
         // SAFETY: the program outlives the call, which returns a new descriptor or fails.
         Allocations(unsafe {
             libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize);
@@ -34,48 +45,88 @@ impl Allocations {
         })
     }
 
-    /// Returns only when the sandbox has ended.
-    pub fn judge(self, watch: &Watch, room: &Room) {
+    /// Calls `release`, after which the command may run. Returns only when the sandbox has ended, and
+    /// says whether one of its calls may have been interrupted.
+    pub fn judge(self, watch: &Watch, room: &Room, release: impl FnOnce()) -> Option<Verdict> {
+        let Some(listener) = &self.0 else {
+            release();
+            while poll(&mut [PollFd::new(&watch.exit, PollFlags::IN)], None).is_err() {}
+            return None;
+        };
+        let mut expected = take_number(listener, watch, room).map(|it| it.wrapping_add(1));
+        release();
         loop {
-            let both = [&watch.exit].into_iter().chain(&self.0);
-            let mut ready = Vec::from_iter(both.map(|it| PollFd::new(it, PollFlags::IN)));
+            let mut ready = [&watch.exit, listener].map(|it| PollFd::new(it, PollFlags::IN));
             if poll(&mut ready, None).is_err() {
                 continue;
             }
-            match &self.0 {
-                Some(listener) if ready[0].revents().is_empty() => judge_one(listener, watch, room),
-                _ => return,
+            if !ready[0].revents().is_empty() {
+                break;
             }
+            if judge_one(listener, watch, room).is_some() {
+                expected = expected.map(|it| it.wrapping_add(1));
+            }
+        }
+        Some(Verdict::Doubt(match expected.zip(take_number(listener, watch, room)) {
+            Some((expected, last)) if expected == last => return None,
+            Some(_) => "may have had a large `fallocate` interrupted by a signal",
+            None => "may have been refused a process, since its worker could start no thread",
+        }))
+    }
+}
+
+/// The number of a held call that is made for this purpose, and has no file to work on.
+fn take_number(listener: &OwnedFd, watch: &Watch, room: &Room) -> Option<u64> {
+    // SAFETY: the call takes only integers. It returns at the latest when the listener is closed.
+    let call = || unsafe { libc::fallocate(NO_FILE, 0, 0, 1 << 40) };
+    std::thread::Builder::new().spawn(move || while call() < 0 && was_interrupted() {}).ok()?;
+    loop {
+        if poll(&mut [PollFd::new(listener, PollFlags::IN)], None).is_ok()
+            && let Some(number) = judge_one(listener, watch, room)
+        {
+            return Some(number);
         }
     }
 }
 
-fn judge_one(listener: &OwnedFd, watch: &Watch, room: &Room) {
+fn was_interrupted() -> bool {
+    std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted
+}
+
+/// Returns the call's number if it was let go.
+fn judge_one(listener: &OwnedFd, watch: &Watch, room: &Room) -> Option<u64> {
     // SAFETY: this is a structure of integers.
     let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
     // SAFETY: it is of the type that the request fills in.
     if unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } < 0 {
-        return;
+        return None;
     }
     let [descriptor, _, offset, length, ..] = call.data.args;
     let needed = match std::fs::metadata(format!("/proc/{}/fd/{}", call.pid, descriptor as i32)) {
         Ok(file) if !room.holds(&file) => 0,
         // What the file has already is not taken again.
         Ok(file) => length.min(offset.saturating_add(length).saturating_sub(file.blocks() * 512)),
+        Err(_) if descriptor as i32 == NO_FILE => 0,
         Err(_) => length,
     };
     if needed > room.free_bytes().saturating_sub(room.reserve()) {
         let needed = show_bytes(needed);
-        return watch.stop(Verdict::Excess(format!(
+        watch.stop(Verdict::Excess(format!(
             "was stopped, because it asked for {needed} more, which would have filled the disk"
         )));
+        return None;
     }
     let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
     let answer = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
     // SAFETY: the request reads a structure of this type. It fails if the caller no longer waits.
     let send =
         || unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
-    while send() < 0 && std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted {}
+    while send() < 0 {
+        if !was_interrupted() {
+            return None;
+        }
+    }
+    Some(call.id)
 }
 
 /// A seccomp filter that holds a 64-bit program's `fallocate` if it takes room, and over `small` bytes of it.

@@ -81,8 +81,12 @@ pub struct Sandbox {
     guard: Guard,
     /// Where process 1 says why it has ended the command.
     verdict_of_init: PipeReader,
-    watcher: Option<JoinHandle<Option<Verdict>>>,
+    watcher: Option<Observer>,
+    judge: Option<Observer>,
 }
+
+/// A thread that ends with the sandbox, and says why the command's answer cannot be trusted.
+type Observer = JoinHandle<Option<Verdict>>;
 
 impl Sandbox {
     /// Starts `command` under bash. Of the environment, it gets only `variable` and a few basics.
@@ -124,7 +128,7 @@ impl Sandbox {
         // SAFETY: between fork and exec, the closure only makes system calls, the last three of
         // which let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
-        let (mut child, watch) = spawn(bwrap, shares, room.clone())?;
+        let (mut child, watch, judge) = spawn(bwrap, shares, room.clone())?;
         let mut sandbox = Sandbox {
             stdin: child.stdin.take(),
             stdout: child.stdout.take(),
@@ -134,6 +138,7 @@ impl Sandbox {
             guard,
             verdict_of_init,
             watcher: None,
+            judge: Some(judge),
         };
         sandbox.handshake(info, room)?;
         Ok(sandbox)
@@ -142,8 +147,10 @@ impl Sandbox {
     /// Waits for the command's end, and returns its status as a shell would. Only then is it certain
     /// that the watch has no verdict.
     pub fn wait(&mut self) -> io::Result<i32> {
-        if let Some(watcher) = self.watcher.take() {
-            let trouble = watcher.join().map_err(|_| io::Error::other("its watch has failed"))?;
+        if let (Some(watcher), Some(judge)) = (self.watcher.take(), self.judge.take()) {
+            let join =
+                |it: Observer| it.join().map_err(|_| io::Error::other("its watch has failed"));
+            let trouble = join(judge)?.or(join(watcher)?);
             match io::read_to_string(&self.verdict_of_init)?.trim_end() {
                 "" => trouble.into_iter().for_each(|it| self.watch.stop(it)),
                 "excess" => self.watch.stop_for_processes(),
@@ -212,7 +219,11 @@ fn heed_all_signals() {
 
 /// Starts bubblewrap from a thread of its own, which passes on the filter for [`Allocations`] and then
 /// judges them. The end of that thread would kill bubblewrap, so it stays for as long.
-fn spawn(mut bwrap: Command, shares: Shares, room: Room) -> io::Result<(Child, Arc<Watch>)> {
+fn spawn(
+    mut bwrap: Command,
+    shares: Shares,
+    room: Room,
+) -> io::Result<(Child, Arc<Watch>, Observer)> {
     let start = move || {
         let mut child =
             bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
@@ -224,16 +235,19 @@ fn spawn(mut bwrap: Command, shares: Shares, room: Room) -> io::Result<(Child, A
         io::Result::Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
     };
     let (report, started) = mpsc::channel();
-    thread::Builder::new().spawn(move || {
+    let judge = thread::Builder::new().spawn(move || {
         let allocations = Allocations::of_this_thread(&room);
         let outcome = start();
         let watch = outcome.as_ref().ok().map(|(_, watch)| watch.clone());
-        let _ = report.send(outcome);
-        if let Some(watch) = watch {
-            allocations.judge(&watch, &room);
-        }
+        let release = || drop(report.send(outcome));
+        let Some(watch) = watch else {
+            release();
+            return None;
+        };
+        allocations.judge(&watch, &room, release)
     })?;
-    started.recv().map_err(io::Error::other)?
+    let (child, watch) = started.recv().map_err(io::Error::other)??;
+    Ok((child, watch, judge))
 }
 
 /// A process that kills the sandbox if this one dies, at whatever moment. Bubblewrap's parent-death signals

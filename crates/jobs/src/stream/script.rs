@@ -5,7 +5,7 @@ use super::limits::{Room, Shares};
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use super::watch::Verdict;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use sluice_mapreduce::{Failure, Result, TempFolder, Workspace, disk, unwritable};
+use sluice_mapreduce::{AFTER_A_PAUSE, Failure, Result, TempFolder, Workspace, disk, unwritable};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
@@ -83,7 +83,8 @@ impl Script {
             (Some(&Verdict::LittleRoom(free)), _) => return Err(self.make_room(free)),
             // This does not use up the task's tries.
             (Some(Verdict::Doubt(why)), _) | (Some(Verdict::Trouble(why)), Ok(0)) => {
-                return Err(Failure::Damaged(format!("{} {why}", self.who)));
+                let when = if self.sandbox.watch.was_paused() { AFTER_A_PAUSE } else { "" };
+                return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
             (Some(Verdict::Trouble(why)), Ok(status)) => {
                 format!("failed with status {status}. It {why}")

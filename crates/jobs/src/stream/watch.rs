@@ -15,6 +15,7 @@ use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -46,6 +47,7 @@ pub struct Watch {
     pub init: OnceLock<OwnedFd>,
     shares: Shares,
     verdict: OnceLock<Verdict>,
+    was_paused: AtomicBool,
 }
 
 #[derive(Default)]
@@ -58,7 +60,12 @@ pub struct Count {
 
 impl Watch {
     pub fn new(root: i32, exit: OwnedFd, shares: Shares) -> Watch {
-        Watch { root, exit, init: OnceLock::new(), shares, verdict: OnceLock::new() }
+        let (init, verdict, was_paused) = Default::default();
+        Watch { root, exit, init, shares, verdict, was_paused }
+    }
+
+    pub fn was_paused(&self) -> bool {
+        self.was_paused.load(Relaxed)
     }
 
     pub fn verdict(&self) -> Option<&Verdict> {
@@ -124,6 +131,7 @@ impl Watch {
             let spare = spare_of(free);
             free = room.free_bytes();
             let absence = std::mem::replace(&mut looked, Instant::now()).elapsed();
+            self.was_paused.fetch_or(absence > LONG_ABSENCE, Relaxed);
             if free < room.reserve() {
                 return self.stop(Verdict::LittleRoom(free));
             }
@@ -139,6 +147,7 @@ impl Watch {
             let has_written_much = writes.since_last_look(&count) > spare_at_count;
             // A pause may also have come during this very look.
             let absence = absence.max(looked.elapsed());
+            self.was_paused.fetch_or(absence > LONG_ABSENCE, Relaxed);
             if is_late(absence) && (has_written_much || absence > LONG_ABSENCE) {
                 let free = room.free_bytes();
                 return self.stop(match free < room.reserve() {

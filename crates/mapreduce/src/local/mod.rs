@@ -25,6 +25,12 @@ const BATCHES_PER_THREAD: usize = 2;
 /// sorted.
 const SAMPLES_PER_PARTITION: usize = 32;
 const TRIES: usize = 4;
+/// Only so that a command ends which stalls its own machine in every try.
+const PAUSED_TRIES: usize = 1000;
+
+/// Ends the text of a [`Failure::Damaged`] if the try was paused, which may be all that was wrong
+/// with it.
+pub const AFTER_A_PAUSE: &str = ", in a try that was paused";
 
 /// How to run a job on this machine.
 #[derive(Clone, Debug)]
@@ -173,11 +179,16 @@ impl Executor<'_> {
 }
 
 fn retrying<T>(task: impl Fn() -> Result<T>) -> Result<T> {
-    for _ in 1..TRIES {
-        match task() {
-            Err(Failure::Retryable(_) | Failure::Damaged(_)) => {}
-            outcome => return outcome,
+    let (mut failed, mut paused) = (0, 0);
+    loop {
+        let outcome = task();
+        match &outcome {
+            Err(Failure::Damaged(why)) if why.ends_with(AFTER_A_PAUSE) => paused += 1,
+            Err(Failure::Retryable(_) | Failure::Damaged(_)) => failed += 1,
+            _ => return outcome,
+        }
+        if failed == TRIES || paused == PAUSED_TRIES {
+            return outcome;
         }
     }
-    task()
 }

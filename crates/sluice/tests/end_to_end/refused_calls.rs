@@ -149,6 +149,39 @@ fn a_try_is_made_again_if_others_could_fill_its_disk_and_empty_it_during_a_pause
 }
 
 #[test]
+fn pauses_use_up_no_tries_without_a_cluster() {
+    if !has_tool(&format!("{OWN_MOUNTS} true")) {
+        return;
+    }
+    let scene = r#"mkdir disk && mount -t tmpfs -o size=64m tmpfs disk || exit
+        cd disk; ln -s ../program ../line .; TMPDIR=$PWD; start
+        for _ in 1 2 3 4 5; do
+            ready || break; kill -STOP $job
+            await '! grep -h ^State /proc/$job/task/*/status | grep -qv stopped'; sleep 1.1
+            tell 'echo whole'; kill -CONT $job
+        done; finish"#;
+    assert_eq!(play(OWN_MOUNTS, scene), "whole\n");
+}
+
+#[test]
+fn a_try_is_made_again_if_a_signal_interrupts_a_held_allocation() {
+    // The job is stopped, so that the call is held until the signal comes. Its file is read-only, so
+    // that in a pipeline it fails at once, and for that reason.
+    let scene = r#"cat >ask <<'END'
+python3 -c 'import ctypes, errno, os, signal
+call, size, file = ctypes.CDLL(None).posix_fallocate, ctypes.c_long, os.open("/bin/sh", os.O_RDONLY)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+print("whole" if call(file, size(0), size(5 << 30)) == errno.EBADF else "short")
+signal.setitimer(signal.ITIMER_REAL, 0)'; : >over
+END
+        start; ready; kill -STOP $job
+        await '! grep -h ^State /proc/$job/task/*/status | grep -qv stopped'
+        tell "$(<ask)"; await 'test -e ${go%go}over'; kill -CONT $job; finish"#;
+    assert_eq!(play("", scene), "whole\n");
+}
+
+#[test]
 fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more() {
     if !has_tool(&format!("{OWN_MOUNTS} true")) {
         return;
