@@ -17,5 +17,11 @@ A cgroup's limit counts as the machine's memory.
 
 **Left.** The sound tries are still made again, since the kernel does not say whom it refused (`known-issues/neighbours-refusal-repeats-stream-tries`).
 Limits that add up to less than the worker's would leave each command some 50 processes between two counts, so that sound ones would put themselves in doubt.
-Sparing a command that took no process id meanwhile would rest on the order of two steps inside the kernel, with no bound on the time between them. Neither was built.
+Sparing a command that took no process id meanwhile would rest on the order of two steps inside the kernel, with no bound on the time between them. That was not built.
 A cgroup for each command would end this, but needs delegation.
+
+**An attempt.** Limits that add up were built later. Each command got a quarter of an equal part of the worker's limit as its share, and as much again to spare, so that the kernel's
+limits for all commands came to three quarters of the worker's. Under a limit of 4,915 on 32 cores, at a load of about 55, Java, `xargs -P16` and a loop of 2,000 processes still ran.
+But Python's default `multiprocessing.Pool()` was stopped in three jobs of three for having over 36 processes and threads, and in none of three without the change. That refuses
+ordinary programs every day to spare a delay under attack, so it was dropped. It would not have helped against a refusal that anything else in the cgroup causes. The rule that repeats
+the tries is kept, since without it those tries can give a short answer.
