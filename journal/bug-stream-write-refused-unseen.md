@@ -31,3 +31,17 @@ Doubting every late look would repeat sound tries without end on a busy machine 
 
 **A second independent attempt** found that the held `fallocate` survives a pause, leaves no process behind if Sluice is killed, and still runs where `seccomp` is forbidden or
 has another listener. It tried no old kernel. It found that these two fixes have brought [two lesser bugs](bug-guards-of-the-disk-harm-sound-stream-programs.md).
+
+**A last attempt** had two parts, of which the second is kept.
+
+- *Doubting every late look* was built. It closed the scene of the script in three runs of three. But on an ext4 disk of 8 GiB, a neighbour took all room with one `fallocate`
+  and gave it back after 7 to 25 ms, and 13 jobs of 20 still gave a short answer, with no pause at all. And a sound mapper that kept its one core busy, on a disk of 16 MiB,
+  failed three jobs of four, against none before. So it was dropped. No rate of looks can do better than narrow the gap, because a disk can be filled in one call.
+- *The command's own report* is a trace. A script that goes on after an error seldom silences the program that met it, and the sandbox sets `LC_ALL=C`. So a try is made again
+  if it exits with 0 after "No space left on device" or "Disk quota exceeded" on its standard error, unless such words are in its input or its command line. That covers a neighbour, a quota
+  and a `fallocate` that was not held. The tests are `a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer` and
+  `a_program_may_quote_a_lack_of_room_from_its_input_or_its_command`. It costs a search of the input, and the job of a program that prints those words for a reason of its own or copes with a lasting quota,
+  which must then keep them off its standard error.
+
+**Left after that** is a program that neither heeds the refusal nor reports it, or whose input has those words. The script of the known issue passed with this fix, and
+now discards its mapper's standard error to show the rest. Only a file system for each command would end it, which takes root or a FUSE server.

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
+/// How programs report a write for which there was no room. Some begin with a capital, and some do not.
+const REFUSALS: [&str; 2] = ["o space left on device", "isk quota exceeded"];
 
 /// What all of a job's commands share.
 pub struct Launcher {
@@ -55,7 +57,16 @@ impl Launcher {
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
-        Ok(Script { who, sandbox, timeout: self.timeout, stderr_tail: Vec::new(), room, folder })
+        Ok(Script {
+            who,
+            sandbox,
+            timeout: self.timeout,
+            stderr_tail: Vec::new(),
+            has_told_of_refusal: false,
+            may_be_quoting: tells_of_refusal(command.as_bytes()),
+            room,
+            folder,
+        })
     }
 }
 
@@ -65,6 +76,11 @@ pub struct Script {
     sandbox: Sandbox,
     timeout: Duration,
     stderr_tail: Vec<u8>,
+    /// The watch misses a disk that is full only between two looks, and a quota. But a script that goes
+    /// on after an error seldom keeps its programs from reporting it.
+    has_told_of_refusal: bool,
+    /// The same words are in the command or in its input, which may be a log.
+    may_be_quoting: bool,
     room: Room,
     folder: TempFolder,
 }
@@ -78,12 +94,16 @@ impl Script {
         out: &mut dyn Write,
     ) -> Result<()> {
         let outcome = self.pump(feed, out).map_err(io::Error::downcast);
+        let when = if self.sandbox.watch.was_paused() { AFTER_A_PAUSE } else { "" };
         let what = match (self.sandbox.watch.verdict(), outcome) {
             (Some(Verdict::Excess(what)), _) => what.clone(),
             (Some(&Verdict::LittleRoom(free)), _) => return Err(self.make_room(free)),
             // This does not use up the task's tries.
             (Some(Verdict::Doubt(why)), _) | (Some(Verdict::Trouble(why)), Ok(0)) => {
-                let when = if self.sandbox.watch.was_paused() { AFTER_A_PAUSE } else { "" };
+                return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
+            }
+            (None, Ok(0)) if self.has_told_of_refusal && !self.may_be_quoting => {
+                let why = "said on standard error that it had no room for a write, and went on";
                 return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
             (Some(Verdict::Trouble(why)), Ok(status)) => {
@@ -138,6 +158,7 @@ impl Script {
                 while more_input && input.len() < CHUNK_BYTES {
                     more_input = feed(&mut input).map_err(io::Error::other)?;
                 }
+                self.may_be_quoting = self.may_be_quoting || tells_of_refusal(&input);
                 stdin.take_if(|_| input.is_empty());
             }
 
@@ -176,6 +197,7 @@ impl Script {
             }
             if has_stderr {
                 self.stderr_tail.extend_from_slice(read_or_close(stderr, &mut chunk)?);
+                self.has_told_of_refusal |= tells_of_refusal(&self.stderr_tail);
                 self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
             }
             if is_over {
@@ -183,6 +205,10 @@ impl Script {
             }
         }
     }
+}
+
+fn tells_of_refusal(text: &[u8]) -> bool {
+    REFUSALS.iter().any(|words| memchr::memmem::find(text, words.as_bytes()).is_some())
 }
 
 /// Which of the descriptors are ready, after at most `timeout`.

@@ -73,6 +73,29 @@ fn lines_come_through_unchanged_whatever_their_length_and_bytes() {
 }
 
 #[test]
+fn a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer() {
+    let fixture = with_one_line();
+    // The device refuses every write, while the disk has room at every look.
+    for careless in [
+        "echo whole >/dev/full",
+        "sort -o /dev/full; seq 100000 >&2",
+        "perl -MPOSIX -e '$! = EDQUOT; warn $!'",
+    ] {
+        let options = ["stream", "--mapper", &format!("{careless}; echo short")];
+        let outcome = fixture.run(&options, &["input"], WHOLE);
+        assert!(matches!(outcome, Err(Failure::Damaged(_))), "{careless}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_program_may_quote_a_lack_of_room_from_its_input_or_its_command() {
+    let fixture = with_one_line();
+    assert_eq!(printed(&fixture, "set -x; grep -cv 'No space left on device'"), "1\n");
+    fixture.write("input", "cp: No space left on device\n");
+    assert_eq!(printed(&fixture, "cat >&2; echo whole"), "whole\n");
+}
+
+#[test]
 fn a_program_need_not_read_all_of_its_input() {
     let fixture = Fixture::new();
     fixture.shell("seq 1000000 > input");
