@@ -20,6 +20,7 @@ On a cluster such a try does not count against the task, and `--input-timeout` b
 `a_try_is_made_again_if_others_took_all_of_its_users_processes_however_briefly` and `commands_that_burst_together_give_no_short_answer`. Those that need
 a user of their own run only under root. The tracer's own faults are `ignored_signals_do_not_put_off_a_timeout`,
 `a_sigcont_does_not_shorten_a_receive_that_has_room_for_descriptors` and `an_ignored_signal_does_not_interrupt_a_socket_that_has_a_timeout`.
+With the tracer put back, the last two failed, and the first had not ended after four minutes, although its wait is for one second.
 
 Three tests described the tracer and not the promise, and were replaced. One had a program lower its own limit, to stand for a full machine. That program
 prints the same in a pipeline, and the new test really fills the user's limit. One wanted a command stopped however briefly it passed its share. It may now
