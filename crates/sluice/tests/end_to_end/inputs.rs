@@ -188,11 +188,13 @@ fn options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed() 
     sandbox.write("man.sam", "@SQ\tSN:X\tLN:4\nr\t0\tX\t1\t60\t1M\t*\t0\t0\tC\tI\n");
     sandbox.write("sexes", "man M\n");
     sandbox.write("table", "X 1 4 male 1\n");
+    sandbox.write("mixed", "X 1 4 male 1\nX 1 4 F 2\n");
     sandbox.write("places.vcf", "X\t1\t.\tA\t.\n");
     sandbox.write("empty.bed", "");
     for (options, warning) in [
         ("--genotypes --sexes sexes", "changes nothing"),
         ("--genotypes --sexes sexes --ploidy-file table", "changes nothing"),
+        ("--genotypes --sexes sexes --ploidy-file mixed", "lines for male"),
         ("--genotypes --ploidy X", "taken for F"),
         ("--sites places.vcf --only-sites", "--sites has no"),
         ("--regions empty.bed", "--regions holds no"),

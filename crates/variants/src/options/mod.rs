@@ -168,6 +168,9 @@ impl Variants {
             cautions.warnings.push("without --sexes, all samples are taken for F".into());
         }
         if let Some(ploidy) = ploidy.filter(|_| self.sexes.is_some()) {
+            let unused =
+                |sex| format!("--ploidy-file has lines for {sex}, which is no sample's sex");
+            cautions.warnings.extend(ploidy.unused_sexes().into_iter().map(unused));
             cautions.rosters.push(Roster {
                 labels: ploidy.samples().cloned().collect(),
                 if_none: "--sexes lists none of the job's samples; spell them as it does".into(),
@@ -201,6 +204,7 @@ impl Variants {
             (None, None) => Ploidy::default(),
         };
         self.sexes.iter().try_for_each(|path| ploidy.read_sexes(path))?;
+        self.ploidy_file.iter().try_for_each(|path| ploidy.check_spelling(path))?;
         Ok(Style { genotypes: self.genotypes.then_some(ploidy), terse: self.terse })
     }
 }

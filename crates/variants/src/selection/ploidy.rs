@@ -168,6 +168,29 @@ impl Ploidy {
         Ok(())
     }
 
+    /// The sexes in the table that no sample has, other than `M` and `F`.
+    pub fn unused_sexes(&self) -> BTreeSet<&str> {
+        let mut named = BTreeSet::from_iter(self.rules.values().flatten().map(|it| &*it.sex));
+        for used in self.sexes.values().map(String::as_str).chain([ANY, "M", "F"]) {
+            named.remove(used);
+        }
+        named
+    }
+
+    /// Refuses a sex in the table that differs only in case from one that samples have.
+    pub fn check_spelling(&self, table: &Path) -> Result<()> {
+        for unused in self.unused_sexes() {
+            if let Some(sex) = self.sexes.values().find(|it| it.eq_ignore_ascii_case(unused)) {
+                return Err(Failure::Input(format!(
+                    "{}: its lines for {unused} apply to no sample, since --sexes has {sex}; \
+                     spell the sexes alike",
+                    table.display()
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Whether any rule is for one sex only.
     pub fn goes_by_sex(&self) -> bool {
         self.rules.values().flatten().any(|rule| rule.sex != ANY)

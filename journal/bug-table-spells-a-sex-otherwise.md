@@ -1,0 +1,13 @@
+# A table's lines for a sex that no sample had were dropped
+
+**How it showed.** A ploidy file had lines for `m` and for `F`, and `--sexes` said `M`. The man was called diploid, with status 0 and no warning.
+
+**Cause.** A table may name any sexes. The warning that it overlooks males came only if it named neither `M` nor `F`.
+
+**Fix.** A sex of the table that no sample has is refused if `--sexes` has it in another case. Any other such sex but `M` and `F` gets a warning,
+since a table may be meant for other cohorts too.
+
+**Test.** `a_sex_that_the_table_spells_in_another_case_is_refused`, and a new line in
+`options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed`.
+
+**Cost.** A table that means different sexes by `m` and `M` is refused if `--sexes` uses only `M`.
