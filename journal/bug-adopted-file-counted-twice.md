@@ -15,4 +15,8 @@ Files that were moved or restored after their adoption are [found by the job](bu
 **Test.** `a_file_that_reaches_a_job_twice_is_refused_under_both_names`, `a_link_that_a_late_worker_lists_fails_the_job`, and for the other side
 `equal_files_are_two_and_so_are_equal_inodes_of_two_machines`.
 
+**Attacked.** An independent check adopted a file and, as a second data set, a hard link to it. A job on both was refused under both names after a
+change of leader with all workers restarted, and again after a restore from a backup. So was the data set beside the link's path, spelt with `..`. A
+true copy of the file was counted as a second file.
+
 **Cost.** About 40 bytes in the catalog for each copy. A folder with a link such as `latest` can be adopted only by naming its files.

@@ -27,6 +27,10 @@ had "never seen" a mount that was there for months. Workers now look every 5 s (
 `a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it`, `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` and
 `an_empty_folder_is_a_bare_mount_point_if_it_should_have_been_mounted_at_boot`.
 
+**Attacked.** An independent check emptied a worker's own folder, so that it remembered nothing, put an empty folder in place of its root, and changed
+the leader. `data add --adopt` was refused and `run --adopt` failed after `--input-timeout`, both naming the worker. With a dangling link for that
+root, `data adopt` was refused too.
+
 **Cost.** A worker whose folder was deleted or made anew, or whose disk was replaced, is absent for that folder until its files are dropped from their data sets. So is
 one that an earlier build listed and that is emptied before its next listing. The mount point of a retired disk must be removed or marked, and so must a folder on which something was mounted only for a while.
 

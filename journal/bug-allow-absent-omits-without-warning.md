@@ -9,4 +9,8 @@ also counts expected workers that never joined. An eager adoption now asks the w
 
 **Test.** `the_data_set_and_its_jobs_name_the_workers_that_did_not_answer`.
 
+**Attacked.** An independent check froze a worker and killed the leader one second into `run --adopt --allow-absent`. The report named the worker, and
+so did that of a job after a restore from a backup. With the worker dead, `data add --adopt --allow-absent` named it, and so did the next job on that
+data set.
+
 **Cost.** New fields in version 5. A first night gives its warning at its end, since the list is not known at its start.

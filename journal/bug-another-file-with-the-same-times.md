@@ -10,4 +10,8 @@ checking of its reads.
 
 **Test.** `kept::a_path_that_leads_to_another_file_with_the_same_times_gives_that_files_counts`.
 
+**Attacked.** An independent check moved a symbolic link between two folders whose files had equal lengths, times and `ctime`s, and restarted the
+workers. The path through the link then gave the new file's rows, with `--reuse all` and then with `--reuse pileups`. A data set that had been adopted
+through the link with `--trust-copies` still gave the rows of the file that was adopted.
+
 **Cost.** A file system whose inode numbers do not last gets no reuse.

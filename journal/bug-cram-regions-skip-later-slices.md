@@ -10,4 +10,8 @@ end.
 
 **Test.** `regions_find_reads_in_later_slices_and_past_a_contigs_end`.
 
+**Attacked.** An independent check had samtools write reads of two contigs in random and in descending order, with 3 to 7 slices in a container: as
+CRAM 3.0 and 3.1, with several contigs in a slice, and without a reference. Three sets of regions, one of which passed a contig's end, gave the rows
+of the SAM file in all 24 runs, in splits of 20 kB.
+
 **Cost.** A container of several slices is always read, though its other slices are not decompressed.

@@ -11,6 +11,10 @@ format, unless a sheet or `--pooled` settles it.
 
 **Test.** `a_repeated_read_group_never_gives_reads_to_another_sample`.
 
+**Attacked.** An independent check had samtools write all 36 headers of four `@RG` lines with three IDs, two of which shared a sample. Each was
+counted with and without a sheet that gave the three groups three samples. Of the 72 runs, 40 gave the table of the SAM file and 32 were refused. None
+gave reads to another sample.
+
 **Cost.** Such a file from htsjdk, which was read rightly, is refused too.
 
 **Left.** The refusal. With the groups x, x and y, the number 1 is y from samtools and x from htsjdk. Only a guess at the writer, from the codecs that it happened to choose,

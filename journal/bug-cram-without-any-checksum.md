@@ -11,6 +11,9 @@ refused. The wrong reference cannot be detected, and a warning would leave the w
 **Test.** `a_slice_that_needs_the_reference_and_has_no_checksum_of_it_is_refused`. The tests of htsjdk now give their headers
 `M5`, and the test of a bare sparse file writes one contig in each slice.
 
+**Attacked.** An independent check left `M5` on 19 of a slice's 20 contigs, and changed only that of the one on which the two references differed. It
+was removed, set to `*`, and set to zeros. Each file was refused with that contig's name, also under `--regions`.
+
 **Cost.** Sound files are refused too if their header has no `M5`, as htsjdk allows, until `samtools reheader` adds them. A
 slice of several contigs under a false `M5` still passes: [the file holds nothing else to check](bug-cram-under-a-false-m5.md).
 

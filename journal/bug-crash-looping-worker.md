@@ -10,4 +10,7 @@ together, none is quarantined.
 
 **Test.** `a_job_outlives_a_worker_that_keeps_restarting` in `sim`.
 
+**Attacked.** An independent check restarted two of six workers every 1.5 s in the lab, and the leader once. A sort that took 17 s without faults
+ended in 28 s with the right output. With one worker emptied and restarted every 1.5 s, it took 27 s.
+
 **Cost.** A restart no longer ends a quarantine, so a worker with a mended disk may idle for up to 160 s.

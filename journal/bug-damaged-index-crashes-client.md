@@ -10,4 +10,8 @@ index that contradicts itself. The three `noodles` crates are gone.
 
 **Test.** `no_changed_byte_of_an_index_loses_a_read_or_fails_the_job` changes every byte of both kinds in two ways.
 
+**Attacked.** An independent check damaged a `.bai` and a `.csi` in 300 ways that change more than one byte: cut short, a word set to an extreme
+number, 64 bytes zeroed, or 16 bytes taken out. It also put a named pipe, a folder and a link to `/dev/zero` in the index's place. Every run gave the
+rows of the SAM file.
+
 **Cost.** An index of over 256 MiB is ignored.

@@ -9,4 +9,7 @@ ran.
 
 **Test.** `a_task_that_is_killed_just_before_its_worker_loses_no_try`, in the simulator.
 
+**Attacked.** An independent check killed the processes of a reducer, the youngest first and 50 ms apart, and their worker half a second later. It did
+so six times to one job on two workers with SIGTERM, and six times to another with SIGKILL. Both committed the right output.
+
 **Cost.** None.

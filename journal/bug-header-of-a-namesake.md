@@ -10,4 +10,8 @@ inode and `ctime` of a copy without a hash. A file without an identity is not ca
 
 **Test.** `kept::files_of_one_name_and_length_are_each_read_with_their_own_header`.
 
+**Attacked.** An independent check made six uncompressed BAM files of one name and length, whose headers began with the same comment of 400 bytes.
+They had six samples and two orders of the contigs. As six uploads, and as six adoptions, they gave one machine's table, and so did a later job on one
+of them from its kept pileups.
+
 **Cost.** Older pileups may be wrong, so their format number was raised and workers delete them.

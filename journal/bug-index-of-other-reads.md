@@ -19,6 +19,9 @@ in the user's cache under the index's hash and the file's device, inode, length,
 `no_changed_byte_of_an_index_loses_a_read_or_fails_the_job`. The plain model now puts a stale index beside each BAM that has
 no sound one, and moves single reads under an index.
 
+**Attacked.** An independent check put a newer index of other reads beside a BAM as `x.bai`, as a link to a `.csi`, as a `.csi` with other bins beside
+the right `.bai`, and as a `.bai` beside the right `.csi`. Each gave the rows of the SAM file under `--regions`.
+
 **Cost.** The first job with `--regions` reads each indexed file whole on the client, one thread to a file and outside the slots. It does so for
 [32 GiB at most](bug-proofs-by-the-clock-change-a-repeat.md), and the workers read the other files whole.
 One region of 295 MB of BAM took 2 s of CPU the first time, and 0.05 s after that, as before (one run each, on a busy machine).

@@ -14,5 +14,8 @@ or 32 of them, is refused. Workers that have restarted during the job are no wit
 **Test.** `input_that_no_worker_can_read_for_a_while_is_waited_for` and
 `a_path_that_no_worker_has_ever_read_fails_the_job_at_once`.
 
+**Attacked.** An independent check took the folder of an adopted file's only copy away three times under a job, for 6 s or more each, and changed the
+leader during the second. The status named the file and the error each time, and the job committed the right output.
+
 **Cost.** A file that is deleted under a job, and an adopted file with no copy left, now fail it only after
 `--input-timeout`. So does a wrong path after a change of leader.

@@ -8,4 +8,7 @@
 
 **Test.** `a_leader_whose_clock_falls_back_to_1970_refuses_nobody` in `survival`.
 
+**Attacked.** An independent check set the clocks of all three schedulers and two of three workers to 1970 in the lab, and restarted each under that
+clock. It then set the schedulers' clocks before 1970 and restarted the third worker. A job gave the right output both times.
+
 **Cost.** None.

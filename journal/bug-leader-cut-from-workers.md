@@ -11,4 +11,7 @@ force elections. A client that alone is cut off from the leader [goes through a 
 
 **Test.** `a_leader_that_keeps_its_peers_and_loses_its_workers_gives_way` in `survival`.
 
+**Attacked.** An independent check dropped only what the leader sent to the four workers, and then only what they sent to it. It also cut the leader
+from three of the four, and two of the three schedulers from all. A small job that began under each cut gave the right output in 8 to 13 s.
+
 **Cost.** The handover takes about 10 s.

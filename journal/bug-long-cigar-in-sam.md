@@ -9,4 +9,8 @@ was one in CRAM.
 
 **Test.** `a_cigar_in_the_cg_tag_counts_in_every_format`.
 
+**Attacked.** An independent check put the tag among others, one of them text that looks like it, gave it as signed numbers, and put a false one
+beside a real CIGAR. As SAM, BAM and CRAM, also with `--regions` and with `--exclude-spliced`, each gave the rows of the same reads with a plain
+CIGAR.
+
 **Cost.** None.

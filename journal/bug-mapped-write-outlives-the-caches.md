@@ -25,6 +25,10 @@ and proofs are not used. To hash the file at each reuse would also be right, but
 `kept::an_overlay_hides_no_write_through_a_mapping_and_keeps_its_caches_if_it_has_a_disk` and
 `kept::nothing_is_kept_of_a_file_on_tmpfs_since_a_later_mapping_can_write_it_unseen`.
 
+**Attacked.** An independent check kept a mapping of a SAM file whose descriptor it had closed, and changed the allele through it three times without
+moving the `ctime`. A job ran before each change, and all workers were restarted after it. The next job reused only the other file each time, and gave
+one machine's rows.
+
 **Cost.** Four system calls for each split, or one `fdatasync`. Each reference is packed once more. Input on tmpfs is read by every job, and a
 reference there is packed and an index proved each time. So it is under an overlay whose layer does not tell extents, such as SquashFS or NFS.
 

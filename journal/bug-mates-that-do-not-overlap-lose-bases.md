@@ -19,6 +19,9 @@ would have made the counts depend on the splits.
 CRAM with and without names, and with the mates in two files. The plain model and the comparison with samtools now look the mate up. Two lines of
 `samtools_differs_where_the_documents_say` asserted the lost base, and now assert samtools' count.
 
+**Attacked.** An independent check made 200 sites with three pairs each, whose mates had 30 to 150 bases and lay apart, overlapped, or lay one within
+the other. Every `MC` tag was false. As shuffled SAM and as sorted CRAM, in splits of 16 kB, each site had its row with a depth of exactly 3.
+
 **Cost.** Only jobs with this option pay. A record for each pair is shuffled and kept, two stages save nothing, and there is no base.
 A spliced read has a record in each window of its intron. On one machine, 295 MB of sorted BAM took 4.3 s of CPU in place of 2.6 s (one run each, on a busy machine).
 `variants` is at revision 4, so the first night reads everything.

@@ -12,4 +12,7 @@ Members tell each other how long their syncs take, and after voting begin no cam
 
 **Test.** `a_leader_is_elected_although_each_sync_outlasts_every_timeout` in `survival`.
 
+**Attacked.** An independent check gave five schedulers syncs of 1, 3, 4, 5 and 6 s, and paused the leader for good. A change was committed 46 s
+later. All five were then restarted together, and the next change was committed after 89 s.
+
 **Cost.** None while syncs are fast.

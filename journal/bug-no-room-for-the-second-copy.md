@@ -9,4 +9,7 @@ said nothing.
 
 **Test.** `a_job_that_finds_no_room_for_the_copy_of_a_part_says_so_and_gives_up`, in the simulator.
 
+**Attacked.** An independent check asked for `--copies 3` with room on two of three disks, and changed the leader 12 s into a timeout of 25 s. The
+status said that the job waited for room for a copy. It failed with that reason after 41 s, since the new leader counted anew, and left no output.
+
 **Cost.** None.

@@ -8,4 +8,7 @@
 
 **Test.** `an_outdated_copy_is_a_lost_one`.
 
+**Attacked.** An independent check gave one of three holders other bytes of the same length and time, and emptied the second one's copy, while both
+were down. After their return and a change of leader, a job in splits of 32 kB gave the rows of the adopted file.
+
 **Cost.** None.

@@ -13,5 +13,8 @@ every segment corrupt, and a timeout of a minute.
 The first of these tests does not reach the old limit, so it counts the damaged segments that are found: 9, against over 50
 if a blamed worker's outputs are kept. The fix was also seen to work with real processes and a disk that flips bits.
 
+**Attacked.** An independent check overwrote 8 random bytes of every run and inbox on two of four workers, about three times a second for the whole of
+a `variants` job in two stages and four waves. After 226 such writes it committed one machine's output, in 22 s against 11 s without them.
+
 **Cost.** Sound outputs of a blamed worker are made again. If all disks are bad, the job fails only after
 `--input-timeout`.

@@ -11,4 +11,7 @@ every machine on which it failed, and the worker gets no split of that job for 1
 
 **Test.** `machines_whose_tasks_all_fail_cost_only_time`, in the simulator.
 
+**Attacked.** An independent check aborted the executors of three of five workers every 0.2 s, for the whole of a job with a mapper and a reducer, and
+changed the leader after 4 s. The leaders logged 25 failed tasks, and the job committed the right output in 17 s.
+
 **Cost.** A split that crashes may be read remotely, and a reduce that always fails is tried five times.

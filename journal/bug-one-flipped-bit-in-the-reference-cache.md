@@ -9,4 +9,7 @@
 **Test.** `a_job_keeps_its_reference_and_blames_the_machine_for_a_damaged_copy` and
 `machines_whose_tasks_all_fail_cost_only_time`.
 
+**Attacked.** An independent check damaged the packed reference on all four workers at once, before each of three jobs: by a flipped bit, by 64 KiB of
+zeros, and by cutting it in half. Each job gave one machine's output within 3 s.
+
 **Cost.** The worker maps nothing of that job for a second.

@@ -10,4 +10,7 @@ and an executor opens the job afresh.
 
 **Test.** `what_comes_after_the_file_was_deleted_can_be_read` and `a_job_outlives_the_loss_of_all_scratch_files`.
 
+**Attacked.** An independent check cut every scratch file of all four workers to half its length, four times 5 s apart, under a `variants` job in two
+stages and four waves. The job committed one machine's output 17 s after the last time.
+
 **Cost.** One `stat` for each segment received and for each call of an executor.

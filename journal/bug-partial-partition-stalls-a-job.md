@@ -13,5 +13,8 @@ kept its old cuts for ever. The simulator's new variation `lasting-cuts` found t
 
 **Test.** `a_job_ends_if_all_of_many_workers_reach_only_one` and `every_job_ends_though_some_workers_never_reach_each_other` in `sim`.
 
+**Attacked.** An independent check dropped the packets of one direction between every two of 11 workers, so that only a twelfth reached all, and
+restarted the leader under a sort. That sort took 4 s without faults. It gave the right output 16 s after the restart.
+
 **Cost.** A partition that touches every worker costs one empty call for each ordered pair, and then one for each worker every 2 s. Each new
 leader learns the cuts again. Links that let a call through and no data are still learnt by the old rule.

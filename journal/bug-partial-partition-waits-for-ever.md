@@ -17,4 +17,7 @@ the job, and so was not asked to pass it on. The simulator's variation `lasting-
 An older test demanded that some jobs over shared input wait for two halves to meet again. It now demands that none does, and the third of
 these tests covers the wait.
 
+**Attacked.** An independent check had each of 12 workers drop what it sent to two others, so that none reached all and every cut went one way. A sort
+of shared input that took 4 s without faults gave the right output in 10 s.
+
 **Cost.** A partition of a few seconds can now cost the map output of one side, where the job used to wait.

@@ -11,4 +11,8 @@ list of samples.
 
 **Test.** `test_an_empty_selection_is_not_everything`.
 
+**Attacked.** An independent check gave an empty tuple, set, generator, filter, view of keys and string, and a list of an empty string, as `samples`
+and `regions` of `to_arrow` and as `regions` of `submit`. All 21 calls raised an error. Only the tuple got the `ValueError`; the others were refused
+by the program.
+
 **Cost.** Code that passed an empty list for "all" must pass `None`.

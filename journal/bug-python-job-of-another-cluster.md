@@ -10,4 +10,8 @@ input.
 
 **Test.** `test_a_job_stays_with_its_cluster`.
 
+**Attacked.** An independent check gave a job to another cluster alone, in a generator, and after pickling it. Each raised `ValueError`. It also made
+a `Cluster` from a symbolic link and then moved the link to the other cluster. The job still gave its own table, also when it was unpickled under
+another `SLUICE_CLUSTER` and working folder, and a new `Cluster` of that link refused it.
+
 **Cost.** One cluster under two addresses counts as two; use `cluster.job(job.id)`.

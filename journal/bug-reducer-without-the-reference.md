@@ -11,4 +11,7 @@ seconds, since a mount may have been late.
 
 **Test.** `a_submitted_job_does_without_a_worker_that_lacks_it` and `a_submitted_job_finds_a_reference_that_comes_late`.
 
+**Attacked.** An independent check kept the reference outside the roots of two of four workers, asked for four reducers, and changed the leader just
+after `submit`. In two stages and in one, the job committed one machine's output about 11 s later, with no client waiting.
+
 **Cost.** If the upload takes longer than ten seconds, work moves that could have stayed.

@@ -9,4 +9,7 @@ in the cache lets the same job find a large one after the worker has restarted.
 
 **Test.** `a_job_keeps_its_reference_and_blames_the_machine_for_a_damaged_copy`.
 
+**Attacked.** An independent check rewrote a small reference in place 8 s into a submitted job, and restarted a worker and the leader. It then deleted
+the file and restarted a second of the three workers. The job committed the output of the first reference.
+
 **Cost.** A copy that the cache evicts keeps its room until the job ends.

@@ -9,4 +9,7 @@ its cache is deleted.
 
 **Test.** `its_upload_is_tried_until_it_succeeds` and `a_run_uploads_it_though_its_cache_has_been_deleted`.
 
+**Attacked.** An independent check started `run` with one of three workers up. Over two minutes it deleted the client's cache, overwrote the FASTA
+file, changed the leader twice, and killed and emptied that worker. When all three were started, the job gave the output of the first reference.
+
 **Cost.** None.

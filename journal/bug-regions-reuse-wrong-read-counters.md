@@ -8,4 +8,7 @@
 
 **Test.** `kept::a_report_has_the_read_counters_of_one_machine_or_none`, and the plain model.
 
+**Attacked.** An independent check ran nine jobs on two indexed BAM files after a job on the whole files. They had repeated and narrowed regions, a
+whole contig, `--only-sites`, no regions, and `--reuse none`. Three built on a base. Every report had the counters of the same job on one machine.
+
 **Cost.** Those reports have no counters. `--reuse none` gives them.

@@ -10,4 +10,7 @@ none of them (`job/policy/fetching.rs`).
 
 **Test.** `a_file_that_cannot_be_split_goes_to_the_worker_that_reaches_all_of_its_blocks` in `sim`.
 
+**Attacked.** An independent check uploaded a gzip file in blocks of 128 kB to five workers, and dropped only what two of them sent to two others. It
+restarted the fifth, which reached all, and the leader, 3 s into a `kmers` job. The job gave one machine's output 6 s later.
+
 **Cost.** That worker may run one split more than it has threads.

@@ -10,4 +10,8 @@ name too.
 
 **Test.** `an_object_has_its_whole_name_on_one_machine_too`.
 
+**Attacked.** An independent check served two objects of one last name from a stub of S3, one with a space in its folder's name, and gave them through
+`--input-list`. A sheet that named one by its whole URL, and another that began with the bucket, gave two samples on one machine and on a cluster.
+`$SLUICE_INPUT` was the URL on both.
+
 **Cost.** None.

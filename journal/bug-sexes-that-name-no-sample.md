@@ -13,5 +13,10 @@ refused. PLINK's digits beside a table by sex are refused, and so is a preset th
 **Test.** `sexes_are_applied_or_refused`, `a_table_of_ploidy_must_fit_the_reference` and
 `a_job_says_what_it_could_not_apply`. No test has a reference as long as a human X.
 
+**Attacked.** An independent check tried a mark in the ploidy file, a second mark in the middle of the sexes, lines that end in CR or CRLF, a no-break
+space after a name, and a PED file with a space and a `#` in its names. All were applied. UTF-16, `m` in the sexes alone and a sample with two sexes
+were refused, and a name in another case got the warning. But a table with lines for `m` and `F` left a sample that was `M` diploid, without a word.
+That [is fixed](bug-table-spells-a-sex-otherwise.md).
+
 **Cost.** Version 5 has two new fields. The list is in the metadata while the job runs, and the refusal comes only at the
 job's end.

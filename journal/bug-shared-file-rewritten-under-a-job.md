@@ -12,5 +12,9 @@ start have [a page of their own](bug-different-files-at-one-path.md).
 **Test.** `input_that_is_rewritten_between_two_maps_is_fatal_though_it_keeps_its_length_and_time`, and the tests in `sightings.rs`
 and `local/files.rs`.
 
+**Attacked.** An independent check killed all three workers in the middle of a job, so that none remembered the file, rewrote it in place with its
+length and time, and started them 3 s later. It did so again with the leader killed too. Both jobs failed with "has changed since it was listed", and
+left no output.
+
 **Cost.** A `chmod` or a new hard link during a job fails it. A worker whose own copy was made after the job began does not read
 it, and [leaves the file to the others](bug-late-copies-fail-a-job.md).

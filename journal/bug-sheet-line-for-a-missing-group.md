@@ -16,4 +16,8 @@ unlisted group, and then goes on without that line.
 
 `kept_pileups_do_not_hide_a_group_that_only_the_reads_have` covers reuse.
 
+**Attacked.** An independent check tried ten more sheets on SAM. A space after the group, and lines that end in CR, were applied. A zero-width space
+in the group, the titles `RG` and `read_gruop`, a column without a title and a repeated column were refused. A misspelt group on a line without a
+file, and a file's name in capitals, were not applied, and the job warned of each.
+
 **Cost.** A line's path must be long enough to match only files that have its group.

@@ -12,4 +12,8 @@ refuses a line that names an input by another path, such as a link's.
 **Test.** `a_line_of_a_sheet_is_not_missed_because_a_data_set_has_shorter_names` and
 `a_path_that_may_be_a_files_must_match_some_file`.
 
+**Attacked.** An independent check adopted `run7` itself, so that the names began below it, beside a sheet's line for `run7/l1.sam`. The job failed
+and named the line after `data adopt`, with `run --adopt`, and when the leader changed between its submission and its first map. Adopted from the
+folder above, the line was applied, and one with the absolute path was refused.
+
 **Cost.** The refusal comes only at the job's end.

@@ -9,5 +9,8 @@ homozygous SNVs with exit 0.
 
 **Test.** `a_sparse_slice_is_checked_whatever_the_header_says`.
 
+**Attacked.** An independent check gave a sparse file the other reference's dictionary with `samtools reheader`. As CRAM 3.0 and 3.1 it was refused,
+also under `--regions`. With an embedded reference it gave the rows of the SAM file.
+
 **Cost.** Every sparse file now has all bases under its slices hashed. That was measured earlier at about 5 s of one core for
 a human genome, and was not measured again.

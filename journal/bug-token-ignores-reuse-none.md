@@ -23,4 +23,8 @@ The new options are compared with the job's stored spec, so fingerprints are unc
 
 **Test.** `a_token_stands_for_every_option_of_its_job`.
 
+**Attacked.** An independent check changed the leader and restored a backup after the first submission. The token was then refused with `--reuse
+none`, by `run` and by `submit`, and with `--reuse pileups`. With `--reuse all` it gave the old job. The token of a job with `--reuse none` was
+refused without that option.
+
 **Cost.** A retry must repeat the scheduling options too. It may leave out the two sizes, as it always could, since it then accepts any.

@@ -12,4 +12,7 @@ this still hung with only two workers. If there is no third, the rival is now be
 **Test.** `a_split_is_raced_again_if_its_rivals_hang_too` and
 `a_split_is_raced_again_though_both_of_the_only_two_workers_have_a_hung_try` in `sim`.
 
+**Attacked.** An independent check stopped the first two executors of a split and then changed the leader. The job committed the right output 16 s
+after the second stop. With the first two executors of a reduce stopped instead, on four workers, it did so after 305 s.
+
 **Cost.** None without faults, except that the rival of a very long split may be begun again a few times.

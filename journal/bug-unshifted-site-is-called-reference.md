@@ -11,4 +11,7 @@ earlier output with its unshifted alleles is a proper list of sites. Moving the 
 **Test.** `a_site_that_is_not_shifted_left_gets_no_genotype` and `a_job_says_what_it_could_not_apply`. The plain model
 expects the refusal, and then goes on without those sites.
 
+**Attacked.** An independent check wrote an insertion in a repeat of `CA` in seven more ways, for a homozygous carrier. At the right end, rotated, as
+a second ALT, in lower case, anchored behind and padded in front, it was refused. Padded behind, it was trimmed and called `1/1`.
+
 **Cost.** Sites may need `bcftools norm -f` before they are genotyped.

@@ -9,4 +9,8 @@ counted crashes.
 
 **Test.** `a_wrong_guess_that_returns_with_its_worker_is_not_counted_again`, in the simulator.
 
+**Attacked.** An independent check let a job guess wrong on a BAM whose tags look like reads. It then cut the only worker off three times for 5 s and
+restarted the leader three times, in turn, so that new leaders were offered its results too. The job committed the right counts once a second worker
+was started.
+
 **Cost.** None.
