@@ -14,6 +14,6 @@ only the names that a node or the authority gives. A cluster's mark must have al
 
 **Cost.** None.
 
-**Left.** `down` still deletes all that lies below those names, such as in a worker's `scratch`. It now [spares a user's `.pem` files](bug-down-deletes-a-users-pem.md).
+**Left.** Nothing. `down` now also spares [what lies below those names](bug-down-deletes-a-users-file-in-scratch.md), and [a user's `.pem` files](bug-down-deletes-a-users-pem.md).
 
 An independent attempt to break this ran `down` after an upload, a job, a revocation and a restore. It left nothing of the cluster's behind.

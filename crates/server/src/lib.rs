@@ -154,7 +154,13 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
 
 /// Whether a scheduler gives this name to something in its folder.
 pub fn is_schedulers_name(name: &str) -> bool {
-    name == "lock" || name.starts_with("raft.redb") || REPLACED_NAMES.contains(&name)
+    let is_log = name.strip_prefix("raft.redb").is_some_and(|rest| match rest.split_once('-') {
+        Some((kind, number)) => {
+            [".damaged", ".replaced"].contains(&kind) && number.parse::<u64>().is_ok()
+        }
+        None => ["", ".previous", ".damaged"].contains(&rest),
+    });
+    name == "lock" || is_log || REPLACED_NAMES.contains(&name)
 }
 
 fn lock(folder: &Path) -> Result<File> {

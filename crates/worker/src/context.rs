@@ -79,7 +79,7 @@ pub fn remove_leftovers(store: &Store) -> io::Result<()> {
 
 /// Whether a worker gives this name to a job's folder, a rendering or a temporary file. An earlier
 /// release may have taken over a folder that people use too.
-fn is_own(name: &str) -> bool {
+pub fn is_own(name: &str) -> bool {
     let is_job = |(job, random): (&str, &str)| {
         job.parse::<u64>().is_ok() && random.len() == 16 && u64::from_str_radix(random, 16).is_ok()
     };

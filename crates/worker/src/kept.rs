@@ -210,6 +210,11 @@ fn is_own(entry: &fs::DirEntry) -> bool {
     is_run || name == IN_USE
 }
 
+/// Whether this is exactly the name of a run, or that of the folder of those in use.
+pub fn is_own_name(name: &str) -> bool {
+    parse(name).is_some() || is_of_format_1(name) || name == IN_USE
+}
+
 fn parse(text: &str) -> Option<KeptRun> {
     let numbers = text.split('-').skip(1).map(|number| u128::from_str_radix(number, 16).ok());
     let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 9] =

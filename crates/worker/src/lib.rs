@@ -30,6 +30,7 @@ mod kept;
 mod list;
 mod look;
 mod mounts;
+mod own_files;
 mod pieces;
 mod plain;
 mod pool;
@@ -52,6 +53,7 @@ mod worker;
 
 pub use config::Config;
 pub use executor::run_executor;
+pub use own_files::is_workers_path;
 pub use serve::{serve, serve_until};
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

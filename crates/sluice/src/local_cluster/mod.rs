@@ -243,16 +243,16 @@ impl LocalCluster {
         self.check_none_is_unrecorded()?;
         for node in &self.nodes {
             let is_own = match node.command() {
-                "worker" => sluice_store::is_workers_name,
+                "worker" => sluice_worker::is_workers_path,
                 _ => sluice_server::is_schedulers_name,
             };
-            remove_own(&self.dir.join(&node.name), is_own)?;
+            remove_own(&self.dir.join(&node.name), "", &is_own)?;
         }
         let credentials = self.dir.join("credentials");
         // If their list cannot be read, they stay with it.
         if let Ok(own) = sluice_wire::Authority::pem_files_in(&credentials) {
-            remove_own(&credentials, |name| own.iter().any(|it| it == name))?;
-            remove_own(&credentials, |name| name == "issued.txt")?;
+            remove_own(&credentials, "", &|name| own.iter().any(|it| it == name))?;
+            remove_own(&credentials, "", &|name| name == "issued.txt")?;
         }
         let of_nodes =
             self.nodes.iter().flat_map(|node| [".toml", ".log"].map(|end| node.name.clone() + end));
@@ -272,14 +272,18 @@ impl LocalCluster {
     }
 }
 
-/// Removes the entries of a folder that have our names, and then the folder unless it has others. A link
-/// to a folder is not ours.
-fn remove_own(folder: &Path, is_own: impl Fn(&str) -> bool) -> Result<()> {
+/// Removes what has our names below a folder, and then the folder unless it has others. `is_own` is given
+/// paths that begin with `above`. A link to a folder is not followed.
+fn remove_own(folder: &Path, above: &str, is_own: &dyn Fn(&str) -> bool) -> Result<()> {
     if folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
         for entry in folder.read_dir()? {
             let entry = entry?;
-            if entry.file_name().to_str().is_some_and(&is_own) {
-                remove(&entry.path())?;
+            let name = format!("{above}{}", entry.file_name().to_string_lossy());
+            // In a job's own folder, the job chooses the names.
+            match entry.file_type()?.is_dir() && above != "scratch/" {
+                _ if !is_own(&name) => {}
+                true => remove_own(&entry.path(), &(name + "/"), is_own)?,
+                false => remove(&entry.path())?,
             }
         }
         let _ = fs::remove_dir(folder);

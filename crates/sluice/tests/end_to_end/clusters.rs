@@ -1,7 +1,8 @@
 //! Starting, running and stopping a cluster.
 
-use crate::sandbox::{Sandbox, until};
+use crate::sandbox::{Sandbox, VARIANTS, until};
 use sluice::local_cluster::Signal;
+use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
 
 #[test]
@@ -69,6 +70,25 @@ fn down_spares_what_a_user_has_put_into_the_folders_of_nodes_and_credentials() {
     sandbox.ok("cluster down --dir cluster");
     assert_eq!(sandbox.names("cluster"), folders);
     folders.iter().for_each(|it| assert_eq!(sandbox.names(&format!("cluster/{it}")), ["hers"]));
+}
+
+#[test]
+fn down_spares_what_a_user_has_put_among_a_nodes_own_files() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.cohort(6_000_000);
+    sandbox.shell(&format!(
+        "sluice data adopt cohort $PWD/cohort $(cd cohort; ls *.bam); sluice data put copy cohort/*.bam
+        sluice run {VARIANTS} -o out data:cohort"
+    ));
+    let folders = "blobs blobs/2027 cache chunk-hashes damaged kept kept/in-use mismatched scratch \
+                   scratch/ada small-cache";
+    let mut hers = Vec::from_iter(folders.split(' ').map(|it| format!("worker-1/{it}/notes")));
+    hers.extend(["worker-1/kept/2027-01", "scheduler-1/raft.redb.mine"].map(String::from));
+    hers.iter().for_each(|it| sandbox.write(&format!("cluster/{it}"), "mine"));
+    sandbox.ok("cluster down --dir cluster");
+    let left = sandbox.shell("find cluster -type f -printf '%P\\n'");
+    assert_eq!(BTreeSet::from_iter(left.lines()), hers.iter().map(String::as_str).collect());
+    assert!(!sandbox.path("cluster/worker-2").exists());
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# `cluster down` deleted a user's files in a node's subfolders
+
+**How it showed.** A file that a user had put at `cluster/worker-1/scratch/notes.txt` was gone after `cluster down`. So was a copy of a log that she had named `raft.redb.mine`.
+
+**Cause.** `down` looked only at the names in a node's folder, and removed each of the node's own as a tree. It took every name that begins with `raft.redb` for the scheduler's.
+
+**Fix.** It goes into each subfolder, and removes only the names that a worker gives there, which `worker/src/own_files.rs` lists. A folder goes only if it is then empty.
+Only the folder of a job is still removed as a tree, as the worker itself removes it. The names of a scheduler's logs are matched in full.
+
+**Test.** `down_spares_what_a_user_has_put_among_a_nodes_own_files`. It also checks that nothing of the cluster's is left after an adoption, an upload and a job.
+
+**Cost.** A new kind of file in a worker's folder must be added to that list, or `down` leaves it behind.
+
+**Left.** A file with exactly the name of one of the worker's, such as `blobs/7`, is taken for the worker's.
