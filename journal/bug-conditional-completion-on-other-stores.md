@@ -18,3 +18,6 @@ releases of Ceph, the next `--overwrite` was refused. Where ETags do not follow 
 **Left.** Where ETags do not follow from the chunks, which may be so with SSE-KMS, a part that appears just as its client is killed or loses the answer has no voucher. `--overwrite` then refuses, and names the object.
 Its length and metadata would also fit an edited object, and a repeat of the completion without its condition could replace one, so we keep the refusal.
 `a_delivery_can_be_repeated_on_a_store_with_opaque_etags_that_loses_its_answer_for_a_part` is expected to fail.
+
+A delivery whose old object is deleted during the upload still fails, and clears the prefix as any failed publication does. It says so, and a repeat succeeds. The store has spoiled the upload by then, so a fix
+would have to send the whole file again, or complete it without a condition, which could replace a user's write. We built neither. `a_delivery_outlasts_the_deletion_of_an_old_object_during_its_upload` is expected to fail.

@@ -18,6 +18,12 @@ A sibling was found by reading: a client that failed to complete `_SUCCESS` dele
 **Cost.** Only when the old output has names that the new one lacks: a few more requests, and a wait of about 25 s after a deletion that was not answered. The claim is checked once for 256 deletions
 in place of once for each. A bucket whose policy forbids presigned requests refuses such an overwrite.
 
-**Left.** The store must refuse an expired request, and carry out one that it has accepted within 5 s of its expiry. A store that checks no signatures has the old gap.
+**A second fix.** A store that checks no signatures lets nothing expire, and so had the old gap. Whoever waits for a notice now also sends an expired request of its own, to delete an object that does not exist. Unless the store refuses
+that, the notice stays. It lists the names and ETags of its deletions, and a delivery that would publish one of those is refused before it changes any object. Other deliveries go on. A paused client removes its notice once it has its answers.
+The test is `a_store_that_checks_no_signatures_gets_no_object_that_a_late_deletion_could_hit`.
+
+It costs up to 8 s whenever a notice is found. On such a store, the notice of a killed client or of an unanswered request stays until a user removes it, and until then the same bytes cannot be delivered under the same name.
+
+**Left.** A store that refuses expired requests must carry out one that it has accepted within 5 s of its expiry. One that does not must give ETags that follow from an upload's chunks, or that never repeat.
 
 An independent attempt to break the fix recorded the traffic. The server of the tests answers the late deletion with "Request has expired", where it carried out that of the old code.

@@ -11,16 +11,21 @@
 //! Whoever takes the claim after step 3 finds the notice, and publishes nothing before the store's
 //! own clock has passed that time. A notice is removed only when its requests are answered or have
 //! expired. No pause and no wrong clock of a client can break this.
+//!
+//! A store that checks no signatures lets nothing expire. There a notice whose requests are unanswered
+//! stays, and no delivery publishes an object that one of them could hit.
 
 use crate::error::{Error, Result};
 use rayon::prelude::*;
 use sluice_storage::{ExpiringDeletion, Object, ObjectInfo};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-/// A notice is an empty object. Its name goes on with the time, in seconds since 1970.
+/// A notice has a line for each object. Its name goes on with the time, in seconds since 1970.
 const NOTICE_PREFIX: &str = "deleting-until-";
 /// The object that is written to read the store's clock.
 const CLOCK: &str = "clock";
+/// An expired request to delete this object, which never exists, shows whether the store refuses such.
+const PROBE: &str = "probe";
 /// This is shorter than a claim's timeout, so a successor seldom has to wait for it.
 const FIRST_LIFE: Duration = Duration::from_secs(20);
 /// On a store that is too slow for that, the life is doubled up to this.
@@ -53,7 +58,8 @@ pub(crate) fn delete(
             let notice =
                 scratch.join(&format!("{NOTICE_PREFIX}{seconds}-{}", crate::new_token()))?;
             notices.push(notice.url());
-            notice.write(Vec::new())?;
+            let lines = some.iter().map(|it| line(&it.url, it.etag.as_deref()) + "\n");
+            notice.write(String::from_iter(lines).into())?;
             check_turn()?;
             let sent: Vec<_> = signed.par_iter().map(ExpiringDeletion::send).collect();
             in_doubt.extend(signed.iter().any(ExpiringDeletion::is_in_doubt).then(|| notice.url()));
@@ -69,14 +75,25 @@ pub(crate) fn delete(
         Ok(())
     };
     let deleted: Result<()> = delete_all();
-    let settled = wait_for(scratch, &in_doubt).and_then(|()| Ok(scratch.delete(notices)?));
+    let settled = wait_for(scratch, &in_doubt).and_then(|lasting| {
+        Ok(scratch.delete(notices.into_iter().filter(|it| !lasting.contains(it)))?)
+    });
     deleted.and(settled)
 }
 
-/// Returns once the deletions of all notices among these URLs have expired.
-pub(crate) fn wait_for(scratch: &Object, urls: &[String]) -> Result<()> {
+/// What a notice says of an object that is to be deleted.
+pub(crate) fn line(url: &str, etag: Option<&str>) -> String {
+    format!("{} {}", etag.unwrap_or_default(), url.escape_debug())
+}
+
+/// Waits until the deletions of all notices among these URLs have expired. Returns the notices that
+/// must stay, which is all of them if the store would carry out an expired request.
+pub(crate) fn wait_for(scratch: &Object, urls: &[String]) -> Result<Vec<String>> {
     let notices = urls.iter().filter_map(|url| Some((expiry(url)?, url)));
-    let Some((expires, url)) = notices.max() else { return Ok(()) };
+    let Some((expires, url)) = notices.clone().max() else { return Ok(Vec::new()) };
+    let probe = ObjectInfo { url: scratch.join(PROBE)?.url(), bytes: 0, etag: None };
+    let probe = ExpiringDeletion::sign(&probe, Duration::from_secs(1))?;
+    let expires = expires.max(probe.expires);
     while let Ok(left) = expires.duration_since(scratch.join(CLOCK)?.touch()? - MARGIN) {
         if left > MAX_WAIT {
             return Err(Error::Local(format!(
@@ -86,7 +103,8 @@ pub(crate) fn wait_for(scratch: &Object, urls: &[String]) -> Result<()> {
         }
         std::thread::sleep(left + Duration::from_secs(1));
     }
-    Ok(())
+    let is_refused = probe.send().is_err() && !probe.is_in_doubt();
+    Ok(notices.filter(|_| !is_refused).map(|(_, url)| url.clone()).collect())
 }
 
 /// When the deletions expire that this object announces, if it is a notice.

@@ -371,8 +371,26 @@ impl S3Output {
                 |(name, id): (String, _)| self.prefix.join(&name)?.abort_upload(&Secret(id));
             read_record(url)?.into_par_iter().try_for_each(abort)?;
         }
-        s3_deletion::wait_for(&self.scratch, urls)?;
-        Ok(scratch.delete(urls.iter().cloned())?)
+        let lasting = s3_deletion::wait_for(&self.scratch, urls)?;
+        scratch.delete(urls.iter().filter(|url| !lasting.contains(url)).cloned())?;
+        lasting.iter().try_for_each(|notice| self.check_out_of_reach(notice))
+    }
+
+    /// Refuses if a deletion of this notice, which may arrive at any time, could hit an object of ours.
+    fn check_out_of_reach(&self, notice: &str) -> Result<()> {
+        let text = read_text(notice)?;
+        let doomed = BTreeSet::from_iter(text.lines());
+        for Upload { object, etags, .. } in self.uploads.values() {
+            let (url, etag) = (object.url(), etag_of_chunks(etags.values()));
+            if doomed.contains(&*s3_deletion::line(&url, etag.as_deref())) {
+                return Err(self.refuse(&format!(
+                    "cannot take {url}, because an earlier command's request to delete it was never \
+                     answered, and this store lets no request expire; choose another prefix, or remove \
+                     {notice} once that command has ended and its request can no longer arrive"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Lists the prefix, and refuses if publishing may not replace what is there.

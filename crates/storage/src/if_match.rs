@@ -30,6 +30,7 @@ pub struct Substitute {
 }
 
 /// What the store checks before it deletes or replaces an object.
+#[derive(Default)]
 pub struct Condition {
     /// The ETag that the object must have.
     etag: Option<String>,
@@ -38,19 +39,25 @@ pub struct Condition {
     /// A presigned URL, which expires. It is used in place of a new signature.
     url: Option<Secret>,
     is_in_doubt: AtomicBool,
+    /// Whether the store has answered that it cannot check this.
+    is_unknown: AtomicBool,
 }
 
 impl Condition {
     pub fn new(etag: Option<String>, url: Option<Secret>) -> Arc<Condition> {
-        Arc::new(Condition { etag, is_new: false, url, is_in_doubt: false.into() })
+        Arc::new(Condition { etag, url, ..Condition::default() })
     }
 
     pub fn absent() -> Arc<Condition> {
-        Arc::new(Condition { etag: None, is_new: true, url: None, is_in_doubt: false.into() })
+        Arc::new(Condition { is_new: true, ..Condition::default() })
     }
 
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt.load(SeqCst)
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.is_unknown.load(SeqCst)
     }
 
     fn apply(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
@@ -149,14 +156,14 @@ impl HttpService for Service {
         else {
             return self.send(request).await;
         };
-        let plain = is_of_upload.then(|| request.clone());
         condition.apply(&mut request)?;
-        let mut answer = self.send(request).await;
+        let answer = self.send(request).await;
         // Some stores have conditions for plain writes only.
-        if let Some(plain) = plain
+        if is_of_upload
             && answer.as_ref().is_ok_and(|it| it.status() == StatusCode::NOT_IMPLEMENTED)
         {
-            answer = self.send(plain).await;
+            condition.is_unknown.store(true, SeqCst);
+            return Err(unsent(std::io::Error::other("the store does not offer this")));
         }
         // A gateway may answer with an error of its own, and still pass the request on.
         let is_open = answer.as_ref().map_or(true, |it| it.status().is_server_error());

@@ -341,7 +341,8 @@ impl Object {
     }
 
     /// Makes the object appear, with the chunks that have these ETags, and returns its own. S3 refuses
-    /// if the name stands for anything but the `old` object by then.
+    /// if the name stands for anything but the `old` object by then. For a store that cannot, this
+    /// looks just beforehand.
     pub fn complete_upload(
         &self,
         upload: &Secret,
@@ -349,11 +350,20 @@ impl Object {
         old: Option<&ObjectInfo>,
     ) -> Result<String> {
         let id = upload.0.clone();
-        let chunks = etags.into_iter().map(|content_id| PartId { content_id }).collect();
+        let chunks = Vec::from_iter(etags.into_iter().map(|content_id| PartId { content_id }));
+        let due = old.and_then(|it| it.etag.clone());
         let condition = old.map_or(Condition::absent(), |it| Condition::new(it.etag.clone(), None));
         self.call(async move |Object { store, key, .. }| {
-            let made = CONDITION.scope(condition, store.complete_multipart(&key, &id, chunks));
-            let etag = match made.await?.e_tag {
+            let complete = || store.complete_multipart(&key, &id, chunks.clone());
+            let mut made = CONDITION.scope(condition.clone(), complete()).await;
+            if condition.is_unknown() {
+                made = match store.head(&key).await {
+                    Ok(found) if found.e_tag.as_deref().map(quoted) != due => made,
+                    Ok(_) | Err(Error::NotFound { .. }) => complete().await,
+                    Err(error) => Err(error),
+                };
+            }
+            let etag = match made?.e_tag {
                 Some(etag) if !etag.trim_matches('"').is_empty() => etag,
                 // Some releases of Ceph leave it out of this answer.
                 _ => store.head(&key).await?.e_tag.unwrap_or_default(),

@@ -45,6 +45,11 @@ fn reserve_port() -> TcpSocket {
 impl Server {
     /// Starts a server with the bucket `lab`, and gives the sandbox's commands its settings.
     fn start(sandbox: &mut Sandbox) -> Server {
+        Server::start_with(sandbox, &["-s3.config=users.json"])
+    }
+
+    /// Without a list of users among these options, the server checks no signatures.
+    fn start_with(sandbox: &mut Sandbox, options: &[&str]) -> Server {
         let reserved = [(); 8].map(|()| reserve_port());
         let ports = reserved.each_ref().map(|socket| socket.local_addr().unwrap().port());
         let user = |name: &str, actions: &[&str]| {
@@ -59,7 +64,9 @@ impl Server {
             services.iter().flat_map(|it| [format!("{it}.port"), format!("{it}.port.grpc")]);
         let process = Command::new(WEED)
             .args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3"])
-            .args(["-master.telemetry=false", "-master.peers=none", "-s3.config=users.json"])
+            .args(["-master.telemetry=false", "-master.peers=none"])
+            .args(options)
+            .env_clear()
             .args(["-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0"])
             .args(["-s3.port.iceberg=0", "-s3.port.lance=0"])
             .args(flags.zip(ports).map(|(flag, port)| format!("-{flag}={port}")))
@@ -395,6 +402,27 @@ fn a_late_deletion_spares_the_winners_object_that_has_the_same_bytes() {
 }
 
 #[test]
+fn a_store_that_checks_no_signatures_gets_no_object_that_a_late_deletion_could_hit() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    sandbox.shell("echo same >same; echo other >other; head -c 1000 /dev/zero >records");
+    let run = |job| format!("run {job} --overwrite -o s3://lab/out");
+    sandbox.ok(&run("wordcount same"));
+    let words = ["DELETE", "/out/part-00000.tsv"];
+    let (loser, resume) = held_at(&mut sandbox, &server, &run("sort records"), words);
+    s3(&sandbox, "s3 /out/_PUBLISHING -X DELETE");
+    // The danger outlasts a delivery that it does not concern.
+    sandbox.ok(&run("wordcount other"));
+    sandbox.fails(&run("wordcount same"), "lets no request expire");
+    drop(resume);
+    loser.ends_with(1);
+    assert_eq!(s3(&sandbox, "s3 /out/_SUCCESS >&2; s3 /out/part-00000.tsv"), "other\t1\n");
+    // The request has been answered now.
+    sandbox.ok(&run("wordcount same"));
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
 fn a_success_that_arrives_while_a_failed_delivery_clears_up_does_not_appear() {
     if !has_tool(&format!("{WEED} version")) {
         return;
@@ -577,10 +605,21 @@ fn overwrite_spares_an_object_that_is_written_after_its_last_look() {
     }
 }
 
+#[test]
+fn a_store_without_conditional_completion_is_asked_just_before_each_object_is_replaced() {
+    write_during_a_completion(true);
+}
+
 /// This is expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "her write is lost"]
 fn overwrite_spares_a_late_write_on_a_store_without_conditional_completion() {
+    write_during_a_completion(false);
+}
+
+/// A user writes an object while its conditional completion, which the store refuses, is on its way, or
+/// else the plain one that follows.
+fn write_during_a_completion(is_conditional: bool) {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
     sandbox.shell("echo old >old; echo new >new");
@@ -588,13 +627,12 @@ fn overwrite_spares_a_late_write_on_a_store_without_conditional_completion() {
     let ((stall, stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel::<()>());
     let resumed = Mutex::new(resumed);
     gateway(&mut sandbox, &server, move |request, pass_on| {
-        if request.starts_with("POST") && request.contains("match:") {
-            return bare_answer("501 Not Implemented");
-        } else if request.starts_with("POST") && request.contains("tsv?uploadId") {
+        let (is_post, has_condition) = (request.starts_with("POST"), request.contains("match:"));
+        if is_post && request.contains("tsv?uploadId") && has_condition == is_conditional {
             _ = stall.send(());
             _ = resumed.lock().unwrap().recv();
         }
-        pass_on()
+        if is_post && has_condition { bare_answer("501 Not Implemented") } else { pass_on() }
     });
     let mut held = sandbox.start("run wordcount new --overwrite -o s3://lab/out");
     sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
@@ -738,14 +776,11 @@ fn overwrite_works_on_a_store_that_lists_etags_without_quotes_and_offers_less() 
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
 }
 
-#[test]
-fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name() {
-    let mut sandbox = Sandbox::new();
-    let server = Server::start(&mut sandbox);
-    sandbox.shell("echo old >old; echo new >new; printf '%0100d' 0 >records");
-    // As Amazon does, it refuses a conditional completion if the name was deleted since the beginning.
+/// As Amazon does, this store refuses a conditional completion if the name was deleted since the upload began.
+fn store_where_a_deletion_spoils_uploads(sandbox: &mut Sandbox) -> Server {
+    let server = Server::start(sandbox);
     let deleted = Mutex::new(BTreeSet::new());
-    gateway(&mut sandbox, &server, move |request, pass_on| {
+    gateway(sandbox, &server, move |request, pass_on| {
         let [method, target] = [0, 1].map(|index| request.split(' ').nth(index).unwrap_or(""));
         let (name, query) = target.split_once('?').unwrap_or((target, ""));
         let mut deleted = deleted.lock().unwrap();
@@ -759,11 +794,39 @@ fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name()
         }
         pass_on()
     });
+    server
+}
+
+#[test]
+fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name() {
+    let mut sandbox = Sandbox::new();
+    let _server = store_where_a_deletion_spoils_uploads(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new; printf '%0100d' 0 >records");
     for job in ["sort records", "wordcount old", "wordcount new"] {
         sandbox.ok(&format!("run {job} --overwrite -o s3://lab/out"));
     }
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it has to be repeated"]
+fn a_delivery_outlasts_the_deletion_of_an_old_object_during_its_upload() {
+    let mut sandbox = Sandbox::new();
+    let _server = store_where_a_deletion_spoils_uploads(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    // Another command's claim holds the delivery back once its uploads have begun.
+    s3(&sandbox, "s3 /out/_PUBLISHING -T old");
+    let run = "run wordcount new --overwrite -o s3://lab/out";
+    let mut held = sandbox.start(run);
+    until_a_chunk_is_uploaded(&sandbox, "part-00000.tsv");
+    s3(&sandbox, "s3 /out/part-00000.tsv -X DELETE; s3 /out/_PUBLISHING -X DELETE");
+    let answer = held.ends();
+    sandbox.ok(run);
+    assert_eq!(s3(&sandbox, "s3 /out/_SUCCESS >&2; s3 /out/part-00000.tsv"), "new\t1\n");
+    assert!(answer["error"].is_null(), "it has to be repeated: {answer}");
 }
 
 #[test]
