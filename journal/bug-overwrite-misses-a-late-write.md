@@ -19,10 +19,21 @@ as a warning. We do not refuse to replace a file that is only open, because a pa
 
 **Cost.** An old folder is read four times, and not three. On S3 a delivery that meets such a write fails after it has deleted the old `_SUCCESS`, and must be repeated once the object is moved away.
 
-**Left.** Nothing tells a process that someone has a file open if the file is another user's (`known-issues/overwrite-cannot-see-who-writes-anothers-file`), or if the writer is on another machine. The kernel refuses the lease in the first case,
-and hides other users' descriptors in `/proc`. NFS and SMB refuse a lease for other reasons too, so none is asked for there. To keep every such file would leave a whole output behind each night, and to refuse would forbid
-`--overwrite` in shared folders. A store that answers a conditional completion with "not implemented" gets a plain one, and has the old gap:
-`overwrite_spares_a_late_write_on_a_store_without_conditional_completion` is expected to fail.
+**A second fix.** The kernel refuses a lease on another user's file, and NFS and SMB refuse one for other reasons too. Such a file was deleted even if the user herself had it open. Now the client searches `/proc` for
+a descriptor or a shared mapping that can write it, once for every 256 files that it has moved aside. A colleague's processes cannot be looked into. So another user's file is also kept if any of those
+has the right to write it, or if `/proc` hides them. That leaves an old output behind at most when the folder changes hands, since the new files are the user's own.
+`overwrite_keeps_a_colleagues_file_only_if_someone_may_be_writing_it` tests this on a local disk. Nothing ran on NFS.
+
+A store that answers a conditional completion with "not implemented" gets a plain one. The client now looks at the object just before that, so the gap is one round trip, and no longer all the time since the listing.
+The test is `a_store_without_conditional_completion_is_asked_just_before_each_object_is_replaced`.
+
+**Left.** Where there is no lease, a writer is missed who is on another machine or outside the client's container (`known-issues/overwrite-cannot-see-a-writer-outside-its-container`). So is a process of root's,
+and on a network file system a colleague who writes the user's own file. The client sees the same with such a writer as without, so the only safe rules are never to delete such a file, which would leave a whole output behind
+each night, or to refuse every `--overwrite` there. We built neither.
+
+The last round trip on a store without conditional completion cannot be closed either, and `overwrite_spares_a_late_write_on_a_store_without_conditional_completion` is expected to fail. Such a store has two kinds of write. A completion
+replaces whatever came before it, and it can be delayed past any look. A plain write can have a condition, but no successor can abort it, so that of a paused client could add an object beside another delivery's `_SUCCESS`.
+Only refusing every delivery to such a store would be safe.
 
 An independent attempt to break this tried other users' outputs, read-only ones, and a program that broke the lease hundreds of times, which ended no command. It found that
 [every overwrite would fail on Amazon's S3](bug-conditional-completion-on-other-stores.md), which is fixed.

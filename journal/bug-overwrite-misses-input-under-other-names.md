@@ -18,6 +18,7 @@ again before it publishes.
 **Cost.** One HEAD request for each prefix of a job's input, and a new field in `InputPaths`. An analyst can learn that some job reads a folder that she names. If the
 attributes of an output are changed after such a copy was made and adopted, it is taken for the copy, and must be removed by hand.
 
-**Left.** A job or an adoption that begins after the delivery has last asked is not seen, and neither is any by a run without a cluster.
+**Left.** A job or an adoption that begins after the delivery has last asked is not seen, and a run without a cluster sees no job. It knows of an adoption
+[by a note](bug-local-overwrite-replaces-an-adopted-output.md).
 
 An independent attempt to break the fix found that a second mount is recognized, but that [the leader was asked too early](bug-overwrite-asks-about-input-too-early.md).

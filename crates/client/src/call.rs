@@ -60,7 +60,7 @@ pub struct Client {
     security: Security,
     /// The first cluster that answered. A job's id means nothing to one founded since at the same
     /// address.
-    cluster: Option<u128>,
+    pub(crate) cluster: Option<u128>,
     session: Option<Session>,
     requests: u64,
     /// The on-demand files of the job that it last submitted, in case they leave the cache.

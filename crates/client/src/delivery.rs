@@ -61,7 +61,8 @@ impl Client {
         if !destination.may_replace() {
             return Ok(());
         }
-        destination.spare(self.input_paths(job, destination).await?)
+        destination.spare(self.input_paths(job, destination).await?)?;
+        destination.spare_adopted(self.cluster)
     }
 
     /// Publishes the data set of this name. What it replaces may have become input on the way.

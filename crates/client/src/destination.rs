@@ -10,11 +10,11 @@
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
 //! open to everyone until they are published, but only the workers are told where they are.
 
-use crate::LocalFile;
 use crate::error::{Error, Result, at};
 use crate::export::blocking;
 use crate::marks::{self, not_ours};
 use crate::s3_output::S3Output;
+use crate::{LocalFile, adoption_notes};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -93,6 +93,23 @@ impl Destination {
             Some(input) => Err(self.holds_input(input.as_ref())),
             None => Ok(()),
         }
+    }
+
+    /// Refuses if publishing would delete files that are [noted](crate::adoption_notes) as adopted,
+    /// unless by the cluster that has been `asked`.
+    pub fn spare_adopted(&self, asked: Option<u128>) -> Result<()> {
+        let is_at_risk = self.may_replace() && !is_s3(&self.path);
+        let paths = if is_at_risk { walk(&self.path).unwrap_or_default() } else { Vec::new() };
+        for path in &paths {
+            if let Some((_, name)) = adoption_notes::read(path).filter(|it| Some(it.0) != asked) {
+                return Err(self.refuse(format!(
+                    "holds files that a cluster has adopted as data:{name}; run this on that cluster \
+                     or choose another folder, or if they are no longer adopted, remove {}",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The files that publishing would delete, as the cluster may know them under another path.
@@ -297,10 +314,11 @@ impl StagingFolder {
         self,
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
     ) -> Result<()> {
-        self.publish_if(fill, async { Ok(()) }).await
+        let destination = self.destination.clone();
+        self.publish_if(fill, async { destination.spare_adopted(None) }).await
     }
 
-    /// The same, unless `last_check` fails. That runs when all the slow work is done.
+    /// The same, with the caller's `last_check` for input. That runs when all the slow work is done.
     pub(crate) async fn publish_if(
         mut self,
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
@@ -423,8 +441,8 @@ impl StagingFolder {
             }
             (Ok(()), Some(kept)) => {
                 tracing::error!(
-                    "{} is replaced, but files of the old folder were being written to, or could not \
-                     be deleted; they are kept in {}",
+                    "{} is replaced, but files of the old folder were being written to, or may have \
+                     been, or could not be deleted; they are kept in {}",
                     path.display(),
                     kept.display()
                 );
@@ -506,7 +524,7 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// A folder, and all that lies below it.
-fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, mut listed) = (vec![root.to_owned()], 0);
     while let Some(path) = paths.get(listed) {
         if path.symlink_metadata()?.is_dir() {

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod adoption_notes;
 mod attachments;
 mod call;
 mod contact;
@@ -32,6 +33,7 @@ mod error;
 mod export;
 mod input;
 mod marks;
+mod open_files;
 mod originals;
 mod requests;
 mod s3_claim;
@@ -40,6 +42,7 @@ mod s3_input;
 mod s3_output;
 mod upload;
 
+pub use adoption_notes::AdoptionNotes;
 pub use call::{Client, Command, Notice, own_token};
 pub use contact::Contact;
 pub use destination::{Destination, StagingFolder};

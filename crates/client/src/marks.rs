@@ -6,6 +6,8 @@
 //! The mark is kept in an extended attribute, or on a file system without those in one hidden file of
 //! the output.
 
+use crate::adoption_notes;
+use crate::open_files::OpenFiles;
 use rayon::prelude::*;
 use rustix::fs::{
     CWD, RenameFlags, XattrFlags, fgetxattr, fsetxattr, fstatfs, getxattr, renameat_with,
@@ -20,6 +22,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 const ATTRIBUTE: &str = "user.sluice";
 /// Lists the marks that no attribute could take.
@@ -28,6 +31,8 @@ const LIST: &str = ".delivered-by-sluice";
 const HALF: usize = 32;
 /// A file is hashed in pieces of this length, side by side.
 const PIECE_BYTES: u64 = 4 << 20;
+/// So many files are set aside at once, and share one search for their writers.
+const FILES_PER_LOOK: usize = 256;
 
 /// Marks these files of an output. Returns the list, if one had to be written.
 pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBuf>> {
@@ -90,7 +95,7 @@ struct Contents {
     files: Vec<PathBuf>,
     /// Each comes after the one that holds it.
     folders: Vec<PathBuf>,
-    /// The hidden folders of interrupted deliveries.
+    /// The hidden folders of interrupted deliveries, and the notes of adoptions.
     leftovers: Vec<PathBuf>,
     /// What no delivery makes, such as a link or an empty folder.
     others: Vec<PathBuf>,
@@ -111,6 +116,7 @@ impl Contents {
             entries.sort_by_key(fs::DirEntry::file_name);
             for entry in entries {
                 let names = match entry.file_type()? {
+                    _ if adoption_notes::read(&entry.path()).is_some() => &mut found.leftovers,
                     kind if kind.is_file() => &mut found.files,
                     kind if !kind.is_dir() => &mut found.others,
                     _ if is_staging(&entry.path()) => &mut found.leftovers,
@@ -173,27 +179,44 @@ pub(crate) fn remove_marked(folder: &Path, aside: &Path) -> io::Result<bool> {
         let path = folder.join(name);
         let _ = fs::set_permissions(&path, Permissions::from_mode(path.metadata()?.mode() | 0o700));
     }
-    let remove_if = |name: &Path, is_ours: &dyn Fn(&Path, &File) -> io::Result<bool>| {
-        let (path, token) = (folder.join(name), crate::new_token());
-        let moved = aside.join(&token);
-        match fs::rename(&path, &moved) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            renamed => renamed?,
-        }
-        // The second question is for an `open` that had found the file just before it moved.
-        let is_spent = |it: File| {
-            !has_writer(&it) && is_ours(&moved, &it).unwrap_or(false) && !has_writer(&it)
+    let own_user = aside.metadata()?.uid();
+    let remove_if = |names: &[PathBuf], is_ours: &(dyn Fn(&Path, &Path, &File) -> bool + Sync)| {
+        let tokens = Vec::from_iter(names.iter().map(|_| crate::new_token()));
+        let set_aside = |(name, token)| fs::rename(folder.join(name), aside.join(token));
+        let renamed: Vec<_> = names.par_iter().zip(&tokens).map(set_aside).collect();
+        let open_files = LazyLock::new(OpenFiles::look);
+        let remove = |((name, token), renamed): ((&PathBuf, String), io::Result<()>)| {
+            let (path, moved) = (folder.join(name), aside.join(&token));
+            match renamed {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+                renamed => renamed?,
+            }
+            let found = moved.symlink_metadata()?;
+            let may_be_written = |file: &File| {
+                has_writer(file).unwrap_or_else(|| {
+                    open_files.is_written(&token)
+                        || found.uid() != own_user && open_files.may_be_written_unseen(&found)
+                })
+            };
+            // The second question is for an `open` that had found the file just before it moved.
+            let is_spent = |it: File| {
+                !may_be_written(&it) && is_ours(name, &moved, &it) && !may_be_written(&it)
+            };
+            if found.is_file() && File::open(&moved).is_ok_and(is_spent) {
+                return fs::remove_file(&moved);
+            }
+            renameat_with(CWD, &moved, CWD, &path, RenameFlags::NOREPLACE)
+                .or_else(|_| fs::rename(&moved, path.with_added_extension(token)))
         };
-        if moved.symlink_metadata()?.is_file() && File::open(&moved).is_ok_and(is_spent) {
-            return fs::remove_file(&moved);
-        }
-        renameat_with(CWD, &moved, CWD, &path, RenameFlags::NOREPLACE)
-            .or_else(|_| fs::rename(&moved, path.with_added_extension(token)))
+        // No failure may keep the other files from being put back.
+        let removed: Vec<_> = names.par_iter().zip(tokens).zip(renamed).map(remove).collect();
+        removed.into_iter().collect::<io::Result<()>>()
     };
-    let remove = |name: &PathBuf| remove_if(name, &|_, file| contents.is_marked(name, file));
-    contents.files.par_iter().try_for_each(remove)?;
+    for names in contents.files.chunks(FILES_PER_LOOK) {
+        remove_if(names, &|name, _, file| contents.is_marked(name, file).unwrap_or(false))?;
+    }
     if !contents.listed.is_empty() {
-        remove_if(LIST.as_ref(), &|path, _| Ok(!read_list(path).is_empty()))?;
+        remove_if(&[LIST.into()], &|_, moved, _| !read_list(moved).is_empty())?;
     }
     for name in &contents.leftovers {
         let _ = remove_tree(&folder.join(name));
@@ -203,8 +226,8 @@ pub(crate) fn remove_marked(folder: &Path, aside: &Path) -> io::Result<bool> {
     Ok(!folder.try_exists()?)
 }
 
-/// Whether any program is known to have this file open or mapped for writing.
-fn has_writer(file: &File) -> bool {
+/// Whether any program has this file open or mapped for writing, if a lease can tell.
+fn has_writer(file: &File) -> Option<bool> {
     /// The kernel's numbers for NFS and SMB, which refuse a lease for other reasons too.
     const REMOTE: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
     const F_SETSIG: libc::c_int = 10;
@@ -215,13 +238,13 @@ fn has_writer(file: &File) -> bool {
     if fstatfs(file).is_ok_and(|it| REMOTE.contains(&(it.f_type as u32)))
         || !control(F_SETSIG, libc::SIGURG)
     {
-        return false;
+        return None;
     }
     if control(libc::F_SETLEASE, libc::F_RDLCK) {
         control(libc::F_SETLEASE, libc::F_UNLCK);
-        return false;
+        return Some(false);
     }
-    io::Error::last_os_error().kind() == ErrorKind::WouldBlock
+    (io::Error::last_os_error().kind() == ErrorKind::WouldBlock).then_some(true)
 }
 
 /// Whether this is the hidden folder that an interrupted delivery has left.

@@ -246,9 +246,15 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             Outcome::new(json!({ "datasets": datasets }), show::datasets(&datasets))
         }
         Command::Rm { name, token } => {
-            let id = if token.is_some() { token } else { client.id_of(&name).await? };
+            let (id, notes) = match token {
+                Some(_) => (token, Default::default()),
+                None => (client.id_of(&name).await?, client.adoption_notes(&name).await),
+            };
             match (client.remove_exactly(&name, id.clone()).await, id) {
-                (Ok(()), _) => Outcome::done(format!("data:{name} is removed")),
+                (Ok(()), _) => {
+                    notes.remove();
+                    Outcome::done(format!("data:{name} is removed"))
+                }
                 (Err(error), Some(id)) => Outcome::of_request(error.into(), &id),
                 (Err(error), None) => return Err(error.into()),
             }
@@ -277,9 +283,10 @@ async fn adopt(
     let token = token.unwrap_or_else(own_token);
     let (may_leave_out, takes_all) =
         (options.allow_absent, options.only.is_empty() && !options.is_lazy);
-    if let Err(error) = client.adopt(name, folder, options, edit, &token).await {
+    if let Err(error) = client.adopt(name, folder, options.clone(), edit, &token).await {
         return Outcome::of_request(error.into(), &token);
     }
+    client.note_adoption(name, folder, &options).await;
     let summary = summary(client, name).await;
     if may_leave_out && summary.as_ref().is_none_or(|it| it.incomplete.is_some()) {
         say("warning: files of absent workers may be left out; `sluice data ls` names those");

@@ -69,6 +69,9 @@ async fn submit_and_warn(
     adoption: Option<NewAdoption>,
 ) -> sluice_client::Result<JobStatus> {
     let status = client.submit_as(command, spec).await?;
+    if let Some(NewAdoption { name, folder, options }) = &adoption {
+        client.note_adoption(name, folder, options).await;
+    }
     if adoption.is_some_and(|it| it.options.allow_absent) {
         let job = status.job;
         say(format_args!("files of absent workers are left out; `sluice status {job}` names any"));

@@ -22,6 +22,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     if submission.adoption()?.is_some() || submission.inputs.iter().any(is_dataset) {
         bail!("data sets lie on a cluster: give --cluster or set SLUICE_CLUSTER");
     }
+    destination.spare_adopted(None)?;
     let staging = destination.stage()?;
     let (urls, paths): (Vec<_>, Vec<_>) =
         copy_objects(&submission.args.inputs, &staging.scratch())?.into_iter().unzip();

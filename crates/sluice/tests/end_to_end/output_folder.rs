@@ -107,6 +107,35 @@ fn overwrite_spares_an_earlier_output_that_is_input_or_adopted() {
 }
 
 #[test]
+fn overwrite_spares_an_adopted_output_without_asking_its_cluster() {
+    let [sandbox, other] =
+        [(); 2].map(|()| Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2"));
+    sandbox.shell("echo old >old; echo new >new; mkdir links; ln -s ../out/part-00000.tsv links");
+    let local = |text: &str| format!("--cluster= run wordcount -o out --overwrite {text}");
+    let [out, links, new] =
+        ["out", "links", "new"].map(|it| sandbox.path(it).display().to_string());
+    let adoptions = [
+        format!("data adopt kept {out}"),
+        format!("data adopt kept {links}"),
+        format!("run wordcount --adopt {out} data:kept"),
+    ];
+    for adoption in adoptions {
+        sandbox.ok(&local("old"));
+        sandbox.ok(&adoption);
+        sandbox.fails(&local("new"), "adopted as data:kept");
+        other.fails(&format!("run wordcount -o {out} --overwrite {new}"), "adopted as data:kept");
+        assert_eq!(sandbox.shell("cat out/*"), "old\t1\n");
+        sandbox.ok("data rm kept");
+        sandbox.ok(&local("new"));
+    }
+    // A note that has outlived its data set does not stop a command that asks the leader.
+    sandbox.ok(&format!("data adopt kept {out}"));
+    sandbox.shell("cp -a out copy; sluice data rm kept; cp copy/.adopted* out");
+    sandbox.ok("run wordcount -o out --overwrite old");
+    assert_eq!(sandbox.names("out"), ["part-00000.tsv"]);
+}
+
+#[test]
 fn a_later_delivery_spares_a_file_among_the_options_and_each_of_many_inputs() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("ref.fa", ">chr1\nACGTACGTAC\n");
@@ -277,6 +306,50 @@ if sys.argv[1] == "write": os.write(file, b"own")
             assert_eq!(sandbox.parts(&folder), b"own\t1\n");
             fs::remove_dir_all(sandbox.path(&folder)).unwrap();
         }
+    }
+}
+
+#[test]
+fn overwrite_keeps_a_colleagues_file_only_if_someone_may_be_writing_it() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can play two users");
+    }
+    let sandbox = Sandbox::new();
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.write(
+        "edit.py",
+        r#"
+import ctypes, mmap, os, random, subprocess, sys
+way, colleague = sys.argv[1], random.randrange(1 << 20, 1 << 30)
+os.chown("out/part-00000.tsv", colleague, colleague)
+os.chmod("out/part-00000.tsv", 0o644)
+# Without these rights, root learns as little of a colleague as any other user does.
+plain = "setpriv --bounding-set -lease,-sys_ptrace "
+holder = None
+if way == "hers":
+    with open("out/part-00000.tsv", "r+") as file:
+        holder = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=file, user=colleague)
+elif way != "nobody":
+    file = os.open("out/part-00000.tsv", os.O_RDONLY if way == "read" else os.O_RDWR)
+    # The command may look into this process.
+    plain = "setpriv --bounding-set -lease "
+if way == "map":
+    map_file = ctypes.CDLL(None).mmap
+    map_file.restype = ctypes.c_void_p
+    page = map_file(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    os.close(file)
+subprocess.run(plain + "sluice run wordcount -o out --overwrite new", shell=True, check=True)
+if way == "map": ctypes.memmove(page, b"own", 3)
+if way == "write": os.write(file, b"own")
+if holder: holder.communicate(b"own")
+"#,
+    );
+    for way in ["write", "map", "hers", "read", "nobody"] {
+        sandbox.ok("run wordcount -o out --overwrite old");
+        sandbox.shell(&format!("python3 edit.py {way}"));
+        assert_eq!(sandbox.parts("out"), b"new\t1\n");
+        let kept = sandbox.shell("find . -path './out.*' -type f -exec cat {} +; rm -rf out.*");
+        assert_eq!(kept, if ["read", "nobody"].contains(&way) { "" } else { "own\t1\n" }, "{way}");
     }
 }
 
