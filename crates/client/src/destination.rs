@@ -95,7 +95,7 @@ impl Destination {
         }
     }
 
-    /// Refuses if publishing would delete files that are [noted](crate::adoption_notes) as adopted,
+    /// Refuses if publishing would delete files that are noted as adopted,
     /// unless by the cluster that has been `asked`.
     pub fn spare_adopted(&self, asked: Option<u128>) -> Result<()> {
         let is_at_risk = self.may_replace() && !is_s3(&self.path);
