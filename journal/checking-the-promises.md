@@ -229,6 +229,61 @@ This was repeated on commit bd6d72e7, "Escape the notes of data ls and a job's w
 backup. With an `--input-timeout` of 25 s, the old `variants` job failed after that time and named the revision. One more run with the operator's commands (144 jobs, 13 faults)
 and one with random options (132 outputs, 27 faults) held there. The four cases above still broke their promises.
 
+## The repeats on 7f6023c8
+
+Commit 7f6023c8, "List the newest bugs in the journal's index", was checked twice. With the seeds 150002 to 150010, **all nine runs held,** with 1,156 fault commands,
+1,281 jobs, 3,155 folders compared and 41,926 transfers. The peak was three transfers in three slots, and 18 cuts of the power lost nothing of 164 confirmations.
+The simulator passed 10,000 new seeds, from 300000, on that code. The plain model passed an hour on commit cdc9695e.
+
+An independent check then made the runs with the seed 160002 and the same limits, on a busy machine. Its first attempt is void. It had been given an older build of `sluice` by mistake,
+which was replaced while it ran, and the machine's disk filled. Two runs could not write their record, one started no workers, and the rest were stopped or never begun. None was judged.
+The second attempt had the right programs and the same seed. **All nine held.** The recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 160003 | 215 | 193 | 2,000 | 227 | 399 | 4,500 | held |
+| `restore`, five schedulers | 160004 | 233 | 196 | 1,894 | 215 | 363 | 4,511 | held |
+| `plain` | 160005 | 268 | 263 | 1,426 | 157 | 430 | 6,430 | held |
+| `nightly` | 160006 | 246 | 242 | 1,669 | 173 | 411 | 5,494 | held |
+| `waves` | 160007 | 52 | 44 | 3,009 | 12 | 32 | 1,543 | held |
+| `delivery` | 160008 | 77 | 44 | 363 | 12 | 26 | 1,187 | held |
+| `disk` | 160009 | 13 | 9 | 2,240 | 277 | 883 | 10,212 | held |
+| `partition` | 160010 | 12 | 8 | 2,366 | 300 | 971 | 10,600 | held |
+| Total | | 1,116 | 999 | 14,967 | 1,373 | 3,515 | 44,477 | |
+
+In the ninth run, 18 cuts of the power (seed 160011) lost nothing of 167 confirmations.
+
+### Probes by hand on 7f6023c8
+
+**Three cases broke a promise on that commit,** and none was among the README's known issues. None lost data or gave a wrong answer.
+
+| promise | case |
+|---|---|
+| A11, B5, B10 | An earlier job had uploaded its reference, and the workers that held it then went down or lost their disks. Later jobs with that reference waited for them and failed, although their client had the file. |
+| B7, E1, L12 | S3 answered 503 for five seconds as an output was delivered. `run` gave up after one second, with the status 1. It also gave up in an outage of 45 s, after which `fetch` worked. |
+| B5 | An adopted file was given a new time by `touch` under a job. The job failed and called the file changed, though its bytes were not. The next job succeeded. |
+
+Three lesser things were seen too:
+
+- One worker of four without `--allow-stream` failed a `stream` job.
+- An empty output folder of mode 700, or an overwritten one, came back with the mode that the umask gives.
+- A job with `--copies 3`, on three workers of which one was drained, still waited after three times its `--input-timeout`. It said why.
+
+These held. Each is one way in, and no proof.
+
+| promises | case |
+|---|---|
+| B1, B7, D2, D3, O8, O11, R1 to R6 | Three runs of nights over adopted, uploaded, shared and S3 files, with 1,579 edits. Each night overwrote the last, in a folder or on S3. There were 106 faults, among them old, empty and full disks, drains, flipped bits and restarts of the whole cluster. 205 commands were killed and repeated, and 86 paused. All 3,213 outputs equalled one machine's, and 2,320 had a base. |
+| A2, A5, B7, L9 to L11, T1 | Random options over BAM, CRAM and SAM in the lab, under eight sets of three faults that each lasted 25 s. All 295 outputs equalled one machine's, and one more command ended with the same error status. The meter's peak was the three slots. |
+| B5, B7, L2, L12 | The cluster was frozen, or had no quorum, for longer than `--input-timeout`. All schedulers or all workers died for 40 s in a delivery. |
+| L10 | The disk of an adopted file's only holder was full or read-only, at the adoption, on the first night and later. All disks of workers and schedulers were full, also across a restart. |
+| D1, D8, D9 | A file was extended, rewritten or swapped under its upload. Adopted files were moved, restored or linked, and their disk was replaced or mounted late. A worker came back with a replaced file's old copy. A first night met a restart and a restore. |
+| B8, J2, S5, X9 | Three of five schedulers had old or empty disks. One that had missed 700 changes became the leader. A worker's disk was cloned, and two workers became one machine. |
+| R5, R7 | A base was damaged, out of reach, or lost in a restore. Data sets were removed while a holder of their pileups was down or paused, or later came back with an old disk. |
+
+Three of the four cases that broke a promise on ba68945f were run again, and held. The fourth, a revocation that the only worker had missed, is partly a known issue and was not run.
+Access rights, HTTP, hostile requests, upgrades and Spark were not probed again.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
