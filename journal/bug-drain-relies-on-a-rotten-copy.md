@@ -6,7 +6,7 @@ the only good copy of a file was called drained if the other copy had rotted, an
 **Cause.** A worker vouched for its copy by its length and times, and rot moves neither.
 
 **Fix.** The leader names the drain that relies on a copy. The worker then reads and hashes all of it, and only that answer lets the
-drain end. The copy counts while it is being read. Nothing is read for a worker that is already switched off.
+drain end. The copy counts while it is being read. It is [the same](bug-drain-relies-on-rotten-blobs.md) for a worker that is already switched off.
 
 **Test.** `a_copy_on_which_a_drain_relies_is_read_and_so_its_rot_is_found`.
 

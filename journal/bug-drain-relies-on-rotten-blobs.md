@@ -18,4 +18,12 @@ a repeated `admin drain`; the worker is shown as `draining` meanwhile. Protocol 
 **An independent attempt to break the fix** damaged the other copies of three blocks after a worker was drained, and restarted all schedulers. The worker was killed as soon as it was called drained
 again, and all data read back.
 
-**Left.** A copy can rot after it was read, and a read may be answered from the page cache. A worker that is already down is called drained by the count alone, since it can no longer be kept.
+**A worker that was down** was still called drained by the count alone, on the ground that it could no longer be kept. But its disk can, and wiping that lost the only sound copy.
+The rule is now the same whether it is up or down, for blobs and for adopted files. The tests are `a_worker_that_is_down_is_not_drained_while_it_has_the_only_sound_copy` and
+`a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file_has_been_read`.
+
+That has a lasting cost. The log does not record the readings, so each new leader has the other copies of every retired worker's data read again, for as long as the catalog names that worker
+as a holder. So does a holder's restart, for its own copies. The retired worker is shown as `down` meanwhile. Adoptions still go by the count, since they delete nothing and would otherwise wait after every election.
+
+**Left.** A copy can rot after it was read, and a read may be answered from the page cache. Outside a drain, damage counts as a copy until a reader or the scrub finds it, since only a read can tell.
+`known-issues/damage-that-nothing-has-read` is expected to fail.

@@ -140,3 +140,47 @@ fn a_retirement_in_a_backup_is_not_believed_until_the_worker_is_drained_again() 
     let drain = Change::Configure(Setting::Drain("old".into(), true));
     assert!(!misses_a_retired_worker(true, &[drain]));
 }
+
+#[test]
+fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file_has_been_read() {
+    let copies = ["old", "w"].map(|name| (name.into(), PlainFile::default()));
+    let hash = Some(ContentHash::default());
+    let files = vec![DataFile::new("a".into(), 9, hash, Location::Adopted(copies.into()))];
+    let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+    let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
+    meta.apply(&Change::Found(1));
+    meta.apply(&Change::Add { dataset, owner, token, absences });
+    meta.apply(&Change::Configure(Setting::Drain("old".into(), true)));
+    let (settings, policies, seed, mut now) = Default::default();
+    let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
+    let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
+    let inventory = Some(Inventory::default());
+    happen(leader, now, Event::Opened(worker, hello("w", "w", inventory), Role::Worker));
+    happen(leader, now, Event::Opened(operator, hello("root", "desk", None), Role::Operator));
+    // Whether it is drained after ten seconds, in which the other worker answers a drain's order so.
+    let mut is_drained_after = |answer| {
+        for _ in 0..10 {
+            now = now + Duration::from_secs(1);
+            let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+            let mut commands = happen(leader, now, Event::Received(worker, heartbeat()));
+            commands.extend(happen(leader, now, Event::Received(operator, heartbeat())));
+            commands.extend(happen(leader, now, Event::Tick));
+            for command in commands {
+                if let Command::Send(_, FromLeader::LookAt((number, copies))) = command {
+                    let state = copies[0].drain.map_or(CopyState::Unchanged, |_| answer);
+                    let looked = ToLeader::Looked((number, vec![state]));
+                    happen(leader, now, Event::Received(worker, looked));
+                }
+            }
+        }
+        let ask = Event::Received(operator, ToLeader::Request(1, Request::Cluster));
+        happen(leader, now, ask).into_iter().find_map(|command| match command {
+            Command::Send(_, FromLeader::Reply(1, Ok(Reply::Cluster(status)))) => {
+                Some(status.workers.iter().any(|it| it.drained))
+            }
+            _ => None,
+        })
+    };
+    assert_eq!(is_drained_after(CopyState::Unchanged), Some(false));
+    assert_eq!(is_drained_after(CopyState::Read), Some(true));
+}

@@ -74,27 +74,39 @@ impl Cluster {
     }
 
     /// Whether the worker has also found it sound, since it joined and since the last drain began.
-    /// While the worker that is `leaving` can still be kept, it must have read the copy for that.
-    fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, leaving: NodeId) -> bool {
+    fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, must_be_read: bool) -> bool {
         let is_current = |it: &Looks| {
             it.answers.get(file).is_some_and(|(state, order)| {
-                order.number > it.doubted
-                    && (*state == CopyState::Read || !self.workers[leaving].up)
+                order.number > it.doubted && (*state == CopyState::Read || !must_be_read)
             })
         };
         self.counts_copy(worker, file)
             && self.adopted.by_worker.get(&worker).is_some_and(is_current)
     }
 
-    /// Whether a worker is draining, and no data would go with it. Adopted files are never copied, so
-    /// the last holder of one is needed until its data set is removed. A copy on the same machine
-    /// would be switched off with it.
+    /// Whether a worker's disk may be wiped: it is draining, and the other copies of its data have been read.
     pub fn is_drained_of_data(&self, worker: NodeId) -> bool {
+        self.is_spare(worker, true)
+            && self.to_prove_for(worker).all(|(blob, since)| self.is_proved(blob, since))
+    }
+
+    /// Whether adoptions may do without a worker. They delete nothing, so they need not wait while each
+    /// new leader has the other copies read.
+    pub fn is_retired(&self, worker: NodeId) -> bool {
+        !self.workers[worker].up
+            && !self.meta.workers.is_doubted(&self.workers[worker].name)
+            && self.is_spare(worker, false)
+    }
+
+    /// Whether a worker is draining, and all of its data has other copies. Adopted files are never copied,
+    /// so the last holder of one is needed until its data set is removed. A copy on the same machine
+    /// would be switched off with it.
+    fn is_spare(&self, worker: NodeId, must_adopted_be_read: bool) -> bool {
         let Cluster { workers, replicas, meta, .. } = self;
         let stays = |(name, copy): &(String, PlainFile)| {
             let other = workers.find(name).filter(|id| !workers[*id].draining);
             let other = other.filter(|id| workers[*id].machine != workers[worker].machine);
-            other.is_some_and(|id| self.is_sure_of_copy(id, copy, worker))
+            other.is_some_and(|id| self.is_sure_of_copy(id, copy, must_adopted_be_read))
         };
         let goes_with_it = |file: &DataFile| {
             file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
@@ -103,7 +115,6 @@ impl Cluster {
         workers[worker].draining
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
             && replicas.damaged_on(worker).all(|blob| replicas.is_safe(blob, workers))
-            && self.to_prove_for(worker).all(|(blob, since)| self.is_proved(blob, since))
             && !meta.datasets.values().flat_map(Entry::kept_files).any(goes_with_it)
     }
 
@@ -132,12 +143,15 @@ impl Cluster {
                 Some((workers.find(name).filter(|id| workers[*id].up)?, at, listed))
             });
             let is_leaving = holders.clone().any(|(id, ..)| workers[id].draining);
+            let has_drain = file.adopted_copies().any(|(name, _)| meta.draining.contains(name));
             for (id, at, listed) in holders {
                 copies += 1;
                 let looks = adopted.by_worker.entry(id).or_default();
                 if let Some((state, order)) = looks.answers.get(listed) {
                     let is_sound = *state != CopyState::Unsound;
-                    let is_urgent = is_leaving || !is_sound || order.number <= looks.doubted;
+                    // For a worker that is down, perhaps for good, one good reading is enough.
+                    let is_awaited = is_leaving || has_drain && *state != CopyState::Read;
+                    let is_urgent = is_awaited || !is_sound || order.number <= looks.doubted;
                     let interval = if is_urgent { LOOK_AGAIN_AFTER } else { LOOK_EVERY };
                     pause = pause.min(interval);
                     if *now - order.sent < interval && order.number > adopted.before_drain {
@@ -148,7 +162,7 @@ impl Cluster {
                 if looks.unanswered.is_none() && *size < MAX_LOOK_BYTES {
                     *size += listed.path.len() + 64;
                     let hash = file.hash.filter(|_| at < file.proved_copies().len());
-                    let drain = (is_leaving && !workers[id].draining)
+                    let drain = (has_drain && !workers[id].draining)
                         .then_some((*term, adopted.before_drain));
                     order.push(AdoptedCopy {
                         listed: listed.clone(),

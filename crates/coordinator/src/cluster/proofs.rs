@@ -83,12 +83,11 @@ impl Cluster {
     }
 
     /// The blobs of data sets that would lose a copy with this worker, each with the start of its drain.
-    /// There are none once it is down, since it can then no longer be kept.
+    /// It may be down, since its disk can still be kept.
     pub(super) fn to_prove_for(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, Time)> {
         let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.began);
         let held = self.replicas.held_by(worker).map(|(blob, _)| blob);
         held.chain(self.replicas.damaged_on(worker))
-            .take_while(move |_| self.workers[worker].up)
             .filter(|blob| self.replicas.catalog_item(*blob).is_some())
             .map(move |blob| (blob, since))
     }

@@ -501,11 +501,7 @@ pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> b
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
         meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
-    let is_retired = |id: NodeId| {
-        !workers[id].up
-            && !meta.workers.is_doubted(&workers[id].name)
-            && cluster.is_drained_of_data(id)
-    };
+    let is_retired = |id| cluster.is_retired(id);
     names.retain(|name| is_present(cluster, name) || !workers.find(name).is_some_and(is_retired));
     let never_joined = settings.expect_workers.saturating_sub(names.len() as u32);
     let down = names.into_iter().filter(|name| !is_present(cluster, name)).cloned();
