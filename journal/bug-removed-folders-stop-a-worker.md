@@ -16,9 +16,16 @@ its cluster if those have gone too, and at once reports all that was in it as lo
 
 **Cost.** One `stat` each second.
 
-**Left.** Single blobs that are removed are found only by reads and the scrub, like any other damage. A worker that is killed within a second of the removal may
-still refuse its folder, and names what to delete.
+**Left.** Single blobs that are removed are found only by reads and the scrub, like any other damage.
 
 An independent attempt to break this unmounted a running worker's disk. The worker laid its folder out anew in the bare mount point, and confirmed copies there, which were hidden
 when the disk came back. It now does so only on the file system that it started on. Otherwise it reports its blobs as lost and takes none, until the disk is back or it is restarted. The test is
 `a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point`.
+
+**A worker that was killed within a second of the removal** still refused its folder, since nothing showed whose the remaining files were. Its `lock` now says so in a line of text, which stands in for the
+mark if `blobs` is gone too. And a running worker now lays its marks again if only they are missing, as after a slow removal that came to them last. That costs a `stat` and a listing each second. The test is
+`a_worker_that_is_killed_as_its_marks_are_removed_starts_again`.
+
+One case stays open: the lock is removed with all else, and the worker writes a file and is killed before its next look. It then refuses that file, and names it.
+`known-issues/worker-killed-after-writing-to-its-emptied-folder` is expected to fail. Nothing in the folder then tells that file from a user's. A mark on the folder itself, such as an extended attribute, was
+considered and not built: it would outlast the emptying, so a worker would delete what a user put there afterwards.

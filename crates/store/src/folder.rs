@@ -2,7 +2,7 @@
 //! it has.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -12,6 +12,11 @@ const CLUSTER_PREFIX: &str = "cluster-";
 /// The version of everything that a worker keeps in its folder. It too is kept in a file's name.
 const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
+
+/// The content of `lock`. It shows whose the other files are, if the marks were removed with the blobs.
+fn signature() -> String {
+    format!("the lock of a Sluice worker, in format {FORMAT}\n")
+}
 
 /// The folders in which a worker deletes files, and the files that it replaces.
 const OWN_NAMES: [&str; 16] = [
@@ -49,8 +54,7 @@ impl Folder {
     pub fn claim(path: &Path) -> io::Result<Folder> {
         fs::create_dir_all(path)?;
         let path = path.canonicalize()?;
-        let is_marked = check_format(&path)?;
-        if !is_marked {
+        if !check_format(&path)? {
             OWN_NAMES.iter().try_for_each(|name| check_unused(&path.join(name), 0))?;
         }
         let lock = File::options().append(true).create(true).open(path.join("lock"))?;
@@ -63,11 +67,26 @@ impl Folder {
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
         let folder = Folder { device: path.metadata()?.dev(), path, blobs, scratch, lock };
-        folder.lay_out().map(|()| folder)
+        folder.lay_out()?;
+        if folder.lock.metadata()?.len() == 0 {
+            // A full disk must not keep the worker from starting.
+            _ = (&folder.lock).write_all(signature().as_bytes());
+        }
+        Ok(folder)
     }
 
     /// Makes what is missing of the mark and the folders.
     pub fn lay_out(&self) -> io::Result<()> {
+        // The mark goes first, so that no crash leaves our own files without one.
+        self.mark()?;
+        for folder in [&self.blobs, &self.scratch] {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the mark of the format, if it is missing.
+    pub fn mark(&self) -> io::Result<()> {
         // What was stored in a bare mount point would be hidden when the disk came back.
         if self.path.metadata()?.dev() != self.device {
             return Err(io::Error::other(
@@ -76,12 +95,8 @@ impl Folder {
         }
         let mark = self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
         if !mark.try_exists()? {
-            // The mark goes first, so that no crash leaves our own files without one.
             File::create(mark)?.sync_all()?;
             sync_folder(&self.path)?;
-        }
-        for folder in [&self.blobs, &self.scratch] {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         }
         Ok(())
     }
@@ -133,6 +148,7 @@ fn check_format(path: &Path) -> io::Result<bool> {
     let formats = names_after(FORMAT_PREFIX, path)?;
     let problem = match formats.iter().filter_map(|format| format.parse::<u32>().ok()).max() {
         Some(FORMAT) => return Ok(true),
+        None if is_half_removed(path) => return Ok(true),
         None if cluster_of(path)?.is_none() => return Ok(false),
         Some(format) if format > FORMAT => format!("a newer release of Sluice, in format {format}"),
         _ => "an older release of Sluice".to_owned(),
@@ -144,6 +160,14 @@ fn check_format(path: &Path) -> io::Result<bool> {
          run that release, or give this worker an empty folder"
         ),
     ))
+}
+
+/// Whether a worker of this format has used the folder, and someone has removed its blobs.
+fn is_half_removed(path: &Path) -> bool {
+    let (lock, signature) = (path.join("lock"), signature());
+    path.join("blobs").try_exists().is_ok_and(|exists| !exists)
+        && lock.symlink_metadata().is_ok_and(|it| it.len() == signature.len() as u64)
+        && fs::read(lock).is_ok_and(|it| it == signature.as_bytes())
 }
 
 /// Refuses all but what an earlier release left if it never reached a scheduler, and so never marked

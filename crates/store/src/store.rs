@@ -86,7 +86,7 @@ impl Store {
     }
 
     /// Whether someone has removed the folder of blobs, and perhaps the marks with it.
-    pub fn is_removed(&self) -> bool {
+    fn is_removed(&self) -> bool {
         self.folder().try_exists().is_ok_and(|exists| !exists)
     }
 
@@ -96,6 +96,18 @@ impl Store {
         self.0.folder.lay_out()?;
         tracing::warn!("{} had been removed, and is made again", self.folder().display());
         self.cluster().map_or(Ok(()), |cluster| self.0.folder.join(cluster))
+    }
+
+    /// Makes again what someone has removed. The marks can go after the blobs, or without them.
+    pub fn mend(&self) -> io::Result<()> {
+        if self.is_removed() {
+            return self.begin_anew();
+        }
+        self.0.folder.mark()?;
+        match self.cluster() {
+            Some(own) if self.0.folder.cluster()?.is_none() => self.0.folder.join(own),
+            _ => Ok(()),
+        }
     }
 
     /// A folder for files that need not outlive the process.

@@ -155,7 +155,7 @@ pub async fn read_damaged_again(store: &Store) -> Infallible {
     loop {
         sleep(Duration::from_secs(1)).await;
         let own = store.clone();
-        _ = spawn_blocking(move || own.is_removed().then(|| own.begin_anew())).await;
+        _ = spawn_blocking(move || own.mend()).await;
         let (earlier, mut due) = (std::mem::take(&mut ages), Vec::new());
         for blob in store.damaged() {
             let (age_s, mut next_s) = earlier.get(&blob).copied().unwrap_or_default();

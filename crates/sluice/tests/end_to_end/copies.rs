@@ -187,6 +187,24 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
 }
 
 #[test]
+fn a_worker_that_is_killed_as_its_marks_are_removed_starts_again() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let is_marked =
+        || sandbox.names("cluster/worker-1").iter().any(|it| it.starts_with("cluster-"));
+    until("it has joined", is_marked);
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.shell("cd cluster/worker-1; rm -r format-* cluster-* blobs; echo >scratch/left");
+    sandbox.restart();
+    until("it has joined again", is_marked);
+
+    // So it is if a slow removal comes to the marks after the worker has made `blobs` again.
+    sandbox.shell("cd cluster/worker-1; rm format-* cluster-*");
+    until("it has laid its marks again", is_marked);
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.restart();
+}
+
+#[test]
 fn a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point() {
     if !crate::full_schedulers::may_mount() {
         return;
@@ -234,6 +252,39 @@ fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
     assert!(others.iter().all(|copy| fs::read(copy).unwrap() == sound), "a copy is damaged");
     sandbox.ok("data get text -o copy");
     assert!(sandbox.parts("copy") == numbers().as_bytes());
+}
+
+#[test]
+fn a_worker_that_is_down_is_not_drained_while_it_has_the_only_sound_copy() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.write("text", numbers());
+    sandbox.ok("data put text text");
+    let holder = sandbox.nodes().workers.iter().position(|it| it.stored_bytes > 0).unwrap();
+    let name = format!("worker-{}", holder + 1);
+    let is_drained = || sandbox.nodes().workers[holder].drained;
+    sandbox.ok(&format!("admin drain {name}"));
+    until("the third worker has a spare copy", is_drained);
+    sandbox.ok(&format!("admin undrain {name}"));
+    sandbox.signal(&name, Signal::KILL);
+    until("it is missed", || !sandbox.nodes().workers[holder].up);
+    let mut others = large_blobs(&sandbox);
+    others.retain(|copy| !copy.iter().any(|folder| *folder == *name));
+    assert_eq!(others.len(), 2);
+    let sound = fs::read(&others[0]).unwrap();
+    // Both lose the same chunk, so that they cannot be joined.
+    others.iter().for_each(|copy| damage(copy, &[3]));
+
+    sandbox.ok(&format!("admin drain {name}"));
+    until("the damage is found", || {
+        assert!(!is_drained(), "the only sound copy may be wiped");
+        copies(&sandbox) == 0
+    });
+    sandbox.restart();
+    until("it has handed its copy on", is_drained);
+    sandbox.signal(&name, Signal::KILL);
+    until("it is missed again", || !sandbox.nodes().workers[holder].up);
+    until("it is drained while it is down", is_drained);
+    assert!(others.iter().all(|copy| fs::read(copy).unwrap() == sound), "a copy is damaged");
 }
 
 #[test]
