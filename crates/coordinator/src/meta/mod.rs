@@ -580,7 +580,9 @@ impl MetaState {
     /// content, because that job's output would be a wrong answer.
     pub(crate) fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
         let repeats = |earlier: &JobRecord| {
-            self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
+            // The revision is no option: an upgrade of the client changes it, and not what was asked.
+            self.fingerprint(spec, earlier.spec.program.revision).repeats(&earlier.fingerprint)
+                && runs_as(spec, &earlier.spec)
         };
         match self.job_of(spec) {
             None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {
@@ -597,9 +599,10 @@ impl MetaState {
         }
     }
 
-    fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
+    fn fingerprint(&self, spec: &JobSpec, revision: u32) -> Fingerprint {
+        let JobSpec { program, inputs, copies, .. } = spec;
         let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
-        let program = Program { folders: None, ..program.clone() };
+        let program = Program { folders: None, revision, ..program.clone() };
         // It is stored, so it must come out the same in every release.
         let request = at_version(3, || hash_of(&(program, inputs, copies)));
         Fingerprint { request, datasets: datasets.collect() }
@@ -725,7 +728,7 @@ impl MetaState {
         }
         let record = JobRecord {
             spec: accepted,
-            fingerprint: self.fingerprint(spec),
+            fingerprint: self.fingerprint(spec, spec.program.revision),
             submitted_unix_ms,
             plan: None,
             end: None,

@@ -264,6 +264,9 @@ pub(crate) struct Making {
     files: ContentHash,
 }
 
+/// Stands for the command that made a data set under version 4, which kept no [`Making`].
+const UNRECORDED: Nonce = Nonce::MAX;
+
 /// Stands for copies as a lazy listing finds them, given their files' names and lengths.
 pub(crate) fn stamps<'a>(
     copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>,
@@ -273,9 +276,15 @@ pub(crate) fn stamps<'a>(
 }
 
 impl Entry {
-    /// Notes what a lazy adoption has found, before an edit changes that.
+    /// Notes what a lazy adoption has found, or what version 4 has stored, before an edit changes that.
     pub(super) fn note_first_files(&mut self) {
         let none = super::identity(std::iter::empty());
+        if self.making.is_none() && self.edits() == 0 {
+            // Only a lazy adoption has an identity that does not follow from its files.
+            let is_lazy = self.identity != dataset_identity(&self.dataset);
+            let files = if is_lazy { none } else { self.identity };
+            self.making = Some(Making { nonce: UNRECORDED, files });
+        }
         let Some(making) = self.making.as_mut().filter(|it| it.files == none) else { return };
         making.files = stamps(self.dataset.files.iter().flat_map(|file| {
             file.adopted_copies().map(|(_, copy)| (&file.name, file.bytes, copy))
@@ -290,7 +299,8 @@ impl Entry {
     /// Tells it from any earlier or later data set of its name. An edit does not change it.
     pub fn id(&self) -> String {
         let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };
-        let made = (&self.dataset.name, &self.owner, token, self.making.map(|it| it.nonce));
+        let nonce = self.making.map(|it| it.nonce).filter(|it| *it != UNRECORDED);
+        let made = (&self.dataset.name, &self.owner, token, nonce);
         format!("{:016x}", hash_of(&made).id().0)
     }
 }
@@ -427,4 +437,80 @@ fn a_late_try_of_a_command_is_refused_however_many_tokens_its_user_has_spent() {
     let is_refused = |token| ledger.check_new("e", ContentId(token), true, "").is_err();
     assert!(is_refused(last - 1));
     assert!(is_refused(last), "a late try is taken for a new request");
+}
+
+#[cfg(test)]
+#[test]
+fn an_upload_of_version_4_is_known_by_its_first_files_after_edits() {
+    let files = |names: &[&str]| {
+        let file = |name: &&str| {
+            let hash = ContentHash::of(name.as_bytes());
+            let block = Block { blob: BlobId(1), hash, range: 0..9, holders: Vec::new() };
+            DataFile::new(name.to_string(), 9, Some(hash), Location::Blocks(vec![block]))
+        };
+        Dataset { name: "reads".into(), files: names.iter().map(file).collect(), copies: 2 }
+    };
+    let (owner, absences) = (String::from("ada"), super::Absences::new());
+    let upload = |names| Change::Add {
+        dataset: files(names).into(),
+        owner: owner.clone(),
+        token: "first".into(),
+        absences: absences.clone(),
+    };
+    let mut meta = MetaState::default();
+    meta.apply(&upload(&["a", "b"]));
+    let id = meta.datasets["reads"].id();
+    for (removed, added) in [("a", "c"), ("b", "d")] {
+        let edit = DatasetEdit {
+            added: files(&[added]),
+            edit: Edit { remove: vec![removed.into()], replace: false },
+            owner: owner.clone(),
+            token: added.into(),
+            request: ContentHash::default(),
+            absences: absences.clone(),
+        };
+        meta.apply(&Change::Edit(edit.into()));
+    }
+    assert_eq!(*meta.datasets["reads"].dataset, files(&["c", "d"]));
+    meta.check(&upload(&["a", "b"])).unwrap();
+    assert!(meta.check(&upload(&["c", "d"])).is_err() && meta.check(&upload(&["b", "c"])).is_err());
+    assert_eq!(meta.datasets["reads"].id(), id);
+
+    let (name, copy) = (String::from("a"), PlainFile::default());
+    let adopted = Location::Adopted(vec![("w".into(), copy.clone())]);
+    let dataset =
+        Dataset { files: vec![DataFile::new(name.clone(), 9, None, adopted)], ..files(&[]) };
+    let entry = Entry::new(dataset.into(), &owner, super::Origin::Client { token: "lazy".into() });
+    let mut lazy = Entry { identity: ContentHash::default(), ..entry };
+    lazy.note_first_files();
+    assert_eq!(lazy.first_files(), stamps([(&name, 9, &copy)].into_iter()));
+}
+
+/// Submits a job in one revision and repeats it in a later one, with these options.
+#[cfg(test)]
+fn repeat_after_an_upgrade(first: &str, repeat: &str) -> Result<Option<JobId>, Refusal> {
+    let spec = |revision, options| {
+        let file = DataFile::new("reads".into(), 9, None, Location::Shared(PlainFile::default()));
+        let program = Program { revision, ..Program::new("job", options) };
+        JobSpec::new("nightly", program, vec![Input::File(file)])
+    };
+    let mut meta = MetaState::default();
+    meta.apply(&Change::Submit { spec: spec(2, first).into(), unix_ms: 0 });
+    meta.repeated_job(&spec(4, repeat))
+}
+
+#[cfg(test)]
+#[test]
+fn a_job_is_found_by_its_token_after_its_client_was_upgraded() {
+    assert_eq!(repeat_after_an_upgrade("same", "same"), Ok(Some(JobId(1))));
+    assert!(repeat_after_an_upgrade("same", "other").is_err());
+}
+
+/// This is expected to fail: see the README's known issues.
+#[cfg(test)]
+#[test]
+#[should_panic = "the repeat is refused"]
+fn a_job_is_found_by_its_token_although_a_newer_client_adds_what_it_has_proved() {
+    repeat_after_an_upgrade(r#"{"regions":["1"]}"#, r#"{"regions":["1"],"proved":"reads"}"#)
+        .expect("the repeat is refused");
 }
