@@ -735,6 +735,30 @@ fn a_wrong_guess_that_returns_with_its_worker_is_not_counted_again() {
     }
 }
 
+#[test]
+fn a_wrong_guess_is_not_taken_for_bad_input_once_the_true_start_is_known() {
+    for seed in 0..40 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![100_000];
+        for (node, speed) in [(0, 1e3), (2, 1e4)] {
+            *world.worker(node) = Worker::new(speed, 1);
+            world.worker(node).misguesses = true;
+        }
+        // After this worker's complaint, one more fails the job.
+        world.worker(1).refuses = Some(Failure::Input("its mount is stale".into()));
+        (2..WORKERS).for_each(|node| world.kill(node));
+        let client = world.submit("ada", 0);
+        // One worker is paused at its guess, while another finds the true start and then dies.
+        world.run(ms(10_000), |_| false);
+        let pause = ms(12_000 + 100 * seed);
+        world.nodes[0].paused_until = world.now + pause;
+        world.start(2);
+        world.run(pause, |_| false);
+        world.kill(2);
+        world.commits_within(ms(600_000), client, &format!("seed {seed}"));
+    }
+}
+
 /// The virtual seconds that a job and an upload take together.
 fn round_s(world: &mut World) -> f64 {
     let (began, name) = (world.now, format!("reads{}", world.nodes.len()));
