@@ -308,23 +308,26 @@ fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
 #[test]
 fn a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
-    sandbox.write("text", numbers().repeat(2));
-    let put = |name| format!("data put set{name} text --block-size 4KiB --token nightly{name}");
-    let blocks = 2 * numbers().len() / 4096;
-    for name in 0..10 {
-        let (earlier, first) = (sandbox.blobs(), sandbox.start(&put(name)));
-        // The leader has counted the first blocks before it asks for later ones.
-        until("some blocks are stored", || sandbox.blobs().len() > earlier.len() + 80);
-        drop(first);
-        let mut sent = sandbox.blobs();
-        sent.retain(|copy| !earlier.contains(copy) && copy.extension().is_none());
-        // On a busy machine it may have been interrupted too late.
-        if sent.len() < 2 * (blocks - 20) {
-            sent.iter().for_each(|copy| _ = fs::remove_file(copy));
-            sandbox.ok(&put(name));
-            sandbox.ok(&format!("data get set{name} -o copy"));
-            return assert!(sandbox.parts("copy") == numbers().repeat(2).as_bytes());
-        }
-        sandbox.ok(&put(name));
-    }
+    sandbox.write("first", &numbers()[..200_000]);
+    sandbox.write("last", "listed");
+    let put = "data put cohort first last --block-size 4KiB --token nightly";
+    // Without a second machine the upload stays at its first blocks, while its last file is spoiled.
+    ["worker-2", "worker-3"].iter().for_each(|it| sandbox.signal(it, Signal::KILL));
+    let upload = sandbox.start(put);
+    until("the upload has begun", || !sandbox.blobs().is_empty());
+    sandbox.write("last", "other");
+    sandbox.restart();
+    upload.ends_with(1);
+
+    // Only an early block is lost. A failed copy of a late one would start a scrub, which finds all losses.
+    let blobs = sandbox.blobs();
+    let mut copies = blobs.iter().map(|blob| {
+        Vec::from_iter(blobs.iter().filter(|other| other.file_name() == blob.file_name()))
+    });
+    let early = copies.find(|it| it.len() > 1).expect("a block was stored on two workers");
+    early.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    sandbox.write("last", "listed");
+    sandbox.ok(put);
+    sandbox.ok("data get cohort -o copy");
+    sandbox.shell("cmp first copy/first");
 }
