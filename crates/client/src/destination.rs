@@ -84,10 +84,21 @@ impl Destination {
             doomed.extend(found.filter(|it| it.is_dir() || it.nlink() == 1).map(inode));
         }
         let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(it)));
+        // Through an overlay or a network mount, the same file has another device or inode.
+        let key = |it: FileStamp| (it.name, it.bytes, it.modified_ns, it.changed_ns);
+        let stamps = if doomed.is_empty() { Vec::new() } else { self.doomed_files() };
+        let stamps = BTreeSet::from_iter(stamps.into_iter().map(key));
+        let has_doomed_stamp = |path: &Path| {
+            let found =
+                path.metadata().ok().and_then(|it| LocalFile::new(path.into(), &it).stamp());
+            found.is_some_and(|it| stamps.contains(&key(it)))
+        };
         let holds = |input: &Path| match is_s3(input) {
             true => input.starts_with(&self.path),
             false if doomed.is_empty() => false,
-            false => resolve(input).is_ok_and(|real| real.ancestors().take(2).any(is_doomed)),
+            false => resolve(input).is_ok_and(|real| {
+                real.ancestors().take(2).any(is_doomed) || has_doomed_stamp(&real)
+            }),
         };
         match inputs.into_iter().find(|input| holds(input.as_ref())) {
             Some(input) => Err(self.holds_input(input.as_ref())),

@@ -185,6 +185,22 @@ fn overwrite_knows_its_input_under_a_second_mount() {
 }
 
 #[test]
+fn overwrite_knows_its_input_through_an_overlay_and_tells_it_from_a_copy() {
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "word");
+    sandbox.shell("mkdir empty view; sluice run wordcount -o data/out text");
+    let mount = "mount -t overlay -o lowerdir=data:empty overlay view";
+    if sandbox.shell(&format!("unshare -rm {mount} && echo mounted || true")).is_empty() {
+        eprintln!("this kernel or file system allows no overlay");
+        return;
+    }
+    let run = "sluice run wordcount -o data/out --overwrite";
+    let said = sandbox.shell(&format!("unshare -rm sh -c '{mount}; {run} view/out 2>&1 || true'"));
+    assert!(said.contains("which is input"), "{said}");
+    sandbox.shell(&format!("sleep 0.05; cp -a data/out copy; {run} copy"));
+}
+
+#[test]
 fn a_hangup_leaves_nothing_unless_it_is_ignored() {
     let sandbox = Sandbox::new();
     fs::File::create(sandbox.path("endless")).unwrap().set_len(1_000_000_000_000).unwrap();
