@@ -11,6 +11,6 @@ sent again like any other. The leader remembers the command, so one whose connec
 **Test.** `a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen`.
 
 **Cost.** Such an upload reads each of its copies once, on the workers' own disks. A new leader does not know who began an upload, so that also happens after each election. If such a read hangs, the upload waits until
-it returns, or until the scrub takes that worker out of the cluster.
+it returns, or until that worker [leaves the cluster](bug-hung-read-counts-as-a-copy.md) 150 s later.
 
 **Left.** A copy can be damaged after it was read, or after the command that sent it had it synced.

@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     /// that deleting an old copy cannot take a new one with it.
     pub publishing: Mutex<Vec<BlobId>>,
     make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
+    /// The number of the last read of a blob, and those of the reads that are under way.
+    reads: Mutex<(u64, BTreeSet<u64>)>,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -62,9 +64,29 @@ impl Store {
             index: Mutex::new(index),
             publishing: Mutex::default(),
             make_room: OnceLock::new(),
+            reads: Mutex::default(),
         }));
         store.list_damaged()?;
         Ok(store)
+    }
+
+    /// The number of the oldest read of a blob that the disk has yet to answer. It stays the same
+    /// while the disk hangs.
+    pub fn oldest_read(&self) -> Option<u64> {
+        lock(&self.0.reads).1.first().copied()
+    }
+
+    /// Runs `read`, which counts as [under way](Store::oldest_read) meanwhile.
+    pub(crate) fn reading<T>(&self, read: impl FnOnce() -> T) -> T {
+        let number = {
+            let (last, under_way) = &mut *lock(&self.0.reads);
+            *last += 1;
+            under_way.insert(*last);
+            *last
+        };
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read));
+        lock(&self.0.reads).1.remove(&number);
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
     /// The cluster that these blobs belong to. Their ids mean nothing in any other.

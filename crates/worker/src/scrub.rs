@@ -37,15 +37,30 @@ pub struct Watch {
     /// How long the scrub's step has taken. These are counted, since a pause of the whole process
     /// says nothing about its disk.
     waited_s: AtomicU32,
+    /// The same for the oldest read of any other reader, since the scrub rests between its passes.
+    oldest_waited_s: AtomicU32,
     losses: AtomicU64,
 }
 
 impl Watch {
     /// Fails while the disk hangs. The worker then stays away, so that its blobs are copied anew.
     pub fn check(&self) -> io::Result<()> {
-        match self.waited_s.load(Relaxed) {
+        match self.waited_s.load(Relaxed).max(self.oldest_waited_s.load(Relaxed)) {
             ..HUNG_AFTER_S => Ok(()),
             _ => Err(io::Error::other("the disk has stopped answering reads; check it")),
+        }
+    }
+
+    /// Counts how long the store's oldest read has waited.
+    pub async fn time_reads(&self, store: &Store) -> Infallible {
+        let mut oldest = None;
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let earlier = std::mem::replace(&mut oldest, store.oldest_read());
+            match oldest.is_some() && oldest == earlier {
+                true => _ = self.oldest_waited_s.fetch_add(1, Relaxed),
+                false => self.oldest_waited_s.store(0, Relaxed),
+            }
         }
     }
 }
@@ -181,4 +196,31 @@ fn a_worker_that_is_never_idle_is_scrubbed_once_the_scrub_has_given_way_for_long
     let later = Some(Instant::now() + SCRUB_PAUSE);
     assert_eq!((turn(later), steps.get()), (later, 0));
     assert!(turn(Some(Instant::now())).is_some() && steps.get() > 0);
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_worker_stays_away_while_any_read_of_a_blob_hangs() {
+    let (folder, watch) = (tempfile::tempdir().unwrap(), Watch::default());
+    let store = Store::open(folder.path()).unwrap();
+    let blob = sluice_store::BlobWriter::create(&store, BlobId(7), None).unwrap();
+    let (_, hash) = blob.commit().unwrap();
+    // Opening a pipe hangs until it has a writer.
+    let path = folder.path().join("blobs/7");
+    std::fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let own = store.clone();
+    let reader = std::thread::spawn(move || sound_among(&own, vec![(BlobId(7), hash)]));
+    let is_away_after = async |seconds: u32| {
+        _ = timeout(Duration::from_secs(seconds.into()), watch.time_reads(&store)).await;
+        watch.check().is_err()
+    };
+    let began = Instant::now();
+    while !is_away_after(HUNG_AFTER_S + 5).await {
+        assert!(began.elapsed() < Duration::from_secs(60), "the read is not noticed");
+    }
+    assert!(!is_away_after(HUNG_AFTER_S - 5).await, "it has not waited for long enough");
+
+    drop(std::fs::File::create(&path).unwrap());
+    assert!(reader.join().unwrap().is_empty() && !is_away_after(HUNG_AFTER_S + 5).await);
 }

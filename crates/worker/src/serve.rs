@@ -84,6 +84,7 @@ pub async fn serve_until(
         never = hashing => match never {},
         never = node.keep_in_session() => match never {},
         never = scrub::scrub(&worker, &exchange, &exports) => match never {},
+        never = worker.scrub_watch.time_reads(&worker.store) => match never {},
         never = scrub::read_damaged_again(&worker.store) => match never {},
         never = sweep_kept(&worker) => match never {},
         never = watch_mounts(&worker) => match never {},
