@@ -15,4 +15,8 @@ unreadable. That adoption is now refused, and says what to do.
 
 **Test.** `an_adoption_leaves_an_equal_uploaded_file_as_it_is`, `an_adoption_does_not_claim_to_bring_back_an_uploaded_file_that_is_lost`.
 
+**Attacked.** An independent check added twelve files both by an upload and by an adoption with `--replace`: twice with
+the adoption first, and ten times at once, two of those while the leader was killed. All commands succeeded. It then
+deleted the adopted folder and lost that worker, and every file was read back.
+
 **Cost.** To give up the replicas of a file on purpose takes two edits.

@@ -11,4 +11,8 @@ the new one, so that routine backups go on after a restore.
 
 **Test.** `a_backup_never_replaces_one_that_knows_more`.
 
+**Attacked.** An independent check sent another cluster's backup to a hard link of the real one, and through a chain of
+two symbolic links. Both were refused, and the file was unchanged. Two clusters then wrote to one new name at the same
+moment, 30 times. Each time exactly one succeeded.
+
 **Cost.** The old file is read, and one more file is left after each cold start.

@@ -9,4 +9,8 @@ stayed old.
 
 **Test.** `a_backup_goes_through_a_link_and_replaces_nothing_but_a_backup`.
 
+**Attacked.** An independent check named a FIFO, a folder, a loop of links, a dangling link, and `/dev/fd/5` of a
+deleted file. Each was refused. `/dev/fd/5` and `/dev/stdout` that were redirected to ordinary files left a backup in
+those files.
+
 **Cost.** None.

@@ -10,6 +10,8 @@ elsewhere. If the worker already seems hung or its disk has stalled, 5 s and the
 
 **Test.** `a_base_is_soon_given_up_if_one_holder_hangs_and_the_other_dies` in `sim`.
 
+**Checked.** An independent check saw `a_base_is_given_up_if_both_holders_hang` fail without its fix.
+
 **Cost.** A last holder that is only busy for that long costs the job its base.
 
 **An independent check** had both holders hang and stay up. The simulated job ended only after 350 to 370 s, since each had to time out. The base is now given up after 100 s

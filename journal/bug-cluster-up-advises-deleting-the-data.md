@@ -10,4 +10,8 @@ that run in this folder, deletes nothing while another holds a node's lock, and 
 
 **Test.** `up_starts_the_cluster_that_its_folder_holds` and `down_ends_and_deletes_only_what_is_its_own`.
 
+**Attacked.** An independent check killed all nodes, deleted the folders of one scheduler and one worker, and ran `up`
+through a link to the folder, asking for fewer workers and schedulers. It started the three of each that the folder
+held, and the data set was read back. A second `up` was refused.
+
 **Cost.** None.

@@ -11,4 +11,8 @@ the later.
 
 **Test.** `no_flipped_bit_silently_undoes_the_last_write` in `consensus`.
 
+**Attacked.** An independent check killed a lone scheduler just after an upload, and started it on 26 damaged copies of
+its log. Each page that the upload had changed was zeroed, each but the first was put back to its earlier content, and
+the file was cut at five lengths. It refused 10 of them, and knew the upload with the other 16.
+
 **Cost.** Each write to the log takes two syncs in place of one.

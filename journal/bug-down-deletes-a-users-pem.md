@@ -9,6 +9,9 @@ interrupted can be repeated. If the list cannot be read, the folder is left as i
 
 **Test.** `down_deletes_only_the_credentials_that_its_authority_has_written`.
 
+**Attacked.** An independent check issued and renewed credentials, and added a copy of one, a copy of `ca.pem` and a
+link called `worker-7.pem`. `cluster down` left exactly those three.
+
 **Cost.** A credential that was copied or renamed within the folder stays, and so does the folder.
 
 **Left.** A user's file that has replaced an issued credential, under the same name, is deleted.

@@ -14,5 +14,9 @@ that has not been replaced also keeps its worker from being drained.
 **Test.** `an_adopted_copy_that_is_gone_or_changed_neither_counts_nor_lets_the_other_be_drained`, and the simulator's
 variation `failing-reads`.
 
+**Attacked.** An independent check replaced the other worker's copy with a FIFO, with a folder, and with a link to the
+draining worker's file. Neither that leader nor the next called the worker drained, in 6 and 8 s. It was drained each
+time that a real copy was put back.
+
 **Cost.** Each adopted copy is opened every five minutes, and its path crosses the control port. A touched copy is
 hashed once by each worker process, without waiting for a job to need it.

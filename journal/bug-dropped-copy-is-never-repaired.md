@@ -12,4 +12,8 @@ and the worker says if it has the blob after all.
 
 **Test.** `a_loss_is_reported_apart_from_its_reader_and_so_is_a_copy_that_reads_well_again`.
 
+**Attacked.** An independent check changed a byte of one copy, paused the other holder, and had the copy read, once by
+`data get` and twice by a job. As soon as the worker had set it aside, the client and the leader were killed. Each time
+the block had two good copies again after the other holder woke.
+
 **Cost.** Two small messages for each loss.

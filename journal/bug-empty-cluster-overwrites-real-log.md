@@ -12,5 +12,9 @@ running members refuse Raft's calls from one. A log is copied to a file before i
 
 **Test.** `a_cluster_that_was_founded_by_mistake_overwrites_no_real_log` in `consensus`.
 
+**Attacked.** An independent check had five schedulers found an empty cluster, and gave it three more elections and some
+changes. Two real disks then came back, and 8 s later a third. Three real beside two empty ones served nobody. Once all
+five were back, the data set was read.
+
 **Cost.** A start replays the log twice. With three schedulers, one foreign disk keeps the others from restarting until
 an operator moves it away.

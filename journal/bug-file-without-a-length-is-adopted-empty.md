@@ -9,6 +9,9 @@ still 0, the listing fails and names the file.
 
 **Test.** `a_file_whose_length_hides_its_content_is_not_adopted`.
 
+**Attacked.** An independent check adopted a folder with a link to `/proc/version`. That was refused, and so was a job
+over a lazy adoption of it.
+
 **Cost.** One more read for each empty file.
 
 **Left.** A data set that an earlier build adopted keeps such files as empty ones. A length that is too small but not 0 is still believed.

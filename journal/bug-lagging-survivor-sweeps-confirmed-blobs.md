@@ -13,5 +13,9 @@ aside. Old disks and `--presume-lost` are covered in the same way.
 `when_most_members_start_again_the_next_leader_knows_that_commits_may_be_lost`. The torture test and the checker now
 purge after such a restart too, as they did after one of all.
 
+**Attacked.** An independent check paused two of five schedulers during an upload, and replaced the other three with
+empty ones. The survivors did not know the data set. After a change of leader, another upload and 45 s, a backup brought
+it back whole.
+
 **Cost.** Restarting most schedulers at once costs an election, makes job numbers jump, and leaves the blobs of
 interrupted work until a purge.

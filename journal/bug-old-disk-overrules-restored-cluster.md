@@ -13,6 +13,10 @@ only if a majority is running in the other. Otherwise an operator must choose, s
 **Test.** `a_disk_from_before_a_restore_catches_up_and_its_log_is_kept` and
 `a_disk_from_before_a_rollback_catches_up_and_its_log_is_kept` in `consensus`.
 
+**Attacked.** An independent check restored five schedulers twice from one backup, with several elections before each
+restore, and uploaded a data set. Two then returned together, one with a disk from before each restore. Both caught up.
+Two of the other three were killed, and the data set was read back.
+
 **Cost.** The log has new fields.
 
 ## A restore that an earlier release made

@@ -14,6 +14,10 @@ or the removal of the folder does. A worker also remembers the mount point of ea
 fail without the fix. `a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it` used to accept a move without the mark. It now asks for a refusal first, and for the same
 answer as before once the mark is there.
 
+**Attacked.** An independent check reached an older copy through a chain of two links, after a restart without the
+mount. The adoption was refused, also with `--trust-copies`, and a lazy one went on waiting. A folder beside the mount
+point was adopted as usual.
+
 **Cost.** Whoever moves a disk's files to the same paths, or takes a worker out of a container in which its root was on a volume, must run one `touch`. The refusal says where.
 
 **Left.** Where a link leads is judged only after the walk, so a mount that comes back during that very walk can go unnoticed there. That has no test.

@@ -14,4 +14,8 @@ panic, which ends the change at the same point on every scheduler.
 **Test.** `a_log_that_holds_a_job_with_invented_copies_is_replayed_without_it` and
 `a_shared_file_has_no_copies_on_workers` in `hostile`.
 
+**Attacked.** An independent check sent 908 submissions in the encoding of version 4, each with up to three bytes
+replaced by random ones, by extreme numbers or by short lists. The leader took 140, refused 38 and left the rest
+unanswered. No scheduler panicked, then or when all were restarted, and a data set was read back.
+
 **Cost.** None.

@@ -17,5 +17,9 @@ readers see.
 `a_file_that_is_added_during_the_work_is_not_overwritten`. `is_never_overwritten_unasked` used to expect that a user's
 file was deleted, and now expects a refusal.
 
+**Attacked.** An independent check adopted an earlier output with `--lazy`, through a link, and changed the leader. It
+aimed `data get`, a job over that data set, a job over other input and a `fetch` at the folder. All four failed, and the
+folder was unchanged.
+
 **Cost.** Outputs of earlier builds, and copies that lost their attributes, have no marks and must be removed by hand,
 once. There is a new request, `InputPaths`. See also [what it missed at first](bug-overwrite-misses-earlier-outputs.md).

@@ -10,5 +10,9 @@ also given the listed objects.
 
 **Test.** `overwrite_replaces_only_delivered_objects_and_a_winner_clears_up`.
 
+**Attacked.** An independent check aimed `--overwrite` at an earlier output that was also the input: as part of a wider
+prefix, as one object, with a doubled slash, from the prefix above it, and by `submit` and `wait`. All five were
+refused, and no object changed.
+
 **Cost.** A HEAD request for each old object at each check, and so the right to read the prefix. Outputs of earlier
 builds must be removed by hand.

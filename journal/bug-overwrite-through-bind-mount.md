@@ -9,4 +9,8 @@ replaced](bug-overwrite-deletes-adopted-input.md).
 
 **Test.** `overwrite_knows_its_input_under_a_second_mount`.
 
+**Attacked.** An independent check gave the input through a bind mount of the single file, and through a read-only one
+of its folder. Both were refused. [Through an overlay it was deleted](bug-overwrite-through-an-overlay.md), which is now
+fixed.
+
 **Cost.** None.

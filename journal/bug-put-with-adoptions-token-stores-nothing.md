@@ -9,4 +9,8 @@ upload and an adoption race with one token, the later is refused when it is appl
 
 **Test.** `an_upload_is_not_confirmed_by_the_token_of_an_adoption`.
 
+**Attacked.** After a restore, an independent check ran `data put` with the token of a lazy adoption, and `data add`
+with that of `data add --adopt`. Both were refused. An upload and an adoption then raced with one token, eight times.
+One succeeded each time, and all seven confirmed uploads were read back after the adopted file was deleted.
+
 **Cost.** None.

@@ -11,4 +11,8 @@ nothing has noticed cannot fill the window either.
 
 **Test.** `a_holder_that_no_worker_can_reach_holds_up_no_other_repairs`.
 
+**Attacked.** Of six workers, an independent check destroyed one, cut one off from the others, and slowed a third one's
+link to 100 kbit/s. All 67 blocks of 64 KiB whose only copy was on a healthy worker got a second one. That took 142 s,
+so repair got on, but slowly.
+
 **Cost.** The window is four times as large. The slots that repair may use are the same.

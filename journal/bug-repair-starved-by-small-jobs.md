@@ -12,5 +12,8 @@ the arrivals began.
 
 **Test.** `repair_is_put_off_neither_by_small_jobs_nor_by_a_worker_that_keeps_restarting`.
 
+**Attacked.** An independent check lost one of four expected workers, killed the leader at once, and submitted a job and
+an upload about every second. Every block had two copies again after 7 s.
+
 **Cost.** If all workers are stopped and then started one by one within half a minute or so, some blobs are copied
 needlessly.

@@ -17,4 +17,8 @@ meanwhile. It now says that it has seen none.
 `a_repeated_sharing_does_not_undo_a_later_unsharing` and
 `a_removal_with_its_token_spares_a_later_data_set_that_is_the_same_in_all_else`.
 
+**Attacked.** An independent check paused a `data rm` between its request and its answer, restarted all three
+schedulers, and used the name again. It did the same with a `data drop`, and added a new file of that name. Both
+commands succeeded when they woke, and the new files were read back.
+
 **Cost.** `data ls --json` has a new field, and `data rm` a `--token`. A client of version 4 still removes by name alone.

@@ -12,4 +12,8 @@ of a file. A command's own repeat must not be refused, so if its blocks are lost
 
 **Test.** `a_repeated_upload_is_confirmed_only_while_its_blocks_are_there`.
 
+**Attacked.** An independent check repeated an upload after its removal had deleted the blobs and the schedulers' disks
+had been rolled back to before that. It repeated another just as two of four workers came back empty. Both repeats were
+refused, with the command that stores the files again.
+
 **Cost.** While a holder is down and nothing can repair its copies, a repeat ends with status 3.

@@ -14,4 +14,8 @@ that condition, and a clone of a running machine has the same number and the sam
 
 **Test.** `a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since` in `consensus`.
 
+**Attacked.** An independent check froze and replaced one of three schedulers twice, and restarted both peers together
+each time. An upload was confirmed without one peer. That peer then woke with both frozen processes, while the majority
+was paused. They confirmed no change in 20 s, both old processes exited, and the upload was read back.
+
 **Cost.** Each message between schedulers is up to about 200 bytes longer.

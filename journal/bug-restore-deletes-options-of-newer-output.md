@@ -11,5 +11,9 @@ start. Such blobs stay until a purge.
 
 **Test.** The simulator's variation `expiry` (`nothing_expires_early_or_is_deleted_on_a_guess`).
 
+**Attacked.** An independent check rolled the disks of three schedulers back to a time when a job with large options was
+running, although it had been committed since. It cancelled that job, changed the leader and waited for 45 s. A newer
+backup then gave the same output as before.
+
 **Cost.** After a cold start, older attachments take room until `admin purge`, unless
 [a user removes their output](bug-removed-options-stay-after-a-restart.md).

@@ -10,6 +10,9 @@ The marks are made before the restore enters the log, so older logs replay as th
 
 **Test.** `a_retirement_in_a_backup_is_not_believed_until_the_worker_is_drained_again` in `crates/coordinator/tests/restores.rs`.
 
+**Attacked.** An independent check restored a backup, restored a backup of that, and restarted all schedulers. An
+adoption still named the retired worker. After one more `drain` and a change of leader it succeeded.
+
 **Cost.** After a restore, adoptions wait for each retired worker, and name it, until it is drained again. `sluice nodes` still shows it as drained.
 
 **Left.** A rollback of the schedulers' disks still undoes an `undrain`: `known-issues/rollback-retires-a-worker-again` is expected to fail. It looks like a restart, and the same rule

@@ -12,4 +12,8 @@ has been proposed can no longer propose its files, but starts again. So the file
 
 **Test.** `an_upload_is_not_given_up_while_its_client_waits_for_the_schedulers`.
 
+**Attacked.** An independent check killed eight uploads, and repeated them 26 to 31 s later while both followers were
+paused. It then killed the leader, and drained a worker. All eight were confirmed. After another 40 s and the loss of a
+second worker, all were read back.
+
 **Cost.** None.

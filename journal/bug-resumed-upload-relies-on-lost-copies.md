@@ -10,6 +10,10 @@ sent again like any other. The leader remembers the command, so one whose connec
 
 **Test.** `a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen`.
 
+**Attacked.** The first test could miss its scene, and failed in only three of four runs without the fix. It now stops
+the upload by spoiling its last file, and failed in six of six. An independent check also resumed eight uploads through
+the leader's death and a drain, and read them all back.
+
 **Cost.** Such an upload reads each of its copies once, on the workers' own disks. A new leader does not know who began an upload, so that also happens after each election. If such a read hangs, the upload waits until
 it returns, or until that worker [leaves the cluster](bug-hung-read-counts-as-a-copy.md) 150 s later.
 

@@ -11,4 +11,8 @@ removed it.
 **Test.** `every_promise_holds_when_the_schedulers_lose_their_history`, whose checker no longer exempts outputs after a
 rollback.
 
+**Attacked.** An independent check rolled three schedulers back to before the commit of a job with four parts. It let
+the job commit again, let that output expire, changed the leader and waited for 35 s. A backup from after the first
+commit then gave the first output.
+
 **Cost.** Such parts stay until a purge.

@@ -8,4 +8,7 @@
 
 **Test.** `overwrite_replaces_only_delivered_objects_and_a_winner_clears_up`.
 
+**Attacked.** An independent check asked for adopted data sets with a file called `_PUBLISHING`, `_SUCCESS/x` or
+`_PUBLISHING/x`. Each was refused for that name, and nothing was left under the prefix.
+
 **Cost.** It can be delivered only to a folder.

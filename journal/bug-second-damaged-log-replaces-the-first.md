@@ -9,4 +9,6 @@ under the same name. Nothing was left of the only log that had the catalog.
 
 **Test.** `a_second_damaged_log_does_not_replace_the_first`.
 
+**Checked.** An independent check saw the test fail without the fix.
+
 **Cost.** Each such file takes room until the operator deletes it.

@@ -19,4 +19,5 @@ hardly moved. All workers take the next piece of one list, and each paused for u
 half hour. A worker now passes over the folders in which it has met such a file, for as long as there is other input, and that job takes 18 to 34 s.
 `workers_with_different_roots_do_not_keep_pausing_at_each_others_files` shows it.
 
-**Left.** A worker still pauses once for each folder that is outside its roots, so a job over many such folders is slow. Nor does this help if a root, or a link, divides one folder's files between workers.
+**Left.** A worker still pauses once for each folder that is outside its roots, so a job over many such folders is slow. On three workers, one small file in each of 200 folders took 63 s, and 900 took 433 s.
+Both jobs committed. Nor does this help if a root, or a link, divides one folder's files between workers.

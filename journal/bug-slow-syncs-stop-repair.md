@@ -10,4 +10,7 @@ slow (`Syncing`).
 
 **Test.** `a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time`.
 
+**Attacked.** An independent check uploaded two files to two workers, of which one took 65 s for each sync, so that even
+one blob needs over 120 s. The upload was confirmed with two copies after 139 s.
+
 **Cost.** One new message.

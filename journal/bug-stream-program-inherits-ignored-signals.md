@@ -9,6 +9,10 @@ with such a signal behaved differently from one worker to the next. With `SIGCHL
 
 **Test.** `a_command_heeds_the_signals_that_sluice_was_started_without`.
 
+**Attacked.** An independent check ran a job with HUP, INT, QUIT and CHLD ignored, and signalled its whole process group
+under a mapper that ignores errors. HUP and QUIT left the answer whole, and INT ended the run without output. The test
+fails with either half of the fix undone.
+
 **Cost.** None. The sandbox has a process group of its own, so a terminal's signals do not reach it.
 
 **Left.** Nothing is known.

@@ -12,4 +12,8 @@ anew.
 
 **Test.** `a_copy_that_cannot_be_opened_is_not_listed_whatever_the_error`. No test hangs a disk under the scrub.
 
+**Attacked.** An independent check replaced a copy with a folder, a loop of links and a link to `/dev/null`. Each
+stopped counting when it was read, and was made anew. A FIFO, whose opening hangs, [was still
+counted](bug-hung-read-counts-as-a-copy.md), which is now fixed.
+
 **Cost.** A passing fault may cause a repair that was not needed.

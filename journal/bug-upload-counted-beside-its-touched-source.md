@@ -11,6 +11,9 @@ of one of theirs, but another time of writing. An inode that was used again has 
 **Test.** `an_upload_is_still_the_file_that_it_was_read_from_after_a_touch`. For the other side there are
 `a_touched_source_is_its_upload_but_an_inode_that_was_used_again_is_not` and `an_upload_is_the_file_that_it_was_read_from_until_that_is_written_again`.
 
+**Attacked.** An independent check gave the source through a link, after a `chmod`, a `touch` and a rename. The job was
+refused. Once other bytes were written to that file, it was taken.
+
 **Cost.** A job that has both paths and data sets makes one more request for each data set, and its client reads each such suspect file once. A file that was
 written again in place with the very same bytes counts as touched. No message or stored type has changed.
 

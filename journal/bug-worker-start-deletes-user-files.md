@@ -12,4 +12,8 @@ removes only the names that a worker gives.
 **Test.** `a_folder_with_someones_files_is_refused_untouched` in `store`;
 `a_worker_removes_only_its_own_files_from_a_folder_that_it_has`.
 
+**Attacked.** An independent check started a worker, through a link, on 17 folders with a user's file: hidden, under
+names that workers give, in each of their subfolders, and as a hard or symbolic link called `lock` or `cache`. It
+refused 16. It started in the one that held only a file called `format-1`. No file was changed.
+
 **Cost.** One sync at the first start.
