@@ -14,3 +14,6 @@ now fills both reserves, and frees the places one at a time to see who takes eac
 
 **Cost.** With a limit that is no multiple of eight, one more job may run than before, so `--max-running 1` can run two, of two users. Without that place, a
 lone user would either keep the others out or have to leave a place idle, which with one place is all of them.
+
+A later check asked whether this breaks L1, by which jobs queue beyond the limit and other analysts keep an eighth. It does not. That eighth always lay beyond the limit, and a place cannot be divided. Rounded down it
+locks others out, which L1 forbids, so it is rounded up. No one analyst gets more than the limit. P5 said "an eighth, and at least one", which was wrong for a limit such as 9, and now says "rounded up".

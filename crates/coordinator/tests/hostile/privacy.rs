@@ -699,6 +699,42 @@ fn a_request_is_charged_what_it_was_measured_to_take() {
     scenario.ok(ADA, Request::Datasets);
 }
 
+/// How much of a minute of the leader's time so many analysts get, whose requests each take 0.5 s.
+fn time_taken_by(analysts: u64) -> Duration {
+    let mut scenario = scenario();
+    let name = |session: SessionId| format!("eve-{}", session.0);
+    let sessions = Vec::from_iter((100..100 + analysts).map(SessionId));
+    for session in &sessions {
+        let hello = hello(&name(*session), "desk", None);
+        scenario.happen(Event::Opened(*session, hello, Role::Client));
+    }
+    let (step, mut taken) = (Duration::from_millis(500), Duration::ZERO);
+    for _ in 0..120 {
+        scenario.now = scenario.now + step;
+        scenario.happen(Event::Quorum(scenario.now));
+        // The leader has one thread, so the first who is not refused takes all of this step.
+        if let Some(served) =
+            sessions.iter().find(|it| scenario.code(**it, Request::Datasets).is_none())
+        {
+            scenario.leader.charge_measured(&name(*served), step);
+            taken += step;
+        }
+    }
+    taken
+}
+
+#[test]
+fn one_analyst_gets_about_a_tenth_of_the_leaders_time() {
+    assert!((5..=7).contains(&time_taken_by(1).as_secs()));
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "they leave the leader no time"]
+fn ten_analysts_leave_the_leader_some_time() {
+    assert!(time_taken_by(10) <= Duration::from_secs(54), "they leave the leader no time");
+}
+
 /// Every scheduler took a pass over all kinds for each entry, and nobody was charged for it.
 #[test]
 fn a_full_audit_log_of_different_entries_takes_more_at_little_cost() {
