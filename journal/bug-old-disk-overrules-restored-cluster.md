@@ -39,3 +39,4 @@ go on without it and it then catches up. Two others wait until it is moved away.
 **An independent attempt to break the fix** upgraded real clusters of three and five from version 4: at once and one by one, after a restore, from a backup, and with one scheduler
 lagging, down or empty. All kept their data. Only the case under "Cost" waited: one of three had been down since before a start with `--presume-lost`, and came back at the upgrade.
 No rule can spare it. One short log of an unknown epoch beside two long ones is also what a restored disk beside two old ones looks like.
+`a_disk_that_has_only_missed_a_cold_start_that_left_no_mark_catches_up` in `consensus` shows the wait, and is expected to fail.

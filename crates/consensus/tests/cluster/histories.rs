@@ -96,6 +96,34 @@ fn a_disk_from_before_a_rollback_that_left_no_mark_catches_up() {
     assert_eq!(cluster.diary(), current);
 }
 
+/// One of three has missed a cold start of the old release, and the others' logs no longer reach back to
+/// it. This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "they wait for an operator"]
+fn a_disk_that_has_only_missed_a_cold_start_that_left_no_mark_catches_up() {
+    let mut cluster = Cluster::started(3);
+    let commit_on = |cluster: &Cluster, members, line| {
+        cluster.commit(line);
+        let has_it = |id| cluster.member(id).read_local(|it| it.has(line));
+        eventually("all have applied it", || (1..=members).all(has_it).then_some(()));
+    };
+    cluster.commit("origin 1");
+    cluster.commit("epoch 0");
+    // A member may forget that its last entry was committed.
+    ["old", "older"].into_iter().for_each(|line| commit_on(&cluster, 3, line));
+    cluster.kill(3);
+    cluster.commit("epoch 7");
+    // So many more entries than the log keeps that it is compacted twice.
+    (0..1200).for_each(|line| cluster.commit(&line.to_string()));
+    commit_on(&cluster, 2, "precious");
+    (1..=2).for_each(|id| cluster.kill(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    sleep(A_WHILE);
+    assert!((1..=3).any(|id| cluster.caught_up(id)), "they wait for an operator");
+    cluster.await_caught_up();
+    assert!(cluster.diary().contains(&"precious".into()));
+}
+
 /// The clone of a leader fills its term with other entries than the original does.
 #[test]
 fn a_member_keeps_its_log_and_stops_if_its_leader_has_another_entry_of_the_same_term_and_index() {
