@@ -39,6 +39,20 @@ that the other has used in its term. A landmark whose removal may merely have be
 
 **Cost.** After a clone, some removed blobs wait for a purge, and some keep more copies than they need. Nothing new is sent or stored.
 
+## One id, under later leaders
+
+**How it showed.** An ambiguous id became an ordinary one again after a cold start. So it did under the next leader, once the winner had removed its own blob with the landmark's id. Either way the loser's blob was deleted.
+
+**Cause.** Each leader judged the landmark afresh. One of an earlier epoch passed, since restores and rollbacks leave those too, and so did one whose id the log had removed.
+
+**Fix.** The first leader that finds a landmark to be another log's has the worker set a spare bit in its epoch. Such a landmark passes only if the catalog has its very blob. A leader marks none of a later
+term than its own, since it may merely have been deposed. And a landmark whose id the catalog has with another hash no longer passes in any epoch.
+
+**Test.** `two_blobs_with_one_id_are_still_kept_after_a_cold_start`, which was expected to fail before, and `a_clones_blob_is_kept_by_later_leaders_when_another_with_its_id_has_been_removed`.
+`a_clones_landmark_puts_no_garbage_of_a_later_epoch_in_doubt` and `a_deposed_leader_takes_no_commit_of_its_successor_for_a_clones` guard against keeping too much.
+
+**Cost.** After a clone, ids stay ambiguous through restarts too. No format changes.
+
 ## Left
 
 Two tests in `crates/coordinator/tests/copies.rs` are expected to fail.
@@ -52,8 +66,9 @@ disks and get the same messages in both, whatever was sent before the cut, and t
 Giving up the second means that no reply, listing or later leader may show a commit until a holder of each blob has synced its landmark. A commit whose holders have gone
 would be in the catalog for good without ever being shown, and every commit would wait for the workers' disks. That was not built.
 
-**One id, where the landmark is taken for passed.** After a cold start every older landmark is dropped, so an ambiguous id is an ordinary one again. To keep them would
-set removed data aside after every restore and rollback, which look the same. A landmark also passes if the winner has already removed a blob of its own with just that id.
+**One id, where the landmark is taken for passed.** That can still happen before the holder first joins the winner. The winner may have removed a blob of its own with just that id,
+and the log keeps no hashes of removed blobs. The holder then looks like one that was down during an ordinary removal. Or the winner has made a cold start and has no blob with that id. To keep such a landmark would
+set removed data aside after every restore and rollback, which look the same.
 And the other side's blob counts as a copy until a read finds its hash wrong. Ids that no state of a leader determines would end all three, but they would neither ascend nor
 form ranges, which the rules for garbage rest on. That was not built either.
 

@@ -69,6 +69,12 @@ impl Rig {
         self.join(HOLDER, self.blobs.clone());
     }
 
+    fn start_cold(&mut self) {
+        self.term += 1;
+        let step = self.meta.next_step_to_serve(self.term, self.term, None, &mut rand::rng());
+        self.meta.apply(&step.unwrap());
+    }
+
     /// Gives the holder a blob with the first id of this term.
     fn store(&mut self) -> BlobId {
         self.blobs.push(BlobId((self.term << 40) + 1));
@@ -312,11 +318,77 @@ fn neither_of_two_blobs_with_one_id_is_a_surplus_copy_of_the_other() {
     meet_two_blobs_with_one_id(false);
 }
 
+#[test]
+fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
+    meet_two_blobs_with_one_id(true);
+}
+
+/// The holder has a clone's blob. The winner gives that id to a blob on another worker, and removes it.
+/// The holder joins before the removal or only after it, and later joins a new leader.
+fn remove_a_blob_with_a_clones_id(has_met: bool, is_cold: bool) {
+    let mut rig = Rig::new(None);
+    let confirmed = rig.upload_with_a_clone();
+    let landmarks = rig.landmarks.clone();
+    rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    rig.join(OTHER, vec![confirmed]);
+    rig.commit("rival", confirmed);
+    assert_eq!(rig.landmarks, landmarks);
+    if is_cold {
+        rig.start_cold();
+        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    }
+    if has_met {
+        rig.join(HOLDER, rig.blobs.clone());
+    }
+    rig.ask_as_operator(Request::Remove("rival".into()));
+    rig.sent.clear();
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+}
+
+#[test]
+fn a_clones_blob_is_kept_by_later_leaders_when_another_with_its_id_has_been_removed() {
+    remove_a_blob_with_a_clones_id(true, false);
+    remove_a_blob_with_a_clones_id(true, true);
+}
+
 /// This is expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "a confirmed blob is deleted"]
-fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
-    meet_two_blobs_with_one_id(true);
+fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_came() {
+    remove_a_blob_with_a_clones_id(false, false);
+}
+
+#[test]
+fn a_clones_landmark_puts_no_garbage_of_a_later_epoch_in_doubt() {
+    let mut rig = Rig::new(None);
+    let cold_start = |id_offset| Change::ColdStart { term: 2, job_gap: 0, id_offset, mark: 1 };
+    rig.meta.apply(&cold_start(1 << 62));
+    rig.elect(Duration::ZERO);
+    let (blob, hash) = (BlobId((1 << 62) + 1), ContentHash::default());
+    rig.landmarks.push(Landmark { epoch: 1 << 62, blob, hash, last_id: blob.0 });
+    rig.elect(Duration::ZERO);
+    rig.meta.apply(&cold_start(1 << 61));
+    let interrupted = BlobId((1 << 61) + 1);
+    rig.blobs.push(interrupted);
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert_eq!(rig.deleted(), [interrupted]);
+}
+
+#[test]
+fn a_deposed_leader_takes_no_commit_of_its_successor_for_a_clones() {
+    let mut rig = Rig::new(None);
+    let deposed = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    rig.elect(Duration::ZERO);
+    let blob = rig.upload("removed");
+    rig.leader = deposed;
+    rig.join(HOLDER, rig.blobs.clone());
+    rig.meta.apply(&Change::Remove("removed".into()));
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    assert_eq!(rig.deleted(), [blob]);
 }
 
 #[test]

@@ -9,6 +9,9 @@
 //! Two leaders of one term issue the same ids. So what such a worker holds, without this log having put
 //! it there, may be another blob than the one that has its id here. That id is *ambiguous*, and only a
 //! purge deletes any of its copies.
+//!
+//! After a cold start, or once this log has removed a blob with the landmark's id, no leader could tell
+//! that the landmark is another log's. So the first one that can has the worker mark it as a [`RIVAL`]'s.
 
 use super::{COUNTER_BITS, Cluster};
 use crate::network::NodeId;
@@ -17,6 +20,8 @@ use sluice_protocol::{BlobId, FromLeader, Inventory, Item, Landmark, NewLandmark
 
 /// Most workers show the same landmark. One that is left out here only stays with its worker for longer.
 const MAX_PASSED: usize = 256;
+/// No epoch has this bit. It is set in that of a landmark which is known to be another log's.
+const RIVAL: u64 = 1 << 63;
 
 #[derive(Default)]
 pub(super) struct Landmarks {
@@ -63,7 +68,9 @@ impl Cluster {
         for landmark in &missed {
             self.note_ambiguous_ids(worker, landmark, &inventory.blobs);
         }
-        let last_id = missed.iter().map(|it| it.last_id).max();
+        // The blobs of another epoch are set aside in any case.
+        let current = missed.iter().filter(|it| it.epoch & !RIVAL == self.meta.id_offset);
+        let last_id = current.map(|it| it.last_id).max();
         if last_id > self.landmarks.doubted_up_to {
             self.landmarks.doubted_up_to = last_id;
             tracing::warn!(
@@ -84,25 +91,36 @@ impl Cluster {
     }
 
     fn note_ambiguous_ids(&mut self, worker: NodeId, missed: &Landmark, held: &[BlobId]) {
-        if self.meta.may_have_forgotten_removal(missed.blob) {
+        let is_known = missed.epoch & RIVAL != 0;
+        if !is_known && self.meta.may_have_forgotten_removal(missed.blob) {
             return;
         }
-        let issued = self.meta.id_offset..=missed.last_id;
+        let epoch = missed.epoch & !RIVAL;
+        let issued = epoch..=missed.last_id;
         let is_strange =
             |it: &&BlobId| issued.contains(&it.0) && !self.replicas.is_held_by(**it, worker);
         self.landmarks.ambiguous.extend(held.iter().filter(is_strange));
-        // Whatever a worker says, most of this term's ids are left.
         let first_id = self.meta.id_offset + (self.term << COUNTER_BITS);
-        if missed.last_id < first_id + (1 << (COUNTER_BITS - 2)) {
+        let is_current = epoch == self.meta.id_offset;
+        // A leader that has been deposed lacks the commits of later terms, which are no rival's.
+        let is_later = is_current && missed.last_id >= first_id + (1 << COUNTER_BITS);
+        if !is_known && !is_later {
+            let (latest, passed) = (Landmark { epoch: epoch | RIVAL, ..*missed }, vec![*missed]);
+            self.send(worker, FromLeader::Landmark(NewLandmark { latest, passed }));
+        }
+        // Whatever a worker says, most of this term's ids are left.
+        if is_current && missed.last_id < first_id + (1 << (COUNTER_BITS - 2)) {
             self.next_id = self.next_id.max(missed.last_id);
         }
     }
 
-    /// The blobs of another epoch are set aside in any case.
+    /// One of another epoch that this log lacks is most likely one that a restore or a rollback has lost,
+    /// and those leave no id to two blobs.
     fn has_passed(&self, landmark: &Landmark) -> bool {
-        let in_catalog = self.replicas.catalog_item(landmark.blob);
-        landmark.epoch != self.meta.id_offset
-            || self.meta.was_removed(landmark.blob)
-            || matches!(in_catalog, Some(Item::Blob { hash, .. }) if hash == landmark.hash)
+        match self.replicas.catalog_item(landmark.blob) {
+            Some(Item::Blob { hash, .. }) => hash == landmark.hash,
+            _ if landmark.epoch & RIVAL != 0 => false,
+            _ => landmark.epoch != self.meta.id_offset || self.meta.was_removed(landmark.blob),
+        }
     }
 }
