@@ -14,7 +14,21 @@ A user's own removal is still undone by a restore.
 
 **Cost.** The log and the workers' file of withdrawals each have a new variant, in protocol 5. A restore no longer undoes such a removal if it was a mistake.
 
-**Left.** A restore still undoes the dropping of single files, and the oldest removals once the withdrawals have outgrown 1 MB. The data set also stays if an
-unfinished job reads it when the leader learns of the removal, as may happen after a rollback.
+## Single files
 
-An independent attempt to break this found that the first case holds, and that a dropped file does return: `known-issues/dropped-adopted-file-returns-with-a-restore` is expected to fail.
+**How it showed.** An independent attempt to break this found that the first case holds, but that a file which the operator had taken out with `data drop` returned.
+
+**Fix.** Such a drop from another user's data set records a withdrawal for each adopted file, in the same entry of the log. A leader that learns of lost ones drops the files again, with an ordinary edit.
+If that is not possible, as when the restored data set has no other files, it sets the data set aside.
+
+**Test.** `a_restore_gives_back_no_adopted_file_that_an_operator_has_dropped` in `sluice`.
+
+**Cost.** Both formats have one more variant. A file that was dropped and added again since the backup is missing after a restore, as it was in between.
+
+## Left
+
+A restore still undoes an edit that takes files out as it adds others: `known-issues/replaced-adopted-file-returns-with-a-restore` is expected to fail. To repeat only its removals would leave a
+list of files that the data set never had, and jobs would count too little without a word. The workers cannot keep what it added.
+
+A restore also undoes the oldest removals once the withdrawals have outgrown 1 MB. And after a rollback, an unfinished job may read the data set when the leader learns of the removal.
+That job keeps its files, and a data set that was removed as a whole stays.

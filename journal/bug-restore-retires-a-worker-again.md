@@ -15,6 +15,20 @@ adoption still named the retired worker. After one more `drain` and a change of 
 
 **Cost.** After a restore, adoptions wait for each retired worker, and name it, until it is drained again. `sluice nodes` still shows it as drained.
 
-**Left.** A rollback of the schedulers' disks still undoes an `undrain`: `known-issues/rollback-retires-a-worker-again` is expected to fail. It looks like a restart, and the same rule
-would stop the night's adoption after every power cut. The workers could keep each `undrain` as they keep withdrawn rights, which would do if one that heard of it is up.
-That was not built, for lack of time, and neither was a warning. A worker that joined after the backup is known only by `--expect-workers`.
+## After a rollback
+
+**How it showed.** The same steps, with a copy of the scheduler's folder in place of the backup, left the files out too. So did a restore or a rollback to before a worker first joined.
+
+**Cause.** A rollback looks like a restart, and to doubt every retirement after a restart would stop the night's adoption after every power cut. Only the workers outlast a rollback.
+
+**Fix.** A worker's first joining and each `undrain` are recorded as the end of a right: that of adoptions to do without this worker. The workers keep it with the other
+[withdrawals](bug-restore-readmits-revoked-credential.md). A leader that is shown one which its log lacks enters the worker in its list and doubts its retirement, before it lets
+in the worker that showed it. An adoption waits for all other workers anyway, so it cannot come first. Workers that joined under an earlier build are recorded when they next join.
+
+**Test.** `a_rollback_does_not_retire_a_worker_that_was_undrained` and `a_rollback_does_not_forget_a_worker_that_has_joined_since` in the same file.
+
+**Cost.** The log and the workers' file of withdrawals each have a new variant, in protocol 5. Every worker keeps about 70 bytes for each worker, shows them when it joins, and writes that file when
+a new one has come. After a restore or a rollback, a worker that has joined and was retired since must be drained again. A worker whose `undrain` was lost gets no work until that is repeated.
+
+**Left.** No worker that heard of it may come back, as when all others were down from the joining until the rollback. Every disk that the leader then sees is as it would be if that worker had
+never joined, so only `--expect-workers` can tell. `a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down` is expected to fail.

@@ -107,11 +107,19 @@ fn misses_a_retired_worker(is_restored: bool, later: &[Change]) -> bool {
         }
     }
     later.iter().for_each(|change| meta.apply(change));
+    misses_old(meta, Vec::new())
+}
+
+/// Whether an adoption waits for the worker `old`, when the only other has joined with these withdrawals.
+fn misses_old(meta: MetaState, withdrawals: Vec<Withdrawal>) -> bool {
     let (settings, policies, seed, mut now) = Default::default();
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
     let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
-    let inventory = Some(Inventory::default());
-    happen(leader, now, Event::Opened(worker, hello("w", "w", inventory), Role::Worker));
+    let inventory = Some(Inventory { withdrawals, ..Inventory::default() });
+    let join = || Event::Opened(worker, hello("w", "w", inventory.clone()), Role::Worker);
+    if happen(leader, now, join()).contains(&Command::Close(worker)) {
+        happen(leader, now, join());
+    }
     for _ in 0..30 {
         now = now + Duration::from_secs(1);
         let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
@@ -183,4 +191,55 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
     };
     assert_eq!(is_drained_after(CopyState::Unchanged), Some(false));
     assert_eq!(is_drained_after(CopyState::Read), Some(true));
+}
+
+/// Takes the schedulers' disks back to `earlier` after these events, which the worker `w` has heard of.
+/// Returns whether an adoption waits for the worker `old`.
+fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>) -> bool {
+    let mut meta = MetaState::default();
+    let founding = [Change::Found(1), Change::Secret(7), Change::RegisterWorker("w".into())];
+    founding.iter().chain(earlier).for_each(|change| meta.apply(change));
+    let (settings, policies, seed, now) = Default::default();
+    let init =
+        LeaderInit { term: 1, meta: meta.clone(), settings, policies, seed, now, unix_ms: 0 };
+    let (mut leader, mut held) = (Leader::new(init), Vec::new());
+    for event in [joining(0, "w")].into_iter().chain(lost) {
+        for command in happen(&mut leader, now, event) {
+            if let Command::Send(SessionId(0), FromLeader::Withdrawn(more)) = command {
+                held.extend(more);
+            }
+        }
+    }
+    meta.apply(&meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap());
+    misses_old(meta, held)
+}
+
+fn joining(session: u64, name: &str) -> Event {
+    Event::Opened(SessionId(session), hello(name, name, Some(Inventory::default())), Role::Worker)
+}
+
+#[test]
+fn a_rollback_does_not_retire_a_worker_that_was_undrained() {
+    let drain = |is_draining| Setting::Drain("old".into(), is_draining);
+    let retired = [Change::RegisterWorker("old".into()), Change::Configure(drain(true))];
+    assert!(!misses_old_after_a_rollback(&retired, vec![]));
+    let undraining = vec![
+        Event::Opened(SessionId(1), hello("root", "desk", None), Role::Operator),
+        Event::Received(SessionId(1), ToLeader::Request(1, Request::Configure(drain(false)))),
+    ];
+    assert!(misses_old_after_a_rollback(&retired, undraining), "its files are left out");
+}
+
+#[test]
+fn a_rollback_does_not_forget_a_worker_that_has_joined_since() {
+    assert!(!misses_old_after_a_rollback(&[], vec![]));
+    assert!(misses_old_after_a_rollback(&[], vec![joining(1, "old")]), "its files are left out");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "its files are left out"]
+fn a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down() {
+    let lost = vec![Event::Closed(SessionId(0)), joining(1, "old")];
+    assert!(misses_old_after_a_rollback(&[], lost), "its files are left out");
 }

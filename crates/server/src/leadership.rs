@@ -119,7 +119,7 @@ impl Leadership {
                         if let Change::WithdrawAgain(all) = &change {
                             self.security.revoke(all.iter().filter_map(|it| match it.right {
                                 Right::Credential(serial, _) => Some(serial),
-                                Right::Share(..) | Right::ShareAndOlder(_) | Right::Adoption(_) => None,
+                                _ => None,
                             }));
                         }
                         driver.applied(change);

@@ -112,8 +112,11 @@ impl Cluster {
             tracing::warn!(
                 worker = name,
                 count,
-                "repeating revocations and unsharings that were lost"
+                "repeating revocations, unsharings and news of workers that were lost"
             );
+            for change in self.meta.drops_to_repeat(&forgotten) {
+                self.propose(change, None);
+            }
             for withdrawal in &forgotten {
                 if let Right::Adoption(dataset @ (name, _)) = &withdrawal.right
                     && self.meta.has_exactly(dataset)
@@ -265,8 +268,12 @@ impl Cluster {
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
         self.table.worker_joined(self.now, name);
+        let absence = Right::Absence(name.clone());
         if !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
+        }
+        if self.meta.withdrawals.is_unrecorded(&absence) {
+            self.propose(Change::Withdrawn(vec![absence]), None);
         }
         let withdrawn = self.meta.withdrawals.missing_from(&inventory.withdrawals);
         if !withdrawn.is_empty() {

@@ -4,7 +4,8 @@
 //! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
 //! only for the others.
 //!
-//! A worker is *doubted* if all that says it is draining is a backup, since an `undrain` may have followed.
+//! A worker is *doubted* if an `undrain` of it may have been lost: because all that says it is draining is
+//! a backup, or because other workers remember one.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -35,6 +36,12 @@ impl KnownWorkers {
 
     pub(super) fn doubt(&mut self, names: &BTreeSet<String>) {
         self.doubted = &self.all & names;
+    }
+
+    /// The log has lost this worker's first joining, or an `undrain`.
+    pub(super) fn recall(&mut self, name: &str) {
+        self.all.insert(name.into());
+        self.doubted.insert(name.into());
     }
 
     pub(super) fn end_doubt(&mut self, name: &str) {

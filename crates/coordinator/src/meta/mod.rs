@@ -278,6 +278,9 @@ pub enum Change {
     /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
     #[serde(with = "since::Variant::<5>")]
     TakenBack((String, String)),
+    /// Records each [`Right::AdoptedFile`] that is gone, and each [`Right::Absence`], as withdrawn.
+    #[serde(with = "since::Variant::<5>")]
+    Withdrawn(Vec<Right>),
 }
 
 impl Change {
@@ -492,6 +495,7 @@ impl MetaState {
             Change::Secret(secret) => self.set_secret(*secret),
             Change::WithdrawAgain(held) => self.withdraw_again(held),
             Change::TakenBack(dataset) => self.note_taken_back(dataset),
+            Change::Withdrawn(rights) => self.note_withdrawn(rights),
             Change::RightsChecked(()) => self.note_rights_checked(),
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),

@@ -4,16 +4,18 @@
 //! Any that the log has never seen are from a history that it has lost, and are made again before
 //! that worker is let in. One that it has seen is not, so a share that was given back stays.
 //!
+//! The same keeps adoptions from forgetting a worker that has joined, or was undrained, in that history.
+//!
 //! After a cold start, then, the rights are in doubt until the workers have joined, and analysts wait.
 //!
 //! Where it cannot be known what was withdrawn, too much is taken away rather than too little. If an
 //! owner's older withdrawals were forgotten, all of her shares go. A backup of an earlier release has
 //! no secret to check the seals with, so until the doubt ends the workers are believed.
 
-use super::{Change, MetaState, hash_of};
+use super::{Change, DatasetEdit, MetaState, hash_of};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, Credential, Right, Sharing, Withdrawal};
+use sluice_protocol::{ContentHash, Credential, Dataset, Edit, Right, Sharing, Withdrawal};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No epoch has this number. It is in [`Seen`] while workers may hold what another secret has sealed.
@@ -22,6 +24,8 @@ const OTHER_SECRET: u64 = 1;
 const RESTORED: u64 = 2;
 /// Removals are remembered under an owner of their own, so that they push out no share.
 const OWNER_OF_REMOVALS: &str = "(removed data sets)";
+/// So is what concerns the workers.
+const OWNER_OF_WORKERS: &str = "(workers)";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
@@ -65,6 +69,11 @@ impl Withdrawals {
         };
         let lacking = held.iter().filter(|it| self.seen.lacks(it));
         lacking.filter(|it| is_sealed(it) || is_believed(it)).cloned().collect()
+    }
+
+    /// Whether this right could be recorded as withdrawn, and has not been.
+    pub fn is_unrecorded(&self, right: &Right) -> bool {
+        self.secret.is_some() && self.latest.iter().all(|it| it.right != *right)
     }
 
     fn seal(&self, id: (u64, u64), owner: &str, right: &Right) -> Option<ContentHash> {
@@ -148,6 +157,54 @@ impl MetaState {
         self.withdrawals.record(self.id_offset, OWNER_OF_REMOVALS, right);
     }
 
+    /// The names of the adopted files in the data set of this name and id.
+    pub(crate) fn adopted_in(&self, dataset: &(String, String)) -> BTreeSet<&String> {
+        let entry = self.datasets.get(&dataset.0).filter(|_| self.has_exactly(dataset));
+        let files = entry.into_iter().flat_map(|it| &it.dataset.files);
+        files.filter(|it| it.adopted_copies().next().is_some()).map(|it| &it.name).collect()
+    }
+
+    /// The rights are of one request, so that all of its files are of one data set.
+    pub(super) fn note_withdrawn(&mut self, rights: &[Right]) {
+        let (owner, staying) = match rights.first() {
+            Some(Right::AdoptedFile((dataset, _))) => (OWNER_OF_REMOVALS, self.adopted_in(dataset)),
+            _ => (OWNER_OF_WORKERS, BTreeSet::new()),
+        };
+        let mut rights = rights.to_vec();
+        rights.retain(|it| !matches!(it, Right::AdoptedFile((_, file)) if staying.contains(file)));
+        self.withdrawals.record(self.id_offset, owner, rights);
+    }
+
+    /// What takes the files of these lost withdrawals out of the catalog again. A data set from which
+    /// they cannot be dropped, as if it has no others, is set aside.
+    pub(crate) fn drops_to_repeat(&self, forgotten: &[Withdrawal]) -> Vec<Change> {
+        let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
+        for withdrawal in forgotten {
+            if let Right::AdoptedFile((dataset, file)) = &withdrawal.right {
+                dropped.entry(dataset).or_default().insert(file);
+            }
+        }
+        let request = hash_of(&forgotten);
+        let repeat = |(dataset, files): (&(String, String), BTreeSet<&String>)| {
+            let remove = Vec::from_iter((&self.adopted_in(dataset) & &files).into_iter().cloned());
+            let (name, _) = dataset;
+            let entry = self.datasets.get(name).filter(|_| !remove.is_empty())?;
+            let edit = DatasetEdit {
+                added: Dataset { name: name.clone(), files: vec![], copies: entry.dataset.copies },
+                owner: entry.owner.clone(),
+                edit: Edit { remove, replace: false },
+                token: format!("{:016x}", request.id().0),
+                request,
+                absences: Default::default(),
+            };
+            Some(match self.check_edit(&edit) {
+                Ok(()) => Change::Edit(edit.into()),
+                Err(_) => Change::SetAside(name.clone()),
+            })
+        };
+        dropped.into_iter().filter_map(repeat).collect()
+    }
+
     pub(super) fn withdraw_again(&mut self, held: &[Withdrawal]) {
         for withdrawal in self.withdrawals.forgotten(self.id_offset, held) {
             match withdrawal.right.clone() {
@@ -156,8 +213,9 @@ impl MetaState {
                     self.access.unshare(&Sharing { resource, with: vec![principal] })
                 }
                 Right::ShareAndOlder(_) => self.unshare_all_of(&withdrawal.owner),
-                // The leader has set the data set aside, in the entry before this one.
-                Right::Adoption(_) => {}
+                // The leader has taken those out of the catalog, in the entries before this one.
+                Right::Adoption(_) | Right::AdoptedFile(_) => {}
+                Right::Absence(worker) => self.workers.recall(&worker),
             }
             self.withdrawals.keep(withdrawal);
         }
@@ -174,7 +232,7 @@ impl MetaState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::{Dataset, Principal, Resource, Role, Serial};
+    use sluice_protocol::{Principal, Resource, Role, Serial};
 
     #[test]
     fn only_a_withdrawal_that_was_made_and_then_lost_is_made_again() {
