@@ -66,6 +66,10 @@ disks and get the same messages in both, whatever was sent before the cut, and t
 Giving up the second means that no reply, listing or later leader may show a commit until a holder of each blob has synced its landmark. A commit whose holders have gone
 would be in the catalog for good without ever being shown, and every commit would wait for the workers' disks. That was not built.
 
+We also tried to tell the workers before the commit, so that a leader could wait for the holders while nothing is in the catalog yet. We built the first half: the landmark was sent with the proposal.
+All 23 randomized tests of the simulator then failed, at 300 seeds each, with blobs that stayed on workers for good. A proposal that is never committed looks just like a clone's commit,
+and puts all older garbage in doubt, in a cluster that never had a clone. Waiting for the holders would only widen that window, so we took it out again.
+
 **One id, where the landmark is taken for passed.** That can still happen before the holder first joins the winner. The winner may have removed a blob of its own with just that id,
 and the log keeps no hashes of removed blobs. The holder then looks like one that was down during an ordinary removal. Or the winner has made a cold start and has no blob with that id. To keep such a landmark would
 set removed data aside after every restore and rollback, which look the same.
