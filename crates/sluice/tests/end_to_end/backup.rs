@@ -230,7 +230,7 @@ fn a_restore_gives_back_no_adopted_files_that_an_operator_has_taken_away() {
 fn a_restore_gives_back_no_adopted_file_that_an_operator_has_dropped() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     for name in ["jane", "slip", "other"] {
-        sandbox.write(&format!("tumours/{name}"), &format!("genome of {name}\n"));
+        sandbox.write(&format!("tumours/{name}"), format!("genome of {name}\n"));
     }
     let folder = sandbox.path("tumours").display().to_string();
     sandbox.ok("credentials issue cluster/credentials --user eve");
