@@ -12,9 +12,15 @@ job wants lies outside the chunks. It then counts by the chunks as before, so th
 
 **Cost.** A worker with a copy of its own, or a mount that numbers inodes differently, gains nothing from an index. Nothing changes for the others.
 
-**Left.** That look guesses where a split's first record begins, and nothing confirms the guess. So it can miss a read of a file that both differs and misleads the guess.
-`known-issues/misled-check-of-an-index` shows that with a file that is replaced just after the proof. When the workers had such a file in place of the client's, it passed this look,
-but [the client's hash](bug-no-worker-has-the-clients-file.md) failed the job.
+**A second fix.** That look guessed where a split's first record begins, and nothing confirmed the guess. A file that replaced the proved one, and had bytes like a record at the start of each
+block, lost reads with status 0. Now nothing is guessed. The file's first split reads all of it from the header on, then reads it by the chunks, and fails the job unless both find the wanted reads at the same
+offsets. That also catches a chunk that begins inside a read. The other splits check nothing, since [all runs are of the same bytes](bug-whole-files-of-two-versions.md). The test is
+`a_file_that_takes_the_proved_ones_place_cannot_mislead_the_check_of_the_index`.
+
+It costs time where the first split is mapped from a copy: one thread then reads the whole file, as the client did for the proof. The other splits of a copy now gain from the index. Damage in a part of
+that copy which is skipped now counts as bad input. This was not timed.
+
+**Left.** Nothing that is known.
 
 An independent attempt to break this gave the workers equal copies of BAM files with spliced, clipped and unmapped reads, under a `.bai` and a `.csi`, with four sets of regions and
 two sizes of split. None was refused, and all gave one machine's output.

@@ -10,6 +10,7 @@ use super::{as_uncertain_boundary, split_guesser, unknown_format};
 use crate::bgzf::{END_MARKER, virtual_offset};
 use crate::count::{Counter, Read};
 use crate::job::Counting;
+use crate::selection::checksum;
 use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
 
 pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
@@ -26,8 +27,8 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     let after_gap = Some(chunks.skip(start)).filter(|next| *next > start);
     let known = split.first.or(after_header).or(after_gap);
     let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
-    if !chunks.is_everything() && job.options.proved.0.lacks(split) {
-        check_skipped(split, &header, &chunks, &counter)?;
+    if split.range.start == 0 && !chunks.is_everything() && job.options.proved.0.lacks(split) {
+        check_chunks(split, &header, &chunks, &counter)?;
     }
     let mut count = || {
         let contigs = header.contigs.len();
@@ -50,36 +51,36 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     Ok(boundaries)
 }
 
-/// Fails if the chunks leave out a read of this split that the job wants. They were proved on another
-/// file, which is most likely equal. The split still skips by them, so that it joins up with its neighbours.
-fn check_skipped(
+/// Fails unless the chunks lead to just the reads that the job wants. They were proved on another file, which
+/// is most likely equal. The first split does this for the whole file, since any other would have to guess
+/// where its records begin. The engine sees to it that all splits are of the same bytes.
+fn check_chunks(
     split: &InputSplit<'_>,
     header: &Header,
     chunks: &FileChunks<'_>,
     counter: &Counter<'_>,
 ) -> Result<()> {
-    let (mut reader, contigs) = (BgzfReader::new(SplitReader::new(split)), header.contigs.len());
-    reader.file.reads_ahead = true;
-    let first = match virtual_offset(split.range.start, 0) <= header.end {
-        true => Ok(header.end),
-        false => split_guesser::first_record(&mut reader, split.range.start, contigs),
+    let whole = InputSplit::whole(split.name, split.file, split.file_bytes, split.workspace);
+    let wanted_reads = |chunks: &FileChunks<'_>| {
+        let (mut reader, mut places) = (BgzfReader::new(SplitReader::new(&whole)), 0);
+        reader.file.reads_ahead = chunks.is_everything();
+        for_each_read(&mut reader, header.end, chunks, header.contigs.len(), |read, place| {
+            if read.span().is_ok_and(|span| counter.is_in_regions(read, span)) {
+                places = checksum(&(places, place.0));
+            }
+            Ok(())
+        })?;
+        Ok(places)
     };
-    let check = |read: &Read<'_>, place: &VirtualOffset| {
-        let is_wanted = || read.span().is_ok_and(|span| counter.is_in_regions(read, span));
-        if chunks.skip(place.0) == place.0 || !is_wanted() {
-            return Ok(());
-        }
-        Err(Failure::Fatal(format!(
+    let all = wanted_reads(&chunks.everything())?;
+    match wanted_reads(chunks) {
+        Ok(found) if found == all => Ok(()),
+        // The file is sound, so a chunk that seems damaged begins inside a read.
+        Ok(_) | Err(Failure::Input(_)) => Err(Failure::Fatal(format!(
             "{} is not the file that was compared with its index when the job was submitted; \
              give every machine the same file, and submit the job again",
             split.name
-        )))
-    };
-    match first
-        .and_then(|first| for_each_read(&mut reader, first, &chunks.everything(), contigs, check))
-    {
-        // A wrong guess looks like damage, and damage in what is skipped fails no job.
-        Ok(_) | Err(Failure::Input(_) | Failure::UncertainBoundary(_)) => Ok(()),
+        ))),
         Err(failure) => Err(failure),
     }
 }

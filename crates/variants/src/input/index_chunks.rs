@@ -3,8 +3,8 @@
 //! A mapper sees only its one file, so the client consults the indexes and sends the answer along.
 //! This only saves reading. Nothing ties an index to its file, so it is believed only once every
 //! read of the file has borne it out. That proof is remembered while both stay as they are. A file whose
-//! index is missing, damaged, older or unproved is read whole. A mapper that finds another file at
-//! the path than the one which was proved has to look at what it skips.
+//! index is missing, damaged, older or unproved is read whole. If a file's first split finds another
+//! file at the path than the one which was proved, it reads all of that to check the chunks.
 
 use super::bam::read_header;
 use super::bam_record::{self, FIXED_BYTES, FixedFields};

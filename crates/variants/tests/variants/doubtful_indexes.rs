@@ -133,6 +133,46 @@ fn no_changed_byte_of_an_index_loses_a_read_or_fails_the_job() {
     }
 }
 
+/// A BAM file in which each block begins inside a read's tag, with bytes that look like a record.
+fn misleading_bam(positions: impl Iterator<Item = i32>) -> Vec<u8> {
+    let words = |words: &[i32]| Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
+    let head = |bytes: i32, at: i32| {
+        let fixed = [bytes, 0, at, 2 | 60 << 8 | (4681 + (at >> 14)) << 16, 1, 1, -1, -1, 0];
+        [&words(&fixed)[..], b"r\0\x10\0\0\0\x20\x28"].concat()
+    };
+    let (decoy, text) = ([head(1 << 27, 0), vec![0; 2000]].concat(), b"@SQ\tSN:c\tLN:400000\n");
+    let (decoy_bytes, text_bytes) = (decoy.len() as i32, text.len() as i32);
+    let mut data =
+        [b"BAM\x01", &words(&[text_bytes])[..], text, &words(&[1, 2]), b"c\0", &words(&[400_000])]
+            .concat();
+    let mut file = Vec::new();
+    for at in positions {
+        data.extend([&head(48 + decoy_bytes, at)[..], b"XXBC", &words(&[decoy_bytes])].concat());
+        file.extend(blocks(&std::mem::replace(&mut data, decoy.clone()), 0, || 9999));
+        file.truncate(file.len() - 28); // The end marker.
+    }
+    [file, blocks(&data, 0, || 9999)].concat()
+}
+
+#[test]
+fn a_file_that_takes_the_proved_ones_place_cannot_mislead_the_check_of_the_index() {
+    let mut bench = bench!();
+    bench.split_bytes = Some(50_000);
+    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(400_000)));
+    bench.write("proved.bam", misleading_bam((0..400).map(|n| n * 1000)));
+    let moved = |n| if (150..300).contains(&n) { 150_000 + n } else { n * 1000 };
+    bench.write("other.bam", misleading_bam((0..400).map(moved)));
+    let run_with = |file: &str| {
+        bench.shell("cp proved.bam s.bam; samtools index s.bam");
+        let swap = || _ = bench.shell(&format!("cp {file} new; mv new s.bam"));
+        let job = bench.job_after("--min-alt-reads 1 --regions c:150001-150900", &["s.bam"], swap);
+        bench.run_job(&*job.unwrap(), &["s.bam"])
+    };
+    assert_eq!(run_with("proved.bam").unwrap().rows().len(), 1);
+    let failure = run_with("other.bam").err().expect("reads were skipped").to_string();
+    assert!(failure.contains("s.bam is not the file"), "{failure}");
+}
+
 #[test]
 fn an_index_is_not_believed_of_a_file_that_has_taken_the_place_of_the_proved_one() {
     let mut bench = bench!();
