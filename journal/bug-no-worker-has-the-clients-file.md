@@ -20,9 +20,13 @@ are on a network mount, that read takes no slot. Such a job also needs its clien
 `--input-timeout` of the end of mapping, and the status says so. That holds too for a mount that numbers inodes differently on each machine, for a file
 whose `ctime` has moved while its job was queued, and for a client of an earlier build of version 5, which does not answer. A data set has neither cost. Version 5 has one more request, and one more field in a status.
 
-**Left.** A client of version 4 does not say which file it has listed, so its jobs are held only to the referee's files. It cannot hash them either, so the only fix would be to
-refuse all of its jobs on shared files. `a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients` is expected to fail. So is
-`a_job_of_equal_copies_commits_without_its_client`, since only the client can tell that job from one whose copies differ from the client's.
+**Clients of version 4** were at first left out, because they list no inode, and their jobs could still count another file. But they do list the `ctime`, which no program can set. A worker's file
+with that `ctime`, length and time of writing now passes for the client's, and any other needs the client's hash. Only a client of this release can give that, with `sluice wait` on the
+machine that submitted the job. So an old client's job on copies, or one that was queued before the upgrade, fails after `--input-timeout` without that. One whose files a worker sees is not affected. The tests are
+`a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients`, which was expected to fail before, `a_job_of_a_client_of_version_4_needs_no_hash_of_a_file_that_a_worker_has` and
+`a_new_client_can_vouch_for_the_copies_in_a_job_of_a_client_of_version_4`.
+
+**Left.** `a_job_of_equal_copies_commits_without_its_client` is expected to fail, since only the client can tell that job from one whose copies differ from the client's.
 
 An independent attempt to break this used 600 files, and a client that was killed and started again, one that was paused, the Python client, and another analyst's. It found only that
 [a wait on another machine failed the job](bug-wait-elsewhere-fails-the-job.md).

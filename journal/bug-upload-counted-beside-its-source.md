@@ -15,9 +15,8 @@ two workers are now one file, as one name and one hash are.
 
 **Cost.** An upload has one more field in version 5, and about 35 bytes more in the catalog for each file. No stored type has changed.
 
-**Left.** The job is refused, and not the `data add`. Files that an earlier build uploaded are known only by name and hash. A source that was touched in between has
-[a page of its own](bug-upload-counted-beside-its-touched-source.md).
-So after `data put d x` and `touch x`, a job over `data:d` and `x` counts the file twice, with status 0.
+**Left.** The job is refused, and not the `data add`. A source that was touched in between, and an upload of an earlier build, have
+[a page of their own](bug-upload-counted-beside-its-touched-source.md).
 
 An independent attempt to break this gave four files in turn one inode, length and time of writing, repeated uploads from other copies under one token, and mixed
 empty files. None was refused.

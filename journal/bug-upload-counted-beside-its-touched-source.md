@@ -17,5 +17,17 @@ refused. Once other bytes were written to that file, it was taken.
 **Cost.** A job that has both paths and data sets makes one more request for each data set, and its client reads each such suspect file once. A file that was
 written again in place with the very same bytes counts as touched. No message or stored type has changed.
 
-**Left.** A touched source is still missed if its file system gives no time of birth, since it cannot be told from an equal file in a reused inode, and if it is adopted with
-`--trust-copies`, which takes no hash. A path is not checked by an earlier client, nor against an upload that joins the data set between the check and the submission.
+**A second fix.** That rule needed a time of birth, a hash and a recorded source, and counted the file twice if any was missing: after `--trust-copies`, on a file
+system without times of birth, and for an upload of version 4. The doubt now goes the other way. An upload and a file with its length and its source's inode number are one unless
+a time of birth or a hash tells them apart (`check_sources`, and the client for paths). If version 4 has listed either, so that an inode is missing, an equal hash is enough, and
+without a hash an equal last part of the name. The tests are `an_upload_is_refused_beside_a_file_that_no_hash_or_time_of_birth_tells_from_its_source`,
+`an_upload_is_refused_beside_its_source_if_an_earlier_release_has_listed_either`, `a_touched_source_without_a_time_of_birth_is_not_counted_beside_its_upload` and
+`an_upload_of_version_4_is_not_counted_beside_its_source`. The older test of a reused inode took an upload without a time of birth for another file, which was the bug. It now asks for a refusal.
+
+That refuses some sound jobs, with advice that works: an upload of version 4 beside an equal copy, an equal file in a reused inode that has no time of birth, and a source that was rewritten to the
+same length and adopted with `--trust-copies`. For each job, a client hashes every file that it names and that has the length of an upload of version 4.
+
+**Left.** Version 4 kept nothing of an upload but its name, length and hash. Its catalog after `ln a b; data put d a b` is therefore the same as after `cp a b; data put d a b`, and the
+sources may be long gone. Any rule gives both one answer, and the second is a sound data set that must still be counted after the upgrade.
+`two_uploads_that_an_earlier_release_made_of_one_file_are_one` is expected to fail. The same holds if version 4 has listed one side, and the source has another name and no hash, since only the lengths are left to compare.
+A path is not checked against the touched source of an upload that joins the data set between the client's check and the submission.

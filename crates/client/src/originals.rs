@@ -44,17 +44,18 @@ impl Client {
     /// Refuses a shared file that was uploaded into one of these data sets, and only touched since. The
     /// leader cannot tell that from a file that was written again, since it has no hash of it.
     pub(crate) async fn refuse_touched_sources(&mut self, inputs: &[Input]) -> Result<()> {
-        let inode = |file: &DataFile| {
-            let id = file.ids.get(FileId::CLIENT).filter(|_| file.bytes > 0)?;
-            Some((file.bytes, id.inode, id.born_ns?))
-        };
-        let (mut shared, mut names) = (BTreeMap::new(), Vec::new());
+        let (mut shared, mut names) = (BTreeMap::<u64, Vec<_>>::new(), Vec::new());
         for input in inputs {
             match input {
-                Input::File(file) => shared.extend(inode(file).map(|inode| (inode, file))),
+                Input::File(file) => {
+                    let id = file.ids.get(FileId::CLIENT).filter(|_| file.bytes > 0);
+                    shared.entry(file.bytes).or_default().extend(id.map(|id| (file, id)))
+                }
                 Input::Dataset(name) => names.push(name),
             }
         }
+        shared.retain(|_, files| !files.is_empty());
+        let mut hashes = BTreeMap::new();
         for name in names.into_iter().filter(|_| !shared.is_empty()) {
             let dataset = match self.dataset(name).await {
                 // The submission will say so, unless it makes that data set.
@@ -63,26 +64,47 @@ impl Client {
                 {
                     continue;
                 }
+                // A job's output was uploaded from no file.
+                Ok((_, Some(_))) => continue,
                 answer => answer?.0,
             };
-            for upload in dataset.files.iter() {
-                let Some(&file) = inode(upload).and_then(|it| shared.get(&it)) else { continue };
-                let as_of = upload.ids[FileId::CLIENT].uploaded_as_of();
+            let uploads =
+                dataset.files.iter().filter(|it| matches!(it.location, Location::Blocks(_)));
+            let pairs = uploads.flat_map(|upload| {
+                shared
+                    .get(&upload.bytes)
+                    .into_iter()
+                    .flatten()
+                    .map(move |&(file, id)| (upload, file, id))
+            });
+            for (upload, file, id) in pairs {
+                // An earlier release has not recorded the source, and some file systems give no time of birth.
+                let source = upload.ids.get(FileId::CLIENT);
+                let births = source.and_then(|it| it.born_ns).zip(id.born_ns);
+                let as_of = source.map(FileId::uploaded_as_of);
+                let is_untouched =
+                    matches!(&file.location, Location::Shared(it) if Some(it.modified_ns) == as_of);
                 // The leader knows a file that has not been touched.
-                if matches!(&file.location, Location::Shared(it) if it.modified_ns == as_of) {
+                if source.is_some_and(|it| it.inode != id.inode)
+                    || births.is_some_and(|(one, other)| one != other || is_untouched)
+                {
                     continue;
                 }
-                let wanted = Arc::<Found>::default();
-                let (listed, wanted_by) = (file.clone(), Arc::downgrade(&wanted));
-                let own = tokio::task::spawn_blocking(move || hash(&listed, &wanted_by)).await;
-                let why = match own {
-                    Ok(Some(OwnFile::Hashed(own)))
-                        if upload.hash.is_some_and(|it| it.id() != own) =>
-                    {
+                if !hashes.contains_key(&file.name) {
+                    let wanted = Arc::<Found>::default();
+                    let (listed, wanted_by) = (file.clone(), Arc::downgrade(&wanted));
+                    let own = tokio::task::spawn_blocking(move || hash(&listed, &wanted_by)).await;
+                    hashes.insert(&file.name, own.ok().flatten());
+                }
+                let why = match hashes[&file.name] {
+                    Some(OwnFile::Hashed(own)) if upload.hash.is_some_and(|it| it.id() != own) => {
                         continue;
                     }
-                    Ok(Some(_)) => "is given twice",
-                    _ => "is changing or cannot be read, and may be given twice",
+                    Some(_) if births.is_some() => "is given twice",
+                    Some(_) => {
+                        "cannot be told from the source of an upload, and may be given twice"
+                    }
+                    None => "is changing or cannot be read, and may be given twice",
                 };
                 return Err(Error::Local(format!(
                     "{} {why}, also as {} of data:{name}; leave one of them out",
@@ -98,14 +120,16 @@ impl Client {
 fn hash(listed: &DataFile, wanted_by: &Weak<Found>) -> Option<OwnFile> {
     let Location::Shared(plain) = &listed.location else { return None };
     let own = LocalFile::list(&[&plain.path]).ok()?.pop()?;
+    let now = own.shared().ok()?;
     // A `chmod` does not make it another file, and nor does a new mount.
     let identity = |file: &DataFile| match (&file.location, file.ids.get(FileId::CLIENT)) {
-        (Location::Shared(it), Some(id)) => {
-            Some((file.bytes, it.modified_ns, id.inode, id.born_ns))
-        }
+        (Location::Shared(it), Some(id)) => Some((it.modified_ns, id.inode, id.born_ns)),
         _ => None,
     };
-    if identity(&own.shared().ok()?)? != identity(listed)? {
+    // A client of version 4 has listed only the times.
+    let is_same =
+        identity(listed).map_or(now.location == listed.location, |it| Some(it) == identity(&now));
+    if now.bytes != listed.bytes || !is_same {
         return None;
     }
     let (mut file, mut hasher) = (File::open(&own.path).ok()?, ContentHasher::default());

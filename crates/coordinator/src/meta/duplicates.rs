@@ -10,6 +10,7 @@
 use super::{MetaState, Origin};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
+use std::collections::BTreeMap;
 
 /// A client could claim one [`Version`] for any number of files, and have each compared with all others.
 const MAX_OF_ONE_VERSION: usize = 8;
@@ -34,8 +35,15 @@ enum Clue<'a> {
     Times(i64, i64),
     Name(&'a str),
     Version(Version),
-    /// An inode, when that was made, and what it held. A `touch` changes none of these.
-    Content(u64, i64, ContentHash),
+}
+
+/// What an upload still has in common with its source after a `touch`. Without a hash it is less.
+#[derive(PartialEq, Eq, Hash)]
+enum Trace<'a> {
+    Inode(u64, Option<ContentHash>),
+    /// These two serve if an earlier release has listed either file, and say whether it made the upload.
+    Content(ContentHash, bool),
+    Name(&'a str, bool),
 }
 
 /// A file in one state: its inode and time of writing, and when it was made or else its device.
@@ -75,7 +83,7 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
                         && match place.zip(*other_place) {
                             Some((one, another)) if one.is(another) => true,
                             Some(_) => matches!(clue, Clue::Path(_)) && are_copies(file, other),
-                            None if let Clue::Version(_) | Clue::Content(..) = clue => {
+                            None if let Clue::Version(_) = clue => {
                                 [file, other].iter().any(is_upload)
                             }
                             None => are_copies(file, other),
@@ -91,15 +99,79 @@ pub(crate) fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
             }
             for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
                 let most = match clue {
-                    Clue::Version(_) | Clue::Content(..) => MAX_OF_ONE_VERSION,
+                    Clue::Version(_) => MAX_OF_ONE_VERSION,
                     _ => usize::MAX,
                 };
                 let all = seen.entry(clue).or_default();
                 all.extend((all.len() < most).then_some((named, place)));
             }
         }
+        check_sources(alike)?;
     }
     Ok(())
+}
+
+/// Refuses an upload beside a file of its length that may be its source, if nothing tells them apart.
+fn check_sources(alike: &[Named]) -> Result<(), Refusal> {
+    let mut files = Vec::from_iter(alike.iter().filter(|it| it.1.bytes > 0));
+    files.sort_by_key(|(_, file)| (!is_upload(file), !file.ids.is_empty()));
+    // The uploads that have left each trace, by their sources' times of birth.
+    let mut uploads = FxHashMap::<Trace, BTreeMap<Option<i64>, Named>>::default();
+    for &named @ (_, file) in files {
+        for (trace, born) in traces_to_seek(file) {
+            let found = uploads.get(&trace).and_then(|all| match born {
+                Some(_) => all.get_key_value(&born).or(all.get_key_value(&None)),
+                None => all.first_key_value(),
+            });
+            if let Some((source_born, upload)) = found {
+                let (upload, other) = (describe(*upload), describe(named));
+                return Err(Refusal::invalid(match born.and(*source_born).and(file.hash) {
+                    Some(_) => {
+                        format!("{upload} is given twice, also as {other}; leave one of them out")
+                    }
+                    None => format!(
+                        "{upload} may be given twice, also as {other}; leave one of them out, or if \
+                         they are two, add both again from new copies and without --trust-copies"
+                    ),
+                }));
+            }
+        }
+        if let Some(hash) = file.hash.filter(|_| is_upload(&file)) {
+            let source = file.ids.get(FileId::CLIENT);
+            let mut leave = |trace, born| uploads.entry(trace).or_default().insert(born, named);
+            leave(Trace::Content(hash, source.is_none()), None);
+            leave(Trace::Name(last_name(file), source.is_none()), None);
+            if let Some(id) = source {
+                leave(Trace::Inode(id.inode, Some(hash)), id.born_ns);
+                leave(Trace::Inode(id.inode, None), id.born_ns);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The traces that an upload of this file would have left, each with the file's time of birth.
+fn traces_to_seek(file: &DataFile) -> Vec<(Trace<'_>, Option<i64>)> {
+    let is_old = file.ids.is_empty();
+    let is_due = match &file.location {
+        // A client of this release hashes its own files, and no upload is read from S3.
+        Location::Shared(it) => is_old && !it.path.starts_with("s3://"),
+        // One that is yet to be hashed is looked at again then.
+        Location::Adopted(_) => file.hash.is_some() || file.unproved.copies.is_empty(),
+        // Equal uploads of an earlier release stay two, as they have been.
+        Location::Blocks(_) => !is_old,
+    };
+    let without_inode = |is_upload_old| match file.hash {
+        Some(hash) => (Trace::Content(hash, is_upload_old), None),
+        None => (Trace::Name(last_name(file), is_upload_old), None),
+    };
+    let by_inode = file.ids.values().map(|id| (Trace::Inode(id.inode, file.hash), id.born_ns));
+    let all = by_inode.chain([without_inode(true)]).chain(is_old.then(|| without_inode(false)));
+    all.filter(|_| is_due).collect()
+}
+
+fn last_name(file: &DataFile) -> &str {
+    file.name.rsplit('/').next().unwrap_or_default()
 }
 
 fn describe((dataset, file): Named) -> String {
@@ -120,11 +192,6 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     };
     let source = data.ids.get(FileId::CLIENT).filter(|_| is_upload(&data));
     clues.extend(source.and_then(|id| version(id, id.uploaded_as_of())));
-    let content = |id: &FileId| {
-        let hash = data.hash.filter(|_| data.bytes > 0)?;
-        Some((Clue::Content(id.inode, id.born_ns?, hash), None))
-    };
-    clues.extend(source.and_then(content));
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
         let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
@@ -134,7 +201,6 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
         let all = place.paths().map(Clue::Path).chain(inode).chain(times);
         clues.extend(all.map(|clue| (clue, Some(place))));
         clues.extend(place.id.and_then(|id| version(id, file.modified_ns)));
-        clues.extend(place.id.and_then(content));
     }
     clues
 }
@@ -239,7 +305,64 @@ mod tests {
         assert!(is_its_upload(Some(1), b"x"));
         assert!(!is_its_upload(Some(1), b"y"));
         assert!(!is_its_upload(Some(2), b"x"));
-        assert!(!is_its_upload(None, b"x"));
+        assert!(is_its_upload(None, b"x"), "nothing tells it from a touched source");
+        assert!(!is_its_upload(None, b"y"));
+    }
+
+    /// An upload of the byte `x`, from this inode unless an earlier release has made it.
+    fn upload(name: &str, source: Option<(u64, Option<i64>)>) -> DataFile {
+        let id =
+            |(inode, born_ns)| FileId { machine: 2, device: 9, inode, born_ns, real_path: None };
+        let ids = source.map(|it| (FileId::CLIENT.into(), id(it))).into_iter().collect();
+        let (hash, blocks) = (Some(ContentHash::of(b"x")), Location::Blocks(Vec::new()));
+        DataFile { ids, ..DataFile::new(name.into(), 1, hash, blocks) }
+    }
+
+    fn are_one(one: &DataFile, other: &DataFile) -> bool {
+        let is_refused =
+            |a, b| check_distinct(vec![(Some("first"), a), (Some("second"), b)]).is_err();
+        assert_eq!(is_refused(one, other), is_refused(other, one));
+        is_refused(one, other)
+    }
+
+    #[test]
+    fn an_upload_is_refused_beside_a_file_that_no_hash_or_time_of_birth_tells_from_its_source() {
+        let hashed = adopted("a", "/in/one", 7);
+        let trusted = DataFile { hash: None, ..hashed.clone() };
+        for source in [hashed, trusted, upload("one", Some((7, Some(1))))] {
+            let unborn = with_id(source.clone(), |id| id.born_ns = None);
+            assert!(are_one(&upload("two", Some((7, Some(1)))), &source));
+            assert!(are_one(&upload("two", Some((7, Some(1)))), &unborn));
+            assert!(are_one(&upload("two", Some((7, None))), &unborn));
+            assert!(!are_one(&upload("two", Some((7, Some(2)))), &source));
+            assert!(!are_one(&upload("two", Some((8, None))), &unborn));
+        }
+    }
+
+    #[test]
+    fn an_upload_is_refused_beside_its_source_if_an_earlier_release_has_listed_either() {
+        let (old, new) = (upload("two", None), upload("two", Some((7, Some(1)))));
+        let forget = |file| DataFile { ids: [].into(), ..file };
+        let trust = |file| DataFile { hash: None, ..file };
+        let source = || adopted("a", "/in/one", 7);
+        let below = || DataFile { name: "in/two".into(), ..adopted("a", "/in/two", 7) };
+        let shared = Location::Shared(PlainFile { path: "/in/two".into(), ..Default::default() });
+        let shared = DataFile::new("/in/two".into(), 1, None, shared);
+        for file in [source(), trust(below()), upload("one", Some((7, Some(1)))), shared.clone()] {
+            assert!(are_one(&old, &file), "{file:?}");
+        }
+        for file in [forget(source()), forget(trust(below())), shared] {
+            assert!(are_one(&new, &file), "{file:?}");
+        }
+        assert!(!are_one(&old, &DataFile { hash: Some(ContentHash::of(b"y")), ..below() }));
+    }
+
+    /// This is expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "a link is counted beside its file"]
+    fn two_uploads_that_an_earlier_release_made_of_one_file_are_one() {
+        let (file, link) = (upload("file", None), upload("link", None));
+        assert!(are_one(&file, &link), "a link is counted beside its file");
     }
 
     #[test]

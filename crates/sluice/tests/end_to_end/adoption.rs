@@ -71,6 +71,8 @@ fn an_upload_is_still_the_file_that_it_was_read_from_after_a_touch() {
     for other in ["reads/run/one", "hard", "data:adopted"] {
         sandbox.fails(&format!("run wordcount data:uploaded {other}"), "is given twice");
     }
+    sandbox.ok(&format!("data adopt trusted {} --trust-copies", sandbox.path("reads").display()));
+    sandbox.fails("run wordcount data:uploaded data:trusted", "may be given twice");
     sandbox.ok("run wordcount -o out data:uploaded copy");
     assert_eq!(sandbox.parts("out"), b"word\t2\n");
     sandbox.ok("data add uploaded hard");

@@ -117,6 +117,24 @@ fn a_cluster_of_version_4_restarts_with_all_that_it_had() {
 }
 
 #[test]
+fn an_upload_of_version_4_is_not_counted_beside_its_source() {
+    let Some(sandbox) = stopped_cluster() else { return };
+    sandbox.restart();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin undrain worker-{worker}")));
+    sandbox.shell("ln old/text link; tr o u <link >other");
+    sandbox.ok("data put again link");
+    for source in ["old/text", "link", "data:again"] {
+        sandbox.fails(&format!("run wordcount data:text {source}"), "may be given twice");
+    }
+    sandbox.ok("run wordcount data:text other");
+    // The refusal's advice, for two files that are equal.
+    sandbox.shell("mkdir new; cp link new/text");
+    sandbox.ok("data rm text");
+    sandbox.ok("data put text new/text");
+    sandbox.ok("run wordcount data:text link");
+}
+
+#[test]
 fn a_scheduler_with_an_empty_disk_joins_a_cluster_of_version_4() {
     let Some(sandbox) = stopped_cluster() else { return };
     sandbox.shell("rm -r cluster/scheduler-2");

@@ -271,21 +271,44 @@ fn a_wait_on_another_machine_that_is_interrupted_does_not_fail_the_job() {
     assert_eq!(sandbox.parts("out"), b"old\t40\n");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// Submits a job of Ada's as a client of version 4 would. `meanwhile` runs after the file is listed.
+async fn submit_as_version_4(sandbox: &Sandbox, file: &str, meanwhile: &str) {
+    let mut inputs = sluice_client::inputs(&[sandbox.path(file)]).unwrap();
+    let Input::File(file) = &mut inputs[0] else { unreachable!() };
+    file.ids.clear(); // Version 4 has no such field.
+    sandbox.shell(meanwhile);
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), inputs);
+    let spec = JobSpec { user: "ada".into(), ..spec };
+    Client::new(&contact).unwrap().submit(&spec).await.unwrap();
+}
+
 #[tokio::test]
-#[should_panic = "another file is counted"]
 async fn a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     sandbox.shell("echo listed >text; echo others >other; touch -r text other");
-    let mut inputs = sluice_client::inputs(&[sandbox.path("text")]).unwrap();
-    let Input::File(file) = &mut inputs[0] else { unreachable!() };
-    file.ids.clear(); // Version 4 has no such field.
-    sandbox.shell("mv other text");
-    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
-    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), inputs);
-    Client::new(&contact).unwrap().submit(&spec).await.unwrap();
-    let said = sandbox.shell("sluice wait 1 -o out >&2 && cat out/part-* || true");
+    submit_as_version_4(&sandbox, "text", "mv other text").await;
+    let said = sandbox.shell("SLUICE_USER=ada sluice wait 1 -o out 2>&1 && cat out/part-* || true");
     assert!(!said.contains("others"), "another file is counted");
+    assert!(said.contains("text has changed"), "{said}");
+}
+
+/// Nobody waits for the job, since such a client could not hash the file.
+#[tokio::test]
+async fn a_job_of_a_client_of_version_4_needs_no_hash_of_a_file_that_a_worker_has() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write("text", "listed");
+    submit_as_version_4(&sandbox, "text", "true").await;
+    until("it is committed", || sandbox.status(1).output.is_some());
+}
+
+#[tokio::test]
+async fn a_new_client_can_vouch_for_the_copies_in_a_job_of_a_client_of_version_4() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.signal("worker-1", Signal::KILL);
+    submit_as_version_4(&sandbox, "data/text", "sleep 0.05; cp -a data own").await;
+    let script = format!("{START_OTHERS}; sluice wait 1 -o out >&2; cat out/part-*");
+    assert_eq!(sandbox.shell(&script), "old\t100000\n");
 }
 
 /// This is expected to fail: see the README's known issues.

@@ -11,7 +11,8 @@ use std::time::Duration;
 const MAX_ASKED: usize = 256;
 /// A client that lacks the originals may be waiting beside one that has them.
 const PATIENCE_ONCE_LACKING: Duration = Duration::from_secs(10);
-const ADVICE: &str = "use `sluice run`, or `sluice wait` where the job is submitted, or a data set";
+const ADVICE: &str = "use `sluice run`, or `sluice wait` where the job is submitted, with a client of \
+                      this release; or use a data set";
 
 #[derive(Default)]
 pub(super) struct Originals {
@@ -23,11 +24,9 @@ pub(super) struct Originals {
 }
 
 impl MapStage {
-    /// Whether only the client can show that a file's runs are of what it submitted. One of an earlier
-    /// release has not said which file that was.
+    /// Whether only the client can show that a file's runs are of what it submitted.
     pub(super) fn needs_original(&self, file: u32) -> bool {
         !self.witnesses.as_listed.contains(&file)
-            && self.locality.file(file).ids.contains_key(FileId::CLIENT)
     }
 
     /// Returns whether all runs are shown to be of the files that were submitted.

@@ -79,8 +79,9 @@ impl MapStage {
         Witness { stamp: (inode, changed), .. }: Witness,
     ) -> bool {
         let DataFile { location, ids, .. } = self.locality.file(file);
+        // A client of version 4 lists no inode.
         matches!(location, Location::Shared(listed) if listed.changed_ns == changed)
-            && ids.get(FileId::CLIENT).is_some_and(|id| id.inode == inode)
+            && ids.get(FileId::CLIENT).is_none_or(|id| id.inode == inode)
     }
 
     /// Notes whether a run is of the listed file. At the first that is not, the search for a referee begins.
