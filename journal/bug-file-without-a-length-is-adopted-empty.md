@@ -14,4 +14,4 @@ over a lazy adoption of it.
 
 **Cost.** One more read for each empty file.
 
-**Left.** A data set that an earlier build adopted keeps such files as empty ones. A length that is too small but not 0 is still believed.
+**Left.** A data set that an earlier build adopted keeps such files as empty ones. [Other lengths](bug-length-given-too-small.md) are now checked too.

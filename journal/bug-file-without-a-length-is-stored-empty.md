@@ -11,4 +11,4 @@ their files in the same way.
 
 **Cost.** Each empty file is opened once more.
 
-**Left.** A length that is too small but not 0 is still believed. Adoptions have [a check of their own](bug-file-without-a-length-is-adopted-empty.md).
+**Left.** Nothing: [other lengths](bug-length-given-too-small.md) are now checked too, and adoptions have [a check of their own](bug-file-without-a-length-is-adopted-empty.md).

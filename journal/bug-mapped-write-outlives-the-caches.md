@@ -36,7 +36,7 @@ reference there is packed and an index proved each time. So it is under an overl
 first. Files that are adopted with their hashes keep their pileups and bases, from the first job that reads them after they are hashed. None of this was timed.
 
 **Left.** No real NFS server was tried. An adopted file that is written without moving its times is not noticed until it is read: the kept counts are those of the
-content that was adopted, which is what the data set names. A write of that kind while a job reads a file by its path cannot be seen either, as P1 assumes.
+content that was adopted, which is what the data set names. A write of that kind while a job reads a file by its path has [a page of its own](bug-write-through-a-mapping-under-a-job.md).
 
 An independent review followed each user of the rule, and found that nothing is hashed, packed or proved more than once for a job and a machine. The test needs only Python,
 `unshare` and a kernel with `/dev/fuse`. On 9p and virtiofs nothing is cached either, so the tests of reuse need their temporary folder on a local disk.

@@ -20,4 +20,4 @@ point was adopted as usual.
 
 **Cost.** Whoever moves a disk's files to the same paths, or takes a worker out of a container in which its root was on a volume, must run one `touch`. The refusal says where.
 
-**Left.** Where a link leads is judged only after the walk, so a mount that comes back during that very walk can go unnoticed there. That has no test.
+**Left.** Nothing. A mount that comes back during the very walk has [a page of its own](bug-linked-mount-returns-during-a-walk.md).

@@ -1,10 +1,10 @@
 //! The files that a user names, checked before anything is asked of the cluster.
 
 use crate::error::{Error, Result, at};
+use sluice_mapreduce::hidden_content;
 use sluice_protocol::{DataFile, FileId, FileStamp, Input, Location, PlainFile};
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
-use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -35,13 +35,8 @@ impl LocalFile {
                     "this is not an ordinary file; name the files themselves".into(),
                 ));
             }
-            let has_content =
-                || File::open(given).and_then(|mut it| it.read_exact(&mut [0])).is_ok();
-            if metadata.len() == 0 && has_content() {
-                return Err(refuse(
-                    "its length is given as 0, but it has content; copy it, and give the copy"
-                        .into(),
-                ));
+            if let Some(why) = File::open(given).ok().as_ref().and_then(hidden_content) {
+                return Err(refuse(format!("{why}; copy it, and give the copy")));
             }
             let file = LocalFile::new(std::path::absolute(given).map_err(at(given))?, &metadata);
             match seen.insert(file.inode, given) {

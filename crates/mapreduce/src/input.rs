@@ -4,7 +4,9 @@
 //! and from there in steps that start small.
 
 use crate::{Failure, InputSplit, ReadAt, RecordBoundaries, Result, Workspace};
+use std::fs::File;
 use std::io::{self, BufRead, Read};
+use std::os::unix::fs::FileExt;
 
 const STEP_BYTES: u64 = 256 << 10;
 const FIRST_STEP_BEYOND_BYTES: u64 = 4 << 10;
@@ -16,6 +18,15 @@ impl ReadAt for Vec<u8> {
         buffer[..bytes].copy_from_slice(&rest[..bytes]);
         Ok(bytes)
     }
+}
+
+/// Says what is wrong with a file that has more content than its length admits, as those in `/proc` have.
+pub fn hidden_content(file: &File) -> Option<String> {
+    let length = || file.metadata().ok().map(|it| it.len());
+    let bytes = length()?;
+    // A file that has only just grown has another length by the second look.
+    (file.read_exact_at(&mut [0], bytes).is_ok() && length() == Some(bytes))
+        .then(|| format!("its length is given as {bytes}, but it has content beyond that"))
 }
 
 /// Reads a split's file in order, from any offset to the file's end if need be.

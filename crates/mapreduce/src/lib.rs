@@ -43,7 +43,7 @@ mod writers;
 pub use api::*;
 pub use cache::{Cache, Make};
 pub use division::{divide, sample};
-pub use input::{Lines, Reader};
+pub use input::{Lines, Reader, hidden_content};
 pub use kept::Reusable;
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
@@ -64,4 +64,4 @@ pub use tasks::{
 pub use temp_folder::{TempFolder, remove_tree};
 pub use trial::trial;
 pub use workspace::{LocalPool, MemoryLoan, MemoryPool, Workspace};
-pub use writers::shows_next_write;
+pub use writers::{is_local_and_may_hide_writes, shows_next_write};

@@ -18,6 +18,14 @@ const OVERLAY: u32 = 0x794c_7630;
 const LOCAL_FILE_SYSTEMS: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1];
 /// Those of F2FS, bcachefs, SquashFS and EROFS, which are local too, and are synced without a lease.
 const OTHER_LOCAL_FILE_SYSTEMS: [u32; 4] = [0xf2f5_2010, 0xca45_1a4e, 0x7371_7368, 0xe0f5_e1e2];
+/// Those of tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+
+/// Whether a file is on this machine's own disk or in its memory, and yet may be written without a trace.
+pub fn is_local_and_may_hide_writes(file: &File) -> bool {
+    let is_local = |it: u32| LOCAL_FILE_SYSTEMS.contains(&it) || IN_MEMORY.contains(&it);
+    file_system(file).is_some_and(is_local) && !shows_next_write(file)
+}
 
 /// Makes sure that the next write to a file moves its `ctime`, or returns false. Call it before the
 /// file, which must be open for reading only, is read.

@@ -4,12 +4,12 @@
 //! listing: a data set that quietly lacks a file would give wrong answers for ever.
 
 use crate::file_hashes::Stamp;
-use crate::lock;
 use crate::plain::{open_regular, unreadable};
 use crate::worker::Worker;
+use crate::{lock, mounts};
 use rustix::fs::{Dir, OFlags};
 use rustix::io::Errno;
-use sluice_mapreduce::{Host, Result};
+use sluice_mapreduce::{Host, Result, hidden_content};
 use sluice_protocol::{
     AdoptOptions, ContentHash, Failure, FileId, FoundFile, HashProgress, PlainFile, ToLeader,
 };
@@ -33,6 +33,8 @@ const END_BYTES: u64 = 4096;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Keeps the answer within one frame, and ends a walk that links have made endless.
 const MAX_ENTRIES: usize = 100_000;
+/// How often a walk is begun again because mounts have changed under it.
+const MAX_REPEATS: usize = 3;
 
 /// A listing can take hours, so only a few of one user's run at once.
 const LISTINGS_PER_USER: usize = 4;
@@ -96,11 +98,25 @@ impl Listing {
             let Listing { folder, known, host, worker, .. } = &self;
             let top = find(host, folder)?;
             let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
-            // A mount may come or go during the walk.
-            let (before, mut linked) = (doubt(), Vec::new());
-            let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked));
-            let why =
-                before.or_else(doubt).or_else(|| worker.mounts.doubt_links(host, folder, &linked));
+            let mut repeats = 0..MAX_REPEATS;
+            let (files, why) = loop {
+                // A mount may come or go during the walk.
+                let (mounts_before, before, mut linked) = (mounts::mounted(), doubt(), Vec::new());
+                let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked));
+                let doubt_links = || worker.mounts.doubt_links(host, folder, &linked);
+                let why = before.or_else(doubt).or_else(doubt_links);
+                // Where links lead is known only now. The walk itself may have set off an automount.
+                match mounts::changed_near(&mounts_before, &linked).filter(|_| why.is_none()) {
+                    None => break (files, why),
+                    Some(point) if repeats.next().is_none() => {
+                        break (
+                            files,
+                            Some(format!("what is mounted at {} keeps changing", point.display())),
+                        );
+                    }
+                    Some(_) => {}
+                }
+            };
             let is_doubted = why.is_some();
             if let Some(why) = why {
                 warning.send(ToLeader::Unmounted((number, why)));
@@ -180,13 +196,9 @@ impl Listing {
     ) -> Result<()> {
         let path = Path::new(&found.file.path);
         let (file, metadata) = open_regular(&self.host, path)?;
-        // A file that has only just been given its first bytes has a length by the second look.
-        let has_no_length = || file.metadata().is_ok_and(|now| now.len() == 0);
-        if metadata.len() == 0 && file.read_exact_at(&mut [0], 0).is_ok() && has_no_length() {
-            return Err(Failure::Fatal(format!(
-                "{}: its length is given as 0, but it has content; copy it, and adopt the copy",
-                path.display()
-            )));
+        if let Some(why) = hidden_content(&file) {
+            let path = path.display();
+            return Err(Failure::Fatal(format!("{path}: {why}; copy it, and adopt the copy")));
         }
         let stamp;
         (stamp, found.hash) = if self.options.is_lazy {

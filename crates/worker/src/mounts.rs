@@ -318,8 +318,14 @@ fn points(table: &Path) -> BTreeSet<PathBuf> {
         .collect()
 }
 
-fn mounted() -> BTreeSet<PathBuf> {
+pub fn mounted() -> BTreeSet<PathBuf> {
     points(Path::new("/proc/self/mounts"))
+}
+
+/// A point above or below one of these places that has been mounted or unmounted since `before`.
+pub fn changed_near(before: &BTreeSet<PathBuf>, places: &[PathBuf]) -> Option<PathBuf> {
+    let is_near = |it: &PathBuf| places.iter().any(|to| it.starts_with(to) || to.starts_with(it));
+    (before ^ &mounted()).into_iter().find(is_near)
 }
 
 /// Those of the `points` whose file systems have a root, or a folder under one.

@@ -1,10 +1,10 @@
 //! Ordinary files that are not ours: read only under the roots, and only while they stay as they
 //! were listed.
 
-use crate::chunk_hashes::{ChunkHashes, ChunkReader};
+use crate::chunk_hashes::{CHUNK_BYTES, ChunkHashes, ChunkReader};
 use crate::file_hashes::{self, FileHashes, ReadHasher, Stamp};
 use crate::lock;
-use crate::sightings::Sightings;
+use crate::sightings::{FirstSight, Sightings};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, shows_next_write};
@@ -23,11 +23,11 @@ pub struct Plain {
     bytes: u64,
     opened: Stamp,
     expected: Expected,
-    /// Present if the file has a hash, or is to get one.
+    /// Present if the file has a hash, is to get one, or may be written without a trace.
     checked: Option<Box<Checked>>,
 }
 
-/// How each chunk of an adopted file is checked before it is used.
+/// How each chunk of a file is checked before it is used.
 struct Checked {
     against: Against,
     reader: Mutex<ChunkReader>,
@@ -40,6 +40,7 @@ enum Against {
     Catalog(Arc<ChunkHashes>, FileHashes),
     /// Whatever has been read of the same chunk before.
     EarlierReads(ReadHasher),
+    FirstSight(Arc<FirstSight>),
 }
 
 impl Checked {
@@ -82,7 +83,9 @@ impl Plain {
             return Err(changed(&path));
         }
         seen.check(listed, opened)?;
-        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, checked: None })
+        let first = seen.first_sight(&path, &file, bytes)?;
+        let checked = first.and_then(|first| Checked::new(Against::FirstSight(first), bytes));
+        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, checked })
     }
 
     /// Opens this worker's copy of an adopted file, of which every read is checked against `hash`. If
@@ -163,9 +166,12 @@ impl Plain {
         Seen { file, inode: self.opened.inode() }
     }
 
-    /// See [`Sightings::view`].
+    /// See [`Sightings::view`]. Workers that found different content under one stamp have different views.
     pub fn view(&self, seen: &Sightings) -> u64 {
-        seen.view(self.opened)
+        match self.against() {
+            Some(Against::FirstSight(first)) => seen.view(self.opened) ^ first.digest,
+            _ => seen.view(self.opened),
+        }
     }
 
     /// Whether any write from now on is sure to change the [`Plain::stamp`].
@@ -196,6 +202,9 @@ impl Plain {
         let is_sound = |offset, hash| match against {
             Against::Catalog(chunks, _) => chunks.get(offset) == Some(hash),
             Against::EarlierReads(hasher) => hasher.saw(offset, hash),
+            Against::FirstSight(it) => {
+                it.chunks.get((offset / CHUNK_BYTES) as usize) == Some(&hash)
+            }
         };
         while !buffer.is_empty() {
             match lock(reader).read_at(&self.file, offset, buffer, is_sound) {
@@ -210,7 +219,11 @@ impl Plain {
     }
 
     fn mismatch(&self, against: &Against) -> Failure {
-        let Against::Catalog(_, hashes) = against else { return lost(&self.path) };
+        let hashes = match against {
+            Against::Catalog(_, hashes) => hashes,
+            Against::EarlierReads(_) => return lost(&self.path),
+            Against::FirstSight(_) => return changed(&self.path),
+        };
         // The hashes of the chunks may be what is damaged. The next attempt finds out.
         hashes.doubt(self.opened);
         crate::look::suspect(&self.path.to_string_lossy());

@@ -1,18 +1,24 @@
 //! Input files on this machine: each is there, is given once, and does not change while it is read.
 
-use crate::{Failure, ReadAt, Result};
+use crate::{ContentHash, Failure, ReadAt, Result, shows_next_write};
 use std::collections::HashMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 pub struct InputFile {
     pub name: String,
     pub bytes: u64,
     path: PathBuf,
     stamp: Stamp,
+    /// Present if a write might leave the stamp as it is.
+    reads: Option<Reads>,
 }
+
+/// The offset, the length and the hash of all that has been read of a file.
+type Reads = Mutex<Vec<(u64, usize, ContentHash)>>;
 
 #[derive(PartialEq)]
 struct Stamp {
@@ -46,7 +52,9 @@ pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
                 "{name} is given twice (also as {earlier}); give each file once"
             )));
         }
-        files.push(InputFile { name, bytes: stamp.bytes, path, stamp });
+        let file = File::open(&path).map_err(|error| unreadable(&name, error))?;
+        let reads = (!shows_next_write(&file)).then(Reads::default);
+        files.push(InputFile { name, bytes: stamp.bytes, path, stamp, reads });
     }
     Ok(files)
 }
@@ -55,11 +63,30 @@ impl InputFile {
     /// Each task opens the file for itself, so there may be more files than descriptors.
     pub fn open(&self) -> Result<OpenFile<'_>> {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
-        Ok(OpenFile { name: &self.name, inode: self.stamp.identity, file })
+        Ok(OpenFile {
+            name: &self.name,
+            inode: self.stamp.identity,
+            file,
+            reads: self.reads.as_ref(),
+        })
+    }
+
+    /// Whether each read would give the same bytes now. Then the job has seen one version of the file.
+    fn reads_the_same(&self) -> bool {
+        let Some(reads) = &self.reads else { return true };
+        let (Ok(file), mut buffer) = (File::open(&self.path), Vec::new()) else { return false };
+        let mut reads = std::mem::take(&mut *reads.lock().unwrap());
+        reads.sort_by_key(|(offset, ..)| *offset);
+        reads.into_iter().all(|(offset, bytes, hash)| {
+            buffer.resize(bytes, 0);
+            file.read_exact_at(&mut buffer, offset).is_ok() && ContentHash::of(&buffer) == hash
+        })
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        if self.path.metadata().is_ok_and(|now| Stamp::of(&now) == self.stamp) {
+        if self.path.metadata().is_ok_and(|now| Stamp::of(&now) == self.stamp)
+            && self.reads_the_same()
+        {
             return Ok(());
         }
         Err(Failure::Fatal(format!(
@@ -73,11 +100,18 @@ pub struct OpenFile<'a> {
     name: &'a str,
     inode: (u64, u64),
     file: File,
+    reads: Option<&'a Reads>,
 }
 
 impl ReadAt for OpenFile<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        self.file.read_at(buffer, offset).map_err(|error| unreadable(self.name, error))
+        let bytes =
+            self.file.read_at(buffer, offset).map_err(|error| unreadable(self.name, error))?;
+        if let Some(reads) = self.reads {
+            let hash = ContentHash::of(&buffer[..bytes]);
+            reads.lock().unwrap().push((offset, bytes, hash));
+        }
+        Ok(bytes)
     }
 
     fn identity(&self) -> Option<u128> {

@@ -79,7 +79,7 @@ pub fn run_locally_as(
     let files = files::open_all(files)?;
     let mapped = executor.map_files(&files, options.split_bytes, progress);
     // A file that changed explains whatever else went wrong.
-    files.iter().try_for_each(files::InputFile::check_unchanged)?;
+    executor.each(&files, files::InputFile::check_unchanged)?;
     let mapped = mapped?;
 
     let mut accumulators = Accumulators::default();

@@ -2,6 +2,9 @@
 
 Runs the command while the folder shows the file through FUSE, with times that never move. So does a
 network file system while another machine writes through a mapping. The structures are those of fuse(4).
+
+$ON_OPEN is a command that runs whenever the file is opened. $LENGTH is given as its length, whatever it holds.
+If $THAWED is set, the times do move. There is never a time of birth.
 """
 
 import ctypes, errno, os, struct, subprocess, sys, threading
@@ -9,6 +12,7 @@ import ctypes, errno, os, struct, subprocess, sys, threading
 LOOKUP, FORGET, GETATTR, OPEN, READ, STATFS, RELEASE, FSYNC = 1, 2, 3, 14, 15, 17, 18, 20
 INIT, INTERRUPT, BATCH_FORGET = 26, 36, 42
 FOLDER, FILE = 1, 2
+DIRECT_IO = 1
 
 source, point, command = sys.argv[1:]
 device = os.open("/dev/fuse", os.O_RDWR)
@@ -17,8 +21,9 @@ assert ctypes.CDLL(None).mount(b"frozen", point.encode(), b"fuse", 0, options) =
 
 
 def attributes(node):
-    mode, size = (0o40755, 0) if node == FOLDER else (0o100644, os.path.getsize(source))
-    return struct.pack("6Q10I", node, size, 0, *[10**9] * 3, 0, 0, 0, mode, 1, 0, 0, 0, 4096, 0)
+    mode, size = (0o40755, 0) if node == FOLDER else (0o100644, int(os.environ.get("LENGTH", os.path.getsize(source))))
+    time = int(os.path.getmtime(source)) if "THAWED" in os.environ else 10**9
+    return struct.pack("6Q10I", node, size, 0, *[time] * 3, 0, 0, 0, mode, 1, 0, 0, 0, 4096, 0)
 
 
 def answer(kind, node, body):
@@ -30,11 +35,14 @@ def answer(kind, node, body):
         return struct.pack("Q32x", FILE) + attributes(FILE) if is_there else errno.ENOENT
     if kind == GETATTR:
         return bytes(16) + attributes(node)
+    if kind == OPEN:
+        subprocess.run(os.environ.get("ON_OPEN", ""), shell=True)
+        return struct.pack("QI4x", 0, DIRECT_IO if "LENGTH" in os.environ else 0)
     if kind == READ:
         _, offset, size = struct.unpack_from("QQI", body)
         with open(source, "rb") as file:
             return os.pread(file.fileno(), size, offset)
-    return {OPEN: bytes(16), STATFS: bytes(80), RELEASE: b"", FSYNC: b""}.get(kind, errno.ENOSYS)
+    return {STATFS: bytes(80), RELEASE: b"", FSYNC: b""}.get(kind, errno.ENOSYS)
 
 
 def serve():

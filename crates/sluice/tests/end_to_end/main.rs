@@ -22,6 +22,7 @@ mod job_kinds;
 mod kept;
 mod large_messages;
 mod lost_schedulers;
+mod misreported;
 mod old_disks;
 mod old_disks_4;
 mod output_folder;

@@ -1,0 +1,98 @@
+//! File systems that do not tell the truth about a file's length, its times or its being there.
+
+use crate::sandbox::{Sandbox, has_tool};
+
+const CLUSTER: &str = "trap 'sluice cluster down --dir inner >&2' EXIT
+    sluice cluster up --dir inner --workers 2 --threads 1 --schedulers 1 >&2
+    export SLUICE_CLUSTER=inner";
+
+/// Runs a script for which `remote/text` shows `text` through FUSE. See `frozen_times.py` for the settings.
+fn with_remote_text(settings: &str, script: &str) -> Option<String> {
+    if !has_tool("unshare --map-root-user --mount true <>/dev/fuse") {
+        return None;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "123456789\n".repeat(50_000));
+    sandbox.write("frozen_times.py", include_str!("frozen_times.py"));
+    sandbox.write("script", script);
+    Some(sandbox.shell(&format!(
+        "mkdir remote
+        {settings} unshare --map-root-user --mount python3 frozen_times.py text remote 'sh -e script'"
+    )))
+}
+
+#[test]
+fn a_file_whose_length_is_given_too_small_is_not_cut_short() {
+    let script = format!(
+        "sluice run wordcount -o out remote/text 2>&1 || true
+        {CLUSTER}
+        mkdir links; ln -s ../remote/text links
+        sluice data put uploaded remote/text 2>&1 || true
+        sluice data adopt adopted $PWD/links 2>&1 || true"
+    );
+    let Some(said) = with_remote_text("LENGTH=100", &script) else { return };
+    assert_eq!(said.matches("given as 100, but it has content").count(), 3, "{said}");
+}
+
+#[test]
+fn a_touched_source_without_a_time_of_birth_is_not_counted_beside_its_upload() {
+    let script = format!(
+        "{CLUSTER}
+        sluice data put uploaded remote/text >&2; touch -d 2001-01-01 text
+        sluice run wordcount data:uploaded remote/text 2>&1 || true
+        sed -i s/1/0/ text; sluice run wordcount -o out data:uploaded remote/text >&2"
+    );
+    let Some(said) = with_remote_text("THAWED=1", &script) else { return };
+    assert!(said.contains("may be given twice"), "{said}");
+}
+
+#[test]
+fn a_write_through_a_mapping_fails_the_job_that_reads_the_file() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1 --allow-stream");
+    sandbox.write("mapped_write.py", include_str!("mapped_write.py"));
+    for (folder, options) in
+        ["/dev/shm", "."].into_iter().flat_map(|it| [(it, "--cluster= --threads=1"), (it, "")])
+    {
+        let said = sandbox.shell(&format!("python3 mapped_write.py {folder} {options}"));
+        assert!(
+            said.contains("changed") || said.contains("not the same"),
+            "{folder} {options}: {said}"
+        );
+    }
+}
+
+/// Each version of the file has one word.
+const REWRITTEN: &str = "ON_OPEN='yes $(date +%N) | head -n 50000 >text'";
+const COUNT: &str = "sluice run wordcount --split-size 50kB -o out remote/text 2>said >&2 &&
+    cat out/part-* | wc -l || cat said";
+
+#[test]
+fn a_write_on_a_network_file_system_fails_a_job_on_one_machine() {
+    let Some(said) = with_remote_text(REWRITTEN, COUNT) else { return };
+    assert!(said.contains("changed while the job read it"), "{said}");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "versions are mixed"]
+fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {
+    let said = with_remote_text(REWRITTEN, &format!("{CLUSTER}\n{COUNT}"));
+    let said = said.expect("without FUSE, take it that versions are mixed");
+    assert!(!said.trim().parse().is_ok_and(|words: u32| words > 1), "versions are mixed");
+}
+
+/// The disk comes back when the worker opens a file that it has found in the bare mount point.
+#[test]
+fn a_linked_mount_that_returns_during_a_listing_is_listed() {
+    let script = format!(
+        "mkdir reads point disk; ln -s ../point reads/more; echo word >disk/late
+        ln -s $PWD/remote/text point; ln -s $PWD/remote/text disk
+        mount --bind disk point
+        {CLUSTER}
+        umount point
+        sluice data adopt reads $PWD/reads >&2; sluice data ls reads"
+    );
+    let settings = "ON_OPEN='[ -e point/late ] || (sleep 0.5; mount --bind disk point)'";
+    let Some(said) = with_remote_text(settings, &script) else { return };
+    assert!(said.contains("more/late"), "{said}");
+}
