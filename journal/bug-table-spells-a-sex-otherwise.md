@@ -11,3 +11,6 @@ since a table may be meant for other cohorts too.
 `options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed`.
 
 **Cost.** A table that means different sexes by `m` and `M` is refused if `--sexes` uses only `M`.
+
+**An independent attempt** to break the fix found that it refused a table which gives each line in both spellings, although no line was dropped. Such a table is now
+accepted, and the first test above shows it. The presets name only `M` and `F`, and samples' names are not compared with sexes, so neither can be refused by this rule.

@@ -177,10 +177,18 @@ impl Ploidy {
         named
     }
 
-    /// Refuses a sex in the table that differs only in case from one that samples have.
+    /// Refuses a sex in the table that differs only in case from one that samples have, unless the
+    /// table gives each of its lines in their spelling too.
     pub fn check_spelling(&self, table: &Path) -> Result<()> {
         for unused in self.unused_sexes() {
-            if let Some(sex) = self.sexes.values().find(|it| it.eq_ignore_ascii_case(unused)) {
+            let misses_a_line = |sex: &String| {
+                self.rules.values().any(|rules| {
+                    let mut lines = rules.iter().filter(|it| it.sex == unused);
+                    lines.any(|it| !rules.contains(&Rule { sex: sex.clone(), ..it.clone() }))
+                })
+            };
+            let mut alike = self.sexes.values().filter(|it| it.eq_ignore_ascii_case(unused));
+            if let Some(sex) = alike.find(|it| misses_a_line(it)) {
                 return Err(Failure::Input(format!(
                     "{}: its lines for {unused} apply to no sample, since --sexes has {sex}; \
                      spell the sexes alike",

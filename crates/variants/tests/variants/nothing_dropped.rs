@@ -124,6 +124,13 @@ fn a_sex_that_the_table_spells_in_another_case_is_refused() {
     bench.refuses(options, &["s.sam"], &["table", "lines for m", "has M"]);
     bench.write("sexes", "man m");
     bench.run(options, &["s.sam"]).unwrap();
+    // One table may serve for both spellings, if it has each line in both.
+    bench.write("table", "one 1 5 m 1\none 1 5 M 1\n");
+    bench.run(options, &["s.sam"]).unwrap();
+    bench.write("sexes", "man M");
+    bench.run(options, &["s.sam"]).unwrap();
+    bench.write("table", "one 1 5 m 1\none 1 5 M 1\ntwo 1 5 m 1\n");
+    bench.refuses(options, &["s.sam"], &["lines for m"]);
 }
 
 #[test]
