@@ -17,7 +17,7 @@ still makes it fail with `EINTR`. Tracing only process 1 would see none of its d
 
 **Test.** `no_write_is_cut_short_by_a_signal_that_another_thread_takes`, `the_end_of_a_child_leaves_no_other_call_half_done`,
 `a_long_write_still_ends_early_where_it_would_anywhere`, `a_program_of_32_bits_loses_no_output_when_its_children_end` and
-`a_program_runs_where_tracing_is_forbidden`. By hand, Go, Java, Python with threads and processes, samtools, `xargs -P`, `sort --parallel`, awk, and a
+`a_program_runs_where_tracing_or_fallocate_is_forbidden`. By hand, Go, Java, Python with threads and processes, samtools, `xargs -P`, `sort --parallel`, awk, and a
 pipeline that was stopped and continued 100 times printed the same inside the sandbox as outside.
 
 **Cost.** Each read or write of over 4 KiB waits for the tracer. On an overloaded 32-core machine, 20 million lines through `seq | cat | awk` took

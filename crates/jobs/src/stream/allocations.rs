@@ -13,7 +13,8 @@ use super::machine;
 use super::watch::{Verdict, Watch};
 use rustix::event::{PollFd, PollFlags, poll};
 use sluice_protocol::units::show_bytes;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 
 const NO_FILE: i32 = -1;
@@ -53,7 +54,7 @@ impl Allocations {
             while poll(&mut [PollFd::new(&watch.exit, PollFlags::IN)], None).is_err() {}
             return None;
         };
-        let mut expected = take_number(listener, watch, room).map(|it| it.wrapping_add(1));
+        let (first, mut let_go) = (take_number(listener, watch, room), 0);
         release();
         loop {
             let mut ready = [&watch.exit, listener].map(|it| PollFd::new(it, PollFlags::IN));
@@ -63,34 +64,45 @@ impl Allocations {
             if !ready[0].revents().is_empty() {
                 break;
             }
-            if judge_one(listener, watch, room).is_some() {
-                expected = expected.map(|it| it.wrapping_add(1));
-            }
+            let_go += u64::from(judge_one(listener, watch, room).is_some());
         }
-        Some(Verdict::Doubt(match expected.zip(take_number(listener, watch, room)) {
-            Some((expected, last)) if expected == last => return None,
-            Some(_) => "may have had a large `fallocate` interrupted by a signal",
-            None => "may have been refused a process, since its worker could start no thread",
+        Some(Verdict::Doubt(match (first, take_number(listener, watch, room)) {
+            (Ok(first), Ok(last)) if first.map(|it| it.wrapping_add(let_go + 1)) == last => {
+                return None;
+            }
+            (Ok(_), Ok(_)) => "may have had a large `fallocate` interrupted by a signal",
+            _ => "may have been refused a process, since its worker could start no thread",
         }))
     }
 }
 
-/// The number of a held call that is made for this purpose, and has no file to work on.
-fn take_number(listener: &OwnedFd, watch: &Watch, room: &Room) -> Option<u64> {
+/// The number of a call that is made for this purpose, and has no file to work on. It has none if it is
+/// not held, as when another filter refuses it. The command's calls are then not held either.
+fn take_number(listener: &OwnedFd, watch: &Watch, room: &Room) -> io::Result<Option<u64>> {
     // SAFETY: the call takes only integers. It returns at the latest when the listener is closed.
-    let call = || unsafe { libc::fallocate(NO_FILE, 0, 0, 1 << 40) };
-    std::thread::Builder::new().spawn(move || while call() < 0 && was_interrupted() {}).ok()?;
+    let call = || unsafe { libc::syscall(libc::SYS_fallocate, NO_FILE, 0, 0i64, 1i64 << 40) };
+    let (returned, calling) = io::pipe()?;
+    std::thread::Builder::new().spawn(move || {
+        while call() < 0 && was_interrupted() {}
+        drop(calling);
+    })?;
     loop {
-        if poll(&mut [PollFd::new(listener, PollFlags::IN)], None).is_ok()
-            && let Some(number) = judge_one(listener, watch, room)
-        {
-            return Some(number);
+        let mut ready = [returned.as_fd(), listener.as_fd()]
+            .map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+        if poll(&mut ready, None).is_err() {
+            continue;
+        }
+        if !ready[0].revents().is_empty() {
+            return Ok(None);
+        }
+        if let Some(number) = judge_one(listener, watch, room) {
+            return Ok(Some(number));
         }
     }
 }
 
 fn was_interrupted() -> bool {
-    std::io::Error::last_os_error().kind() == std::io::ErrorKind::Interrupted
+    io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
 }
 
 /// Returns the call's number if it was let go.

@@ -167,20 +167,23 @@ void _start(void) {
 
 #[test]
 #[cfg(target_arch = "x86_64")]
-fn a_program_runs_where_tracing_is_forbidden() {
+fn a_program_runs_where_tracing_or_fallocate_is_forbidden() {
     let sandbox = Sandbox::new();
     sandbox.write("line", "word\n");
-    // It runs its arguments under a seccomp filter that answers `ptrace` as Yama's scope 3 does.
+    // It runs its arguments under a seccomp filter that answers one call as Yama's scope 3 does `ptrace`.
     let forbidding = "import ctypes, os, struct, sys
-rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 101), (6, 0, 0, 0x50001), (6, 0, 0, 0x7fff0000)]
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, int(sys.argv.pop(1))), (6, 0, 0, 0x50001), (6, 0, 0, 0x7fff0000)]
 rules = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *it) for it in rules))
 prctl = ctypes.CDLL(None).prctl
 assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(rules))) == 0
 os.execv(sys.argv[1], sys.argv[1:])";
     sandbox.write("forbidding.py", forbidding);
-    let run = "run stream --cluster= --mapper 'cat | cat' -o out line";
-    sandbox.shell(&format!("python3 forbidding.py {SLUICE} {run}"));
-    assert_eq!(sandbox.shell("cat out/part-*"), "word\n");
+    let (ptrace, fallocate) = (101, 285);
+    for call in [ptrace, fallocate] {
+        let run = format!("run stream --cluster= --mapper 'cat | cat' -o out-{call} line");
+        sandbox.shell(&format!("timeout -s KILL 120 python3 forbidding.py {call} {SLUICE} {run}"));
+        assert_eq!(sandbox.shell(&format!("cat out-{call}/part-*")), "word\n");
+    }
 }
 
 #[test]
