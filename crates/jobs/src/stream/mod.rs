@@ -73,6 +73,7 @@ impl JobFactory for Stream {
         }
         let launcher = Launcher {
             shipped: self.shipped.unpack(&host.folder)?,
+            ships_words_of_refusal: self.shipped.texts().any(|it| script::tells_of_refusal(&it)),
             // A root may lie among the system's programs, such as in /opt.
             secrets: (host.private.iter())
                 .chain(host.roots.iter().filter(|root| root.parent().is_some()))

@@ -20,6 +20,7 @@ const REFUSALS: [&str; 2] = ["o space left on device", "isk quota exceeded"];
 /// What all of a job's commands share.
 pub struct Launcher {
     pub shipped: TempFolder,
+    pub ships_words_of_refusal: bool,
     pub secrets: Vec<PathBuf>,
     pub shares: Shares,
     pub timeout: Duration,
@@ -63,7 +64,7 @@ impl Launcher {
             timeout: self.timeout,
             stderr_tail: Vec::new(),
             has_told_of_refusal: false,
-            may_be_quoting: tells_of_refusal(command.as_bytes()),
+            may_be_quoting: self.ships_words_of_refusal || tells_of_refusal(command.as_bytes()),
             room,
             folder,
         })
@@ -79,7 +80,7 @@ pub struct Script {
     /// The watch misses a disk that is full only between two looks, and a quota. But a script that goes
     /// on after an error seldom keeps its programs from reporting it.
     has_told_of_refusal: bool,
-    /// The same words are in the command or in its input, which may be a log.
+    /// The same words are in the command, in a shipped script, or in its input, which may be a log.
     may_be_quoting: bool,
     room: Room,
     folder: TempFolder,
@@ -207,7 +208,7 @@ impl Script {
     }
 }
 
-fn tells_of_refusal(text: &[u8]) -> bool {
+pub fn tells_of_refusal(text: &[u8]) -> bool {
     REFUSALS.iter().any(|words| memchr::memmem::find(text, words.as_bytes()).is_some())
 }
 

@@ -43,6 +43,12 @@ impl Shipped {
         Ok(Shipped(files))
     }
 
+    /// The contents of those that are text. A compiled program may hold the words of every error.
+    pub fn texts(&self) -> impl Iterator<Item = Vec<u8>> {
+        let files = self.0.values().filter_map(|it| BASE64_STANDARD.decode(it).ok());
+        files.filter(|contents| !contents.contains(&0))
+    }
+
     /// Writes the files, all executable, to a new folder within `parent`. It does not trust their
     /// names.
     pub fn unpack(&self, parent: &Path) -> Result<TempFolder> {

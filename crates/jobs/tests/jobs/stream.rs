@@ -96,6 +96,18 @@ fn a_program_may_quote_a_lack_of_room_from_its_input_or_its_command() {
 }
 
 #[test]
+fn a_shipped_script_may_quote_a_lack_of_room_from_its_own_text() {
+    let fixture = with_one_line();
+    let run = |script: &str, mapper| {
+        let options = ["stream", "--file", &fixture.write("count", script), "--mapper", mapper];
+        fixture.run(&options, &["input"], WHOLE)
+    };
+    assert_eq!(run("grep -cv 'No space left on device'", "bash -x count").unwrap(), b"1\n");
+    let compiled = run("\0No space left on device", "echo whole >/dev/full; echo short");
+    assert!(matches!(compiled, Err(Failure::Damaged(_))), "{compiled:?}");
+}
+
+#[test]
 fn a_program_need_not_read_all_of_its_input() {
     let fixture = Fixture::new();
     fixture.shell("seq 1000000 > input");
