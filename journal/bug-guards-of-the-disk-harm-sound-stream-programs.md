@@ -21,4 +21,12 @@ look alike from outside. The manual does not promise that the numbers come in tu
 
 **Left.** A program that is interrupted in every try now fails and says why, where it gave a wrong answer (`known-issues/signal-interrupts-a-held-fallocate`). Holding fewer calls
 would bring back the short answer of any careless script, which was worse, and was not built. Before Linux 5.19 there is no such flag, and some later kernels are reported to
-honour it imperfectly. There a signal that comes just as the call is let go can interrupt it unseen. No test can aim at that instant, and no old kernel was tried.
+honour it imperfectly. There a signal that comes just as the call is let go can interrupt it unseen. No old kernel was tried, but with the flag withheld 3 jobs
+of 172 gave the wrong answer, and none of 689 with it (`known-issues/old-kernel-interrupts-a-fallocate-unseen`). The kernel then tells Sluice that its answer was delivered. Nothing more
+was built for that.
+
+**An independent attempt** to break the fix found that [Sluice's own call could hang every job](bug-stream-hangs-where-fallocate-is-refused.md). It also measured the cost, in 20 jobs
+each at a load of about 45 on 32 cores. Under `SA_RESTART`, no job failed with one large call and a timer of 1 ms, or with 100 calls and a timer of 10 ms. With 100 calls and a timer of
+1 ms, 11 failed. So did 2 of a Go program that made 100 calls while it collected garbage and started processes. All had passed before. The fix is kept, since a wrong answer is worse,
+and a program that makes no large call is not affected: 4,500 ordinary commands gave the right answer, a third of them under constant short pauses and a third under a flood of signals.
+So did six jobs of 500 commands each on a cluster whose workers were paused and whose executors were killed.

@@ -45,3 +45,6 @@ has another listener. It tried no old kernel. It found that these two fixes have
 
 **Left after that** is a program that neither heeds the refusal nor reports it, or whose input has those words. The script of the known issue passed with this fix, and
 now discards its mapper's standard error to show the rest. Only a file system for each command would end it, which takes root or a FUSE server.
+
+**An independent attempt** to break that fix found that it [refused a shipped script which quotes those words](bug-shipped-script-quotes-a-lack-of-room.md). A program that copes with a
+refusal in every try, and reports it, still fails (`known-issues/stream-program-copes-with-a-refused-write`). From outside it looks like one that ignores the refusal.
