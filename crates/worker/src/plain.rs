@@ -101,9 +101,12 @@ impl Plain {
         let path = PathBuf::from(&listed.path);
         let (file, metadata) = open_copy(host, &path)?;
         let mut stamp = Stamp::of(&metadata);
-        let hash_again = || match hashes.hash(&file, &path, &drop)? {
-            (stamp, found) if found == hash => Ok(stamp),
-            _ => Err(lost(&path)),
+        let hash_again = || match hashes.hash(&file, &path, &drop) {
+            Ok((stamp, found)) if found == hash => Ok(stamp),
+            Ok(_) => Err(lost(&path)),
+            // Its time has moved during the hashing, which says nothing of its content.
+            Err(Failure::Input(_)) => Err(touched(&path)),
+            Err(other) => Err(other),
         };
         if stamp.bytes != bytes {
             return Err(lost(&path));
@@ -239,10 +242,8 @@ impl Plain {
             let now = Stamp::of(&now);
             let is_same = match self.expected {
                 Expected::Untouched => now == self.opened,
-                Expected::Stamp(stamp) if now != stamp && now.modified_ns == stamp.modified_ns => {
-                    // It may have been a mere `chmod`. The next attempt hashes it to find out.
-                    let shown = self.path.display();
-                    return Err(Failure::Damaged(format!("{shown} was touched while it was read")));
+                Expected::Stamp(stamp) if now != stamp && now.bytes == self.bytes => {
+                    return Err(touched(&self.path));
                 }
                 Expected::Stamp(stamp) => now == stamp,
             };
@@ -261,6 +262,12 @@ impl Plain {
 pub fn changed(path: &Path) -> Failure {
     let shown = path.display();
     Failure::Fatal(format!("{shown} has changed since it was listed; submit or adopt it again"))
+}
+
+/// The failure of a copy that may only have had a `chmod` or a `touch`. What was read of it is dropped,
+/// and the next attempt hashes it to find out.
+fn touched(path: &Path) -> Failure {
+    Failure::Damaged(format!("{} was touched while it was read", path.display()))
 }
 
 /// The failure of a copy that does not have its file's content. Another copy may.

@@ -278,3 +278,33 @@ async fn a_copy_that_has_rotted_is_never_counted() {
     assert_eq!(adopted(3, &text).await, (Ok(()), Ok(())));
     assert!(is_lost(adopted(5, &rotten).await));
 }
+
+#[tokio::test]
+async fn a_copy_whose_time_is_set_under_a_map_is_hashed_again_and_counts_only_if_it_is_the_same() {
+    for (is_hashed, is_written) in [(true, false), (true, true), (false, false)] {
+        let rig = Rig::start().await;
+        let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
+        let text = gate.line("map");
+        let (mut task, listed) = unproved(&rig, 1, &text);
+        if is_hashed {
+            task.source = Source::Adopted(listed.clone(), Some(ContentHash::of(text.as_bytes())));
+        }
+        leader.send(FromLeader::Map(JOB, task.clone()));
+        gate.reached().await;
+        let file = fs::File::options().write(true).open(&listed.path).unwrap();
+        file.write_all_at(if is_written { b"x" } else { b"" }, 0).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        gate.open();
+        let Some(ToLeader::Failed(_, _, failure)) = leader.hear().await else {
+            panic!("it counts")
+        };
+        assert!(matches!(failure, Failure::Damaged(_)), "{failure:?}");
+        if is_hashed {
+            let again = leader.map(MapTask { attempt: AttemptId(2), ..task }).await.map(drop);
+            assert!(matches!(
+                (is_written, again),
+                (false, Ok(())) | (true, Err(Failure::Input(_)))
+            ));
+        }
+    }
+}
