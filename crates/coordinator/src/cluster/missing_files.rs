@@ -45,9 +45,18 @@ impl Cluster {
     pub fn wanted_from_client(&self, program: &Program) -> Vec<OnDemand> {
         let is_wanted = |file: &&OnDemand| {
             self.missing_files().any(|(name, ..)| name == file.dataset)
-                && self.meta.attached(&file.dataset).is_none()
+                && self.needs_upload(&file.dataset)
         };
         program.on_demand.iter().filter(is_wanted).cloned().collect()
+    }
+
+    /// Whether an on-demand file was never uploaded, or has a block that is on no worker which is up.
+    pub fn needs_upload(&self, dataset: &str) -> bool {
+        let is_lost = |block: &Block| {
+            !self.replicas.holders(block.blob).iter().any(|id| self.workers[*id].up)
+        };
+        let attached = self.meta.attached(dataset);
+        attached.is_none_or(|(_, blocks)| self.is_settled() && blocks.iter().any(is_lost))
     }
 
     /// Notes that a task of `job` did not find the file with this hash on `worker`.
@@ -63,17 +72,19 @@ impl Cluster {
         }
     }
 
-    /// Has a job's workers look again for the files that nobody has uploaded, if that is due.
+    /// Has a job's workers look again for the files that cannot be sent to them, if that is due.
     pub fn look_for_files_again(&mut self, job: JobId) {
-        for ((dataset, of), missing) in &mut self.missing_files {
+        let mut all = std::mem::take(&mut self.missing_files);
+        for ((dataset, of), missing) in &mut all {
             if *of == job
                 && self.now - missing.looked > MISSING_FILE_GRACE
-                && self.meta.attached(dataset).is_none()
+                && self.needs_upload(dataset)
             {
                 missing.looked = self.now;
                 missing.workers.clear();
             }
         }
+        self.missing_files = all;
     }
 
     /// Tells the workers whose files have arrived, ends the wait of those that have left or whose job

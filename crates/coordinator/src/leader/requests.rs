@@ -156,6 +156,11 @@ impl Leader {
                     // The edit is judged again when it is made, but nothing need be sent in vain.
                     meta.entry(&dataset.name)?.displaced_by(&edit, contents())?;
                     dataset
+                } else if name.starts_with(OnDemand::DATASET_PREFIX)
+                    && let Some(lost) = meta.datasets.get(&name)
+                    && self.cluster.needs_upload(&name)
+                {
+                    in_place_of(lost)
                 } else if let Some(earlier) = meta.added_by(&name, &token)? {
                     if identity(contents()) != earlier.first_files()
                         || copies != earlier.dataset.copies
@@ -605,6 +610,20 @@ fn bad_name(name: &str) -> Refusal {
     ))
 }
 
+/// The target of an upload that replaces an on-demand file. All that replace the same blocks are one
+/// edit, and those blocks are kept until it is made, since their workers may return first.
+fn in_place_of(Entry { dataset, owner, .. }: &Entry) -> Target {
+    let request = hash_of(&Vec::from_iter(blocks(&dataset.files).map(|(_, block)| block.blob)));
+    let remove = dataset.files.iter().map(|file| file.name.clone()).collect();
+    Target {
+        name: dataset.name.clone(),
+        owner: owner.clone(),
+        token: request.to_string(),
+        copies: dataset.copies,
+        edit: Some((Edit { remove, replace: true }, request)),
+    }
+}
+
 /// The target of an edit. `added` stands for the files that the request brings.
 fn to_edit(
     meta: &MetaState,
@@ -615,6 +634,9 @@ fn to_edit(
 ) -> Result<Target, Refusal> {
     check_name("a token", &token)?;
     let Entry { dataset, owner, .. } = meta.editable(&name)?;
+    if Attachment::is_dataset(&name) {
+        return Err(Refusal::invalid(format!("{name} belongs to a job, and cannot be edited")));
+    }
     let request = hash_of(&(&edit, added));
     Ok(Target {
         name,

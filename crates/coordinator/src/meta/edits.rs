@@ -145,10 +145,12 @@ impl DatasetEdit {
 }
 
 impl MetaState {
-    /// The data set of this name, unless it is a job's output or an attachment.
+    /// The data set of this name, unless it is a job's output or an attachment. An on-demand file may
+    /// be edited, but only by the leader, which so replaces its lost blocks.
     pub(crate) fn editable(&self, name: &str) -> Result<&Entry, Refusal> {
         let entry = self.entry(name)?;
-        if matches!(entry.origin, Origin::Job { .. }) || Attachment::is_dataset(name) {
+        let is_fixed = Attachment::is_dataset(name) && !name.starts_with(OnDemand::DATASET_PREFIX);
+        if matches!(entry.origin, Origin::Job { .. }) || is_fixed {
             return Err(Refusal::invalid(format!("{name} belongs to a job, and cannot be edited")));
         }
         entry.check_whole()?;

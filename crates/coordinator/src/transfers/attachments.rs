@@ -4,7 +4,7 @@
 //! Each is [broadcast](super::broadcast) to the workers that want it. An [`Attachment`] is wanted
 //! at once, by every worker that may get a task. An [`OnDemand`] file is large, and most workers
 //! have it already, so it is wanted only where a task has found it missing. If the cluster has no
-//! copy of it either, the job's status asks the client to upload one.
+//! living copy of it either, the job's status asks the client to upload one.
 //!
 //! When the job ends, repair deletes the surplus copies. The data set is removed once neither a job
 //! nor a job's output refers to it.
@@ -51,7 +51,9 @@ impl Attachments {
         self.deliveries.retain(|_, delivery| cluster.table().is_open(Flow::Job(delivery.job)));
         let mut stalls = Vec::new();
         for (dataset, (jobs, workers)) in demands(cluster, is_mapping) {
-            let Some((bytes, blocks)) = cluster.meta().attached(&dataset) else {
+            let is_on_demand = dataset.starts_with(OnDemand::DATASET_PREFIX);
+            let needs_upload = is_on_demand && cluster.needs_upload(&dataset);
+            if needs_upload {
                 let name = workers.first().map_or("", |id| &cluster.workers()[*id].name);
                 let reason = |job| {
                     format!(
@@ -59,16 +61,23 @@ impl Attachments {
                          sends it from the machine that submitted the job"
                     )
                 };
-                stalls.extend(jobs.into_iter().map(|job| (job, reason(job))));
-                continue;
-            };
+                stalls.extend(jobs.iter().map(|&job| (job, reason(job))));
+            }
+            let Some((bytes, blocks)) = cluster.meta().attached(&dataset) else { continue };
             let new = || Delivery::new(jobs[0], bytes, blocks);
             let delivery = self.deliveries.entry(dataset).or_insert_with(new);
+            if !delivery.blobs.iter().eq(blocks.iter().map(|block| &block.blob)) {
+                // The file has been uploaded again.
+                *delivery = new();
+            }
             for id in cluster.workers().ids() {
                 delivery.broadcast.set_wants(id, workers.contains(&id));
             }
             delivery.advance(cluster);
-            if cluster.is_settled() && delivery.broadcast.unavailable(|_| true).next().is_some() {
+            if !needs_upload
+                && cluster.is_settled()
+                && delivery.broadcast.unavailable(|_| true).next().is_some()
+            {
                 let reason = "waiting for a worker that holds the job's attachments";
                 stalls.extend(jobs.into_iter().map(|job| (job, reason.into())));
             }

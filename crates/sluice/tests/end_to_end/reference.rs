@@ -174,3 +174,23 @@ fn its_upload_is_tried_until_it_succeeds() {
     wait.ends();
     assert!(sandbox.vcf("out") == expected);
 }
+
+#[test]
+fn it_is_uploaded_again_whenever_the_workers_that_hold_it_are_down() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 4);
+    // Each pair runs a job alone. The first comes back without the copies that it had cached.
+    for absent in [[3, 4], [1, 2], [3, 4]] {
+        sandbox.shell("rm -rf cluster/worker-*/{cache,small-cache}/*");
+        absent.iter().for_each(|it| sandbox.signal(&format!("worker-{it}"), Signal::KILL));
+        until("two workers are left", || sandbox.workers_up() == 2);
+        let uploaded = uploaded_bytes(&sandbox);
+        sandbox.ok(&format!("run {VARIANTS} --reuse none -o out --overwrite cohort/*.bam"));
+        assert!(sandbox.vcf("out") == expected);
+        assert!(absent == [3, 4] || uploaded_bytes(&sandbox) > uploaded);
+        sandbox.signal(&format!("worker-{}", 5 - absent[0]), Signal::KILL);
+        sandbox.signal(&format!("worker-{}", 5 - absent[1]), Signal::KILL);
+        sandbox.restart();
+    }
+}
