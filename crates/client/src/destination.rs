@@ -353,6 +353,8 @@ impl StagingFolder {
             let mut paths = walk(&folder).map_err(at(&folder))?;
             if is_local {
                 paths.extend(marks::mark(&folder, &paths).map_err(at(&folder))?);
+                let old = &destination.path;
+                crate::permissions::inherit(old, &folder, &paths).map_err(at(old))?;
                 sync_all(&paths).map_err(at(&folder))?;
                 destination.check_old_folder()?;
             }

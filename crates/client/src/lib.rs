@@ -35,6 +35,7 @@ mod input;
 mod marks;
 mod open_files;
 mod originals;
+mod permissions;
 mod requests;
 mod s3_claim;
 mod s3_deletion;

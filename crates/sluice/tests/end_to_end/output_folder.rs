@@ -379,3 +379,37 @@ fn an_old_output_is_kept_in_sight_if_the_exchange_cannot_be_synced() {
     sandbox.shell("chmod 755 drop");
     assert!(!sandbox.names("drop").iter().any(|name| name.starts_with('.')));
 }
+
+#[test]
+fn a_folder_that_is_replaced_keeps_its_mode_and_its_group() {
+    let sandbox = Sandbox::new();
+    let script = r#"
+        umask 022; echo word >text; run() { sluice run wordcount text "$@" >&2; }
+        mkdir -m 700 empty; run -o empty
+        run -o earlier; chmod 750 earlier; run -o earlier --overwrite
+        # Root can give a folder any group, and others one of their own.
+        mkdir team; chgrp 4005 team 2>/dev/null || chgrp "$(id -G | awk '{ print $NF }')" team
+        chmod 2770 team; group=$(stat -c %g team); run -o team
+        stat -c %a empty earlier team; stat -c %g team team/* | grep -vx "$group" || true"#;
+    assert_eq!(sandbox.shell(script), "700\n750\n2770\n");
+}
+
+#[test]
+fn a_folder_that_is_replaced_keeps_its_access_list() {
+    let sandbox = Sandbox::new();
+    // Besides the owner, user 4005 may read. The mode is then 750, though the group may not.
+    let script = r#"
+import os, struct, subprocess
+entries = [(1, 7, -1), (2, 5, 4005), (4, 0, -1), (16, 5, -1), (32, 0, -1)]
+name, acl = "system.posix_acl_access", b"\2\0\0\0" + b"".join(struct.pack("<HHi", *it) for it in entries)
+os.mkdir("out")
+try:
+    os.setxattr("out", name, acl)
+except OSError:
+    exit()
+subprocess.run("echo word >text; sluice run wordcount text -o out", shell=True, check=True)
+assert os.getxattr("out", name) == acl
+"#;
+    sandbox.write("acl.py", script);
+    sandbox.shell("python3 acl.py");
+}

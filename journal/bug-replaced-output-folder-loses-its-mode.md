@@ -1,0 +1,15 @@
+# An output folder lost its private mode and its group
+
+**How it showed.** In an independent check an empty `-o` folder of mode 700 or 2770, or an earlier output of mode 700, came back as 755 with the client's group. Private rows became readable.
+
+**Cause.** An output is made in a new folder, which is renamed over the old one. Nothing was taken over from that.
+
+**Fix.** Before it is synced and published, the new folder gets the old one's group, POSIX access lists and mode. If the old one handed its group down, the files get that too. If the analyst may not give it that group, her own
+group and the others get only what both the old group and the others had. A folder of another user opens the output no further than her umask does.
+
+**Test.** `a_folder_that_is_replaced_keeps_its_mode_and_its_group` and `a_folder_that_is_replaced_keeps_its_access_list` fail without the fix. The two narrower cases have no test.
+
+**Cost.** None that is known.
+
+**Left.** The files have the analyst's umask, as promised, whatever modes the earlier files had, and they take nothing from the folder's default access list. The access lists of NFS version 4 are not copied.
+The owner may always read, write and enter the new folder.
