@@ -52,7 +52,7 @@ pub use error::{Error, Result};
 pub use input::{LocalFile, inputs};
 pub use marks::delivered_among;
 pub use s3_input::{cached_copy, copy_objects};
-pub use sluice_storage::is_s3;
+pub use sluice_storage::{is_s3, wait_out_outages};
 
 /// A token that no other request has.
 pub fn new_token() -> String {

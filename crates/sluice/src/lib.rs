@@ -25,6 +25,7 @@ mod outcome;
 mod probe;
 mod progress;
 mod s3_options;
+mod s3_outage;
 mod setup;
 mod show;
 
@@ -60,11 +61,14 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
     let grammar = args::grammar(registry);
     let mut arguments = config_file::expand(&grammar, arguments)?;
     let mut matches = grammar.clone().try_get_matches_from(&arguments)?;
+    let serves = matches!(matches.subcommand_name(), Some("scheduler" | "worker"));
+    if !serves {
+        sluice_client::wait_out_outages(s3_outage::goes_on);
+    }
     if s3_options::localize(&mut arguments, &matches)? {
         matches = grammar.try_get_matches_from(arguments)?;
     }
     let cli = Cli::from_arg_matches(&matches)?;
-    let serves = matches!(cli.command, Command::Scheduler(_) | Command::Worker(_));
     cli.global.start_logging(if serves { "info" } else { "error" });
     match cli.command {
         Command::Scheduler(node) => {
@@ -79,7 +83,8 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
                 .worker_threads(2)
                 .enable_all()
                 .build()?;
-            let outcome = runtime.block_on(interrupt::until_hangup(run(cli, &matches, registry)));
+            let command = interrupt::until_hangup(run(cli, &matches, registry));
+            let outcome = runtime.block_on(s3_outage::heeding_signals(command));
             // After Ctrl-C, threads may still be mapping. Their output is not needed.
             runtime.shutdown_background();
             outcome

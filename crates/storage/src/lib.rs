@@ -7,12 +7,14 @@
 mod aws_settings;
 mod if_match;
 mod lease;
+mod outage;
 mod renderings;
 mod s3;
 mod sink;
 mod step;
 
 pub use lease::Lease;
+pub use outage::wait_out_outages;
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};
 pub use sink::{UploadPlan, open_to_workers, upload};

@@ -1,7 +1,7 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
 use crate::if_match::{CONDITION, Condition, SUBSTITUTE, Substitute};
-use crate::{Lease, aws_settings};
+use crate::{Lease, aws_settings, outage};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
@@ -11,7 +11,7 @@ use object_store::path::Path as Key;
 use object_store::signer::{HeaderName, Method, SignedUrlOptions, Signer};
 use object_store::{
     Attribute, Attributes, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    UpdateVersion,
+    PutPayload, UpdateVersion,
 };
 use serde::Deserialize;
 use sluice_mapreduce::{Failure, Host, Result};
@@ -19,8 +19,9 @@ use sluice_protocol::{ContentHash, Secret, StorageAccess};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, mpsc};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::runtime::{Builder, Runtime};
 
 const SCHEME: &str = "s3://";
@@ -205,15 +206,17 @@ impl Object {
         etag: Option<String>,
         content: &mut Vec<u8>,
     ) -> Result<()> {
-        let rest = range.start + content.len() as u64..range.end;
-        if rest.is_empty() {
-            return Ok(());
-        }
-        let options = GetOptions::new().with_range(Some(rest)).with_if_match(etag);
+        let next = Arc::new(AtomicU64::new(range.start + content.len() as u64));
         let (sender, pieces) = mpsc::channel();
         let outcome = self.call(async move |Object { store, key, .. }| {
+            let rest = next.load(Relaxed)..range.end;
+            if rest.is_empty() {
+                return Ok(());
+            }
+            let options = GetOptions::new().with_range(Some(rest)).with_if_match(etag);
             let mut body = store.get_opts(&key, options).await?.into_stream();
             while let Some(piece) = body.try_next().await? {
+                next.fetch_add(piece.len() as u64, Relaxed);
                 let _ = sender.send(piece);
             }
             Ok(())
@@ -224,7 +227,8 @@ impl Object {
 
     /// Makes or replaces the object.
     pub fn write(&self, content: Vec<u8>) -> Result<()> {
-        self.call(async |Object { store, key, .. }| store.put(&key, content.into()).await).map(drop)
+        let content = PutPayload::from(content);
+        self.call(async |Object { store, key, .. }| store.put(&key, content).await).map(drop)
     }
 
     /// Writes the object if it has this ETag or, without one, if it does not exist. Returns whether
@@ -307,10 +311,10 @@ impl Object {
 
     /// Deletes these objects of the same bucket. They need not exist.
     pub fn delete(&self, urls: impl IntoIterator<Item = String>) -> Result<()> {
-        let keys = urls.into_iter().map(|url| Ok(Ok(Object::parse(&url)?.key)));
+        let keys = urls.into_iter().map(|url| Ok(Object::parse(&url)?.key));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         self.call(async |Object { store, .. }| {
-            let mut deletions = store.delete_stream(stream::iter(keys).boxed());
+            let mut deletions = store.delete_stream(stream::iter(keys).map(Ok).boxed());
             while let Some(deleted) = deletions.next().await {
                 if !matches!(deleted, Err(Error::NotFound { .. })) {
                     deleted?;
@@ -325,8 +329,8 @@ impl Object {
     /// may have begun another.
     pub fn begin_upload(&self, mark: &str) -> Result<(Secret, bool)> {
         let options = Attributes::from_iter([(MARK, mark.to_owned())]).into();
-        self.call(async |Object { store, key, .. }| {
-            let tries = Condition::new(None, None);
+        let tries = Condition::new(None, None);
+        self.call(async move |Object { store, key, .. }| {
             let id = CONDITION.scope(tries.clone(), store.create_multipart_opts(&key, options));
             Ok((Secret(id.await?), tries.is_in_doubt()))
         })
@@ -334,9 +338,9 @@ impl Object {
 
     /// Writes one chunk of an upload, and returns its ETag. Chunks are numbered from 0.
     pub fn write_chunk(&self, upload: &Secret, number: u32, content: Vec<u8>) -> Result<String> {
-        let id = upload.0.clone();
+        let (id, content) = (upload.0.clone(), PutPayload::from(content));
         self.call(async move |Object { store, key, .. }| {
-            Ok(store.put_part(&key, &id, number as usize, content.into()).await?.content_id)
+            Ok(store.put_part(&key, &id, number as usize, content).await?.content_id)
         })
     }
 
@@ -401,11 +405,12 @@ impl Object {
         ObjectInfo { url, bytes: found.size, etag: found.e_tag.as_deref().map(quoted) }
     }
 
-    /// Makes a request that the library lacks. One with a body is a PUT, and any other a GET.
+    /// Makes a request that the library lacks. One with a body is a PUT, and any other a GET. It waits
+    /// out no outage, since a store that does not offer it may answer with any error.
     fn ask(&self, query: &[(&str, &str)], body: Option<String>) -> Result<Vec<u8>> {
         let mut options = SignedUrlOptions::new().with_query(query.iter().copied());
         let invalid = |why: &dyn ToString| Error::NotSupported { source: why.to_string().into() };
-        self.call(async move |Object { store, key, .. }| {
+        let answer = self.try_once(async move |Object { store, key, .. }| {
             let mut request = HttpRequest::new(body.clone().unwrap_or_default().into());
             if let Some(body) = body {
                 let hash = BASE64_STANDARD.encode(Md5::digest(body));
@@ -420,7 +425,8 @@ impl Object {
             let substitute = Arc::new(Substitute { request, answer: Mutex::default() });
             SUBSTITUTE.scope(substitute.clone(), store.head(&key)).await?;
             Ok(substitute.answer.lock().unwrap_or_else(PoisonError::into_inner).clone())
-        })
+        });
+        answer?.map_err(|error| self.failure(error))
     }
 
     fn ask_for_listing(&self, query: &[(&str, &str)]) -> Result<Listing> {
@@ -428,27 +434,51 @@ impl Object {
         quick_xml::de::from_reader(&*self.ask(query, None)?).map_err(unread)
     }
 
-    fn call<T: Send + 'static, F>(&self, request: impl FnOnce(Object) -> F) -> Result<T>
+    /// Makes a request, and repeats it if this process waits out an [outage].
+    fn call<T: Send + 'static, F>(&self, request: impl FnOnce(Object) -> F + Clone) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        let mut since = None;
+        loop {
+            let error = match self.try_once(request.clone())? {
+                Ok(answer) => {
+                    outage::note_answer();
+                    return Ok(answer);
+                }
+                Err(error) => error,
+            };
+            let reason = format!("{}: {}", self.url(), without_secrets(&error.to_string()));
+            if !outage::waits(&error, &reason, *since.get_or_insert_with(Instant::now)) {
+                return Err(self.failure(error));
+            }
+        }
+    }
+
+    fn try_once<F>(&self, request: impl FnOnce(Object) -> F) -> Result<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
         let request = request(self.clone());
-        let answer = if self.lease.is_needed() {
-            self.lease.run(request)?
+        if self.lease.is_needed() {
+            self.lease.run(request)
         } else {
             let broken = |why: String| Failure::Retryable(format!("cannot use S3: {why}"));
             let runtime = RUNTIME.as_ref().map_err(|error| broken(error.to_string()))?;
             let (sender, answer) = mpsc::sync_channel(1);
             runtime.spawn(async move { sender.send(request.await).is_ok() });
-            answer.recv().map_err(|error| broken(error.to_string()))?
-        };
-        answer.map_err(|error| match (explain(&self.url(), &error), error) {
+            answer.recv().map_err(|error| broken(error.to_string()))
+        }
+    }
+
+    fn failure(&self, error: Error) -> Failure {
+        match (explain(&self.url(), &error), error) {
             (failure, _) if !self.is_input => failure,
             (Failure::Retryable(why), error) if is_rejected(&error) => Failure::Unreadable(why),
             (Failure::Retryable(why), _) => Failure::Outage(why),
             (failure, Error::Precondition { .. } | Error::InvalidPath { .. }) => failure,
             (failure, _) => Failure::Unreadable(failure.to_string()),
-        })
+        }
     }
 }
 

@@ -1042,3 +1042,53 @@ fn a_restarted_node_keeps_its_settings_for_s3_and_asks_no_cloud_for_keys() {
         }
     }
 }
+
+#[test]
+fn a_delivery_waits_out_an_outage_at_any_step_and_can_be_interrupted() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    // An outage begins at the request that has the first words, which is still carried out.
+    let outage = Arc::new(Mutex::new((None::<(&str, String)>, false)));
+    let seen = outage.clone();
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        let (Some((words, answer)), has_begun) = &mut *seen.lock().unwrap() else {
+            return pass_on();
+        };
+        if !*has_begun {
+            let passed = pass_on();
+            *has_begun = request.lines().next().is_some_and(|it| it.contains(*words));
+            return if *has_begun { answer.clone() } else { passed };
+        }
+        answer.clone()
+    });
+    let (busy, dropped) = (bare_answer("503 Slow Down"), String::new());
+    let steps = [
+        ("GET /lab?", &busy),
+        ("tsv?uploads", &dropped),
+        ("PUT /lab/out2/_PUBLISHING", &busy),
+        ("_SUCCESS?uploadId", &dropped),
+    ];
+    for (at, (words, answer)) in steps.into_iter().enumerate() {
+        *outage.lock().unwrap() = (Some((words, answer.clone())), false);
+        let mut run = sandbox.start(&format!("run wordcount text -o s3://lab/out{at}"));
+        run.until_it_says("waiting for S3");
+        *outage.lock().unwrap() = (None, false);
+        run.ends_with(0);
+        let whole = ["_SUCCESS", "part-00000.tsv"].map(|name| format!("out{at}/{name}"));
+        assert_eq!(keys(&sandbox, &format!("out{at}")), whole);
+        assert_eq!(s3(&sandbox, &format!("s3 /{}", whole[1])), "word\t1\n");
+    }
+
+    *outage.lock().unwrap() = (Some(("tsv?uploads", busy)), false);
+    let mut run = sandbox.start("run wordcount text -o s3://lab/late");
+    run.until_it_says("waiting for S3");
+    run.signal(Signal::INT);
+    run.ends_with(130);
+
+    *outage.lock().unwrap() = (None, false);
+    sandbox.set("AWS_SECRET_ACCESS_KEY", "wrong");
+    sandbox.fails("run wordcount text -o s3://lab/other", "SignatureDoesNotMatch");
+    sandbox.set("AWS_ENDPOINT_URL", "http://127.0.0.1:1");
+    sandbox.fails("run wordcount text -o s3://lab/other", "check the AWS settings");
+}
