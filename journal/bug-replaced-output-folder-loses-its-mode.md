@@ -7,7 +7,7 @@
 **Fix.** Before it is synced and published, the new folder gets the old one's group, POSIX access lists and mode. If the old one handed its group down, the files get that too. If the analyst may not give it that group, her own
 group and the others get only what both the old group and the others had. A folder of another user opens the output no further than her umask does.
 
-**Test.** `a_folder_that_is_replaced_keeps_its_mode_and_its_group` and `a_folder_that_is_replaced_keeps_its_access_list` fail without the fix. The two narrower cases have no test.
+**Test.** `a_folder_that_is_replaced_keeps_its_mode_and_its_group` and `a_folder_that_is_replaced_keeps_its_access_list` fail without the fix. The two narrower cases were only tried by hand.
 
 **Cost.** None that is known.
 
