@@ -53,6 +53,9 @@ term than its own, since it may merely have been deposed. And a landmark whose i
 
 **Cost.** After a clone, ids stay ambiguous through restarts too. No format changes.
 
+**An independent attempt to break this** looked for landmarks that are marked although there was no clone. It made and removed uploads through twelve rounds of killed workers, paused and killed leaders,
+cold starts and rollbacks. Each worker was left with one landmark and no blobs.
+
 ## Left
 
 Two tests in `crates/coordinator/tests/copies.rs` are expected to fail.

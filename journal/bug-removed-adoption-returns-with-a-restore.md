@@ -18,17 +18,17 @@ A user's own removal is still undone by a restore.
 
 **How it showed.** An independent attempt to break this found that the first case holds, but that a file which the operator had taken out with `data drop` returned.
 
-**Fix.** Such a drop from another user's data set records a withdrawal for each adopted file, in the same entry of the log. A leader that learns of lost ones drops the files again, with an ordinary edit.
-If that is not possible, as when the restored data set has no other files, it sets the data set aside.
+**A fix that was undone.** We built one. Such a drop from another user's data set recorded a withdrawal for each adopted file, and a leader that learned of lost ones dropped the files again.
+An independent attempt to break it took a backup, dropped a file, adopted it again and restored the backup. A job then left that file out with status 0, although both the backup and the latest state had it.
+Any addition since the backup has the same effect: the data set is left with a list of files that it never had. A wrong answer is worse than the old bug, so we took the fix out.
+We did not build the other way, which is to set the whole data set aside. It may hold uploads, and no restore of that backup would bring them back.
 
-**Test.** `a_restore_gives_back_no_adopted_file_that_an_operator_has_dropped` in `sluice`.
-
-**Cost.** Both formats have one more variant. A file that was dropped and added again since the backup is missing after a restore, as it was in between.
+**Test.** `a_restore_leaves_out_no_file_that_was_dropped_and_adopted_again` in `sluice` guards against that fix.
 
 ## Left
 
-A restore still undoes an edit that takes files out as it adds others: `known-issues/replaced-adopted-file-returns-with-a-restore` is expected to fail. To repeat only its removals would leave a
-list of files that the data set never had, and jobs would count too little without a word. The workers cannot keep what it added.
+A restore still undoes a drop, and an edit that takes files out as it adds others. `known-issues/dropped-adopted-file-returns-with-a-restore` and
+`known-issues/replaced-adopted-file-returns-with-a-restore` are expected to fail. Only the removals could be repeated, since the workers cannot keep what was added.
 
 A restore also undoes the oldest removals once the withdrawals have outgrown 1 MB. And after a rollback, an unfinished job may read the data set when the leader learns of the removal.
-That job keeps its files, and a data set that was removed as a whole stays.
+The data set then stays.

@@ -30,5 +30,10 @@ in the worker that showed it. An adoption waits for all other workers anyway, so
 **Cost.** The log and the workers' file of withdrawals each have a new variant, in protocol 5. Every worker keeps about 70 bytes for each worker, shows them when it joins, and writes that file when
 a new one has come. After a restore or a rollback, a worker that has joined and was retired since must be drained again. A worker whose `undrain` was lost gets no work until that is repeated.
 
+**An independent attempt to break this** drained, undrained and drained a worker, and rolled back. An adoption named the worker until it was drained once more. Ordinary cold starts repeated nothing, and the
+folders and backups of version 4 and of an earlier build of version 5 were read. A worker of that earlier build cannot read the new variant, so it gets no session until it is replaced too.
+It found one fault. Workers that had joined and were retired since a backup count among the half that a restored leader waits for, and nothing named them, so an operator could not tell which to drain.
+The refusal now names up to ten, as `a_restored_leader_names_the_workers_that_it_waits_for` shows.
+
 **Left.** No worker that heard of it may come back, as when all others were down from the joining until the rollback. Every disk that the leader then sees is as it would be if that worker had
 never joined, so only `--expect-workers` can tell. `a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down` is expected to fail.

@@ -139,3 +139,14 @@ With the four fixes taken out again, each of these failed: `neither_format_nor_o
 `an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` no longer tries again. The hang-ups were [the leader's fault](bug-decoding-counts-as-silence.md).
 
 `no_extreme_field_of_any_request_stops_the_leader` is new. It sets each number of each kind of request in turn to an extreme, and found no fault.
+
+## The tests of clones and rollbacks
+
+Someone who did not change these has judged them.
+
+| test | verdict |
+|---|---|
+| `two_blobs_with_one_id_are_still_kept_after_a_cold_start` | Stricter. Its body is the same, and it must now pass. |
+| `misses_a_retired_worker` in `restores.rs` | As strict. Its second half has moved into a function, whose worker joins once more only if the leader hangs up on it. |
+| The scripts that wait for a worker's `withdrawals` | As strict. That file is no longer empty before the first withdrawal, so they wait for one that is made no earlier than the one they need. Their verdicts are unchanged. |
+| `a_disk_that_has_only_missed_a_cold_start_that_left_no_mark_catches_up` | It failed as expected in all of 46 runs, 12 of them at once on one core. |

@@ -82,6 +82,16 @@ fn with_one_of(workers: &[&str]) -> (Leader, Time) {
 }
 
 #[test]
+fn a_restored_leader_names_the_workers_that_it_waits_for() {
+    let (mut leader, now) = with_one_of(&["back", "b", "c"]);
+    let session = SessionId(1);
+    happen(&mut leader, now, Event::Opened(session, hello("root", "desk", None), Role::Operator));
+    let request = Event::Received(session, ToLeader::Request(1, Request::Datasets));
+    let said = format!("{:?}", happen(&mut leader, now, request));
+    assert!(said.contains("such as b, c"), "{said}");
+}
+
+#[test]
 fn a_few_workers_that_may_have_missed_a_revocation_do_not_end_the_wait() {
     let (mut leader, now) = with_one_of(&["stale", "b", "c"]);
     assert!(!is_served(&mut leader, now, Role::Client, Request::Datasets));

@@ -39,9 +39,6 @@ pub enum Right {
     /// A data set of adopted files that an operator has removed, by its name and its id.
     #[serde(with = "since::Variant::<5>")]
     Adoption((String, String)),
-    /// An adopted file that an operator has dropped from such a data set.
-    #[serde(with = "since::Variant::<5>")]
-    AdoptedFile(((String, String), String)),
     /// That adoptions may do without this worker. It ends when the worker first joins, or is undrained.
     #[serde(with = "since::Variant::<5>")]
     Absence(String),

@@ -114,9 +114,6 @@ impl Cluster {
                 count,
                 "repeating revocations, unsharings and news of workers that were lost"
             );
-            for change in self.meta.drops_to_repeat(&forgotten) {
-                self.propose(change, None);
-            }
             for withdrawal in &forgotten {
                 if let Right::Adoption(dataset @ (name, _)) = &withdrawal.right
                     && self.meta.has_exactly(dataset)
@@ -138,12 +135,18 @@ impl Cluster {
         if !self.meta.are_rights_in_doubt() || !must_wait() {
             return Ok(());
         }
-        if self.have_workers_had_time() && self.are_too_few_back() {
+        if self.have_workers_had_time()
+            && let Some(away) = self.too_many_away()
+        {
             if matches!(request, Request::Configure(Setting::Drain(..))) {
                 return Ok(());
             }
-            let why = "the schedulers were restored, and wait for half of the workers to tell them \
-                       which rights have been withdrawn; start them, or drain those that are lost";
+            // `sluice nodes` does not list those that have never met this leader and hold nothing.
+            let why = format!(
+                "the schedulers were restored, and wait for half of the workers to tell them which \
+                 rights have been withdrawn; start them, or drain those that are lost (such as {})",
+                Vec::from_iter(away.into_iter().take(10).cloned()).join(", ")
+            );
             return Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)));
         }
         let why = "the schedulers have started again, and wait for a worker to tell them which rights \
@@ -161,7 +164,7 @@ impl Cluster {
         }
         let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
         if self.meta.workers.iter().all(is_up)
-            || (self.have_workers_had_time() && !self.are_too_few_back())
+            || (self.have_workers_had_time() && self.too_many_away().is_none())
         {
             self.propose(Change::RightsChecked(()), None);
         }
@@ -172,14 +175,15 @@ impl Cluster {
         arrivals.min().is_some_and(|first| self.now - first > REJOIN_TIME)
     }
 
-    /// Whether those that have joined since a restore may all have missed what most workers were told.
-    fn are_too_few_back(&self) -> bool {
+    /// The workers that have not joined since a restore, if those that have may all have missed what most
+    /// were told.
+    fn too_many_away(&self) -> Option<Vec<&String>> {
         let staying = self.meta.workers.iter().filter(|it| !self.meta.draining.contains(*it));
         let is_back = |name: &&String| {
             self.workers.find(name).is_some_and(|id| self.workers[id].since.is_some())
         };
         let (back, away): (Vec<_>, Vec<_>) = staying.partition(is_back);
-        self.meta.is_just_restored() && back.len() < away.len()
+        (self.meta.is_just_restored() && back.len() < away.len()).then_some(away)
     }
 
     /// Proposes to note the workers that have left, once no slot is held on their account.

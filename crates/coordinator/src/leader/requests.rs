@@ -196,15 +196,10 @@ impl Leader {
                 return self.start_operation(request_id, &user, Operation::Adoption(adoption));
             }
             Request::RemoveFiles { name, token, files } => {
-                let edit = Edit { remove: files.clone(), replace: false };
-                let dataset = to_edit(meta, name.clone(), token, edit, &())?;
+                let dataset =
+                    to_edit(meta, name, token, Edit { remove: files, replace: false }, &())?;
                 dataset.edited_before(&self.cluster, request_id)?;
-                let id = (name, meta.entry(&dataset.name)?.id());
-                let adopted = meta.adopted_in(&id);
-                let taken =
-                    files.into_iter().filter(|it| dataset.owner != user && adopted.contains(it));
-                let rights = taken.map(|file| Right::AdoptedFile((id.clone(), file))).collect();
-                return self.withdraw(request_id, dataset.change(Vec::new()), rights);
+                return self.change(request_id, dataset.change(Vec::new()));
             }
             Request::Fetch(blobs) => {
                 let download = Download::new(&self.cluster, blobs)?;
@@ -287,12 +282,14 @@ impl Leader {
                     "there is no worker {name}; `sluice nodes` lists them"
                 )));
             }
+            Request::Configure(Setting::Drain(name, false)) => {
+                let withdrawn = Change::Withdrawn(vec![Right::Absence(name.clone())]);
+                let undraining = Change::Configure(Setting::Drain(name, false));
+                self.cluster.propose_together(vec![undraining, withdrawn], request_id);
+                return Ok(None);
+            }
             Request::Configure(setting) => {
-                let rights = match &setting {
-                    Setting::Drain(name, false) => vec![Right::Absence(name.clone())],
-                    _ => Vec::new(),
-                };
-                return self.withdraw(request_id, Change::Configure(setting), rights);
+                return self.change(request_id, Change::Configure(setting));
             }
         }))
     }
@@ -401,21 +398,6 @@ impl Leader {
     fn change(&mut self, request_id: RequestId, change: Change) -> Result<Option<Reply>, Refusal> {
         self.cluster.meta().check(&change)?;
         self.cluster.propose(change, Some(request_id));
-        Ok(None)
-    }
-
-    /// The same for a change that ends these rights, which the workers are to remember.
-    fn withdraw(
-        &mut self,
-        request_id: RequestId,
-        change: Change,
-        rights: Vec<Right>,
-    ) -> Result<Option<Reply>, Refusal> {
-        if rights.is_empty() {
-            return self.change(request_id, change);
-        }
-        self.cluster.meta().check(&change)?;
-        self.cluster.propose_together(vec![change, Change::Withdrawn(rights)], request_id);
         Ok(None)
     }
 

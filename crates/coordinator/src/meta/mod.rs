@@ -278,7 +278,7 @@ pub enum Change {
     /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
     #[serde(with = "since::Variant::<5>")]
     TakenBack((String, String)),
-    /// Records each [`Right::AdoptedFile`] that is gone, and each [`Right::Absence`], as withdrawn.
+    /// Records each of these, which is a [`Right::Absence`], as withdrawn.
     #[serde(with = "since::Variant::<5>")]
     Withdrawn(Vec<Right>),
 }

@@ -319,9 +319,7 @@ impl MetaState {
             return Err(Refusal::conflict("this request has been carried out already"));
         }
         match &changes[..] {
-            [Change::Edit(edit)] | [Change::Edit(edit), Change::Withdrawn(_)] => {
-                self.check_edit(&self.sparing_uploads(edit)?)
-            }
+            [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
             [change] | [change, Change::TakenBack(_) | Change::Withdrawn(_)] => self.check(change),
             [begin, submit] => {
                 let supposed = self.suppose(begin)?;

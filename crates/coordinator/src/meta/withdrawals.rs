@@ -12,10 +12,10 @@
 //! owner's older withdrawals were forgotten, all of her shares go. A backup of an earlier release has
 //! no secret to check the seals with, so until the doubt ends the workers are believed.
 
-use super::{Change, DatasetEdit, MetaState, hash_of};
+use super::{Change, MetaState, hash_of};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, Credential, Dataset, Edit, Right, Sharing, Withdrawal};
+use sluice_protocol::{ContentHash, Credential, Right, Sharing, Withdrawal};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No epoch has this number. It is in [`Seen`] while workers may hold what another secret has sealed.
@@ -157,52 +157,8 @@ impl MetaState {
         self.withdrawals.record(self.id_offset, OWNER_OF_REMOVALS, right);
     }
 
-    /// The names of the adopted files in the data set of this name and id.
-    pub(crate) fn adopted_in(&self, dataset: &(String, String)) -> BTreeSet<&String> {
-        let entry = self.datasets.get(&dataset.0).filter(|_| self.has_exactly(dataset));
-        let files = entry.into_iter().flat_map(|it| &it.dataset.files);
-        files.filter(|it| it.adopted_copies().next().is_some()).map(|it| &it.name).collect()
-    }
-
-    /// The rights are of one request, so that all of its files are of one data set.
     pub(super) fn note_withdrawn(&mut self, rights: &[Right]) {
-        let (owner, staying) = match rights.first() {
-            Some(Right::AdoptedFile((dataset, _))) => (OWNER_OF_REMOVALS, self.adopted_in(dataset)),
-            _ => (OWNER_OF_WORKERS, BTreeSet::new()),
-        };
-        let mut rights = rights.to_vec();
-        rights.retain(|it| !matches!(it, Right::AdoptedFile((_, file)) if staying.contains(file)));
-        self.withdrawals.record(self.id_offset, owner, rights);
-    }
-
-    /// What takes the files of these lost withdrawals out of the catalog again. A data set from which
-    /// they cannot be dropped, as if it has no others, is set aside.
-    pub(crate) fn drops_to_repeat(&self, forgotten: &[Withdrawal]) -> Vec<Change> {
-        let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
-        for withdrawal in forgotten {
-            if let Right::AdoptedFile((dataset, file)) = &withdrawal.right {
-                dropped.entry(dataset).or_default().insert(file);
-            }
-        }
-        let request = hash_of(&forgotten);
-        let repeat = |(dataset, files): (&(String, String), BTreeSet<&String>)| {
-            let remove = Vec::from_iter((&self.adopted_in(dataset) & &files).into_iter().cloned());
-            let (name, _) = dataset;
-            let entry = self.datasets.get(name).filter(|_| !remove.is_empty())?;
-            let edit = DatasetEdit {
-                added: Dataset { name: name.clone(), files: vec![], copies: entry.dataset.copies },
-                owner: entry.owner.clone(),
-                edit: Edit { remove, replace: false },
-                token: format!("{:016x}", request.id().0),
-                request,
-                absences: Default::default(),
-            };
-            Some(match self.check_edit(&edit) {
-                Ok(()) => Change::Edit(edit.into()),
-                Err(_) => Change::SetAside(name.clone()),
-            })
-        };
-        dropped.into_iter().filter_map(repeat).collect()
+        self.withdrawals.record(self.id_offset, OWNER_OF_WORKERS, rights.to_vec());
     }
 
     pub(super) fn withdraw_again(&mut self, held: &[Withdrawal]) {
@@ -213,8 +169,8 @@ impl MetaState {
                     self.access.unshare(&Sharing { resource, with: vec![principal] })
                 }
                 Right::ShareAndOlder(_) => self.unshare_all_of(&withdrawal.owner),
-                // The leader has taken those out of the catalog, in the entries before this one.
-                Right::Adoption(_) | Right::AdoptedFile(_) => {}
+                // The leader has set the data set aside, in the entry before this one.
+                Right::Adoption(_) => {}
                 Right::Absence(worker) => self.workers.recall(&worker),
             }
             self.withdrawals.keep(withdrawal);
@@ -232,7 +188,7 @@ impl MetaState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::{Principal, Resource, Role, Serial};
+    use sluice_protocol::{Dataset, Principal, Resource, Role, Serial};
 
     #[test]
     fn only_a_withdrawal_that_was_made_and_then_lost_is_made_again() {

@@ -227,33 +227,25 @@ fn a_restore_gives_back_no_adopted_files_that_an_operator_has_taken_away() {
 }
 
 #[test]
-fn a_restore_gives_back_no_adopted_file_that_an_operator_has_dropped() {
+fn a_restore_leaves_out_no_file_that_was_dropped_and_adopted_again() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
-    for name in ["jane", "slip", "other"] {
-        sandbox.write(&format!("tumours/{name}"), format!("genome of {name}\n"));
+    for name in ["jane", "other"] {
+        sandbox.write(&format!("tumours/{name}"), format!("{name}\n"));
     }
     let folder = sandbox.path("tumours").display().to_string();
     sandbox.ok("credentials issue cluster/credentials --user eve");
     sandbox.ok(&format!("share {folder} eve"));
     let eve = "--credential cluster/credentials/client-eve.pem";
-    for name in ["hers", "emptied"] {
-        sandbox.ok(&format!("{eve} data adopt {name} {folder}"));
-    }
+    sandbox.ok(&format!("{eve} data adopt hers {folder}"));
     sandbox.ok("admin backup before");
-    sandbox.ok(&format!("{eve} data drop hers slip"));
     sandbox.ok("data drop hers jane");
-    sandbox.write("new", "word\n");
-    sandbox.ok(&format!("{eve} data add emptied new"));
-    sandbox.ok("data drop emptied jane slip other");
-    // The workers have heard of that by the time that they have stored this.
-    sandbox.ok("data put later new");
+    sandbox.ok(&format!("{eve} data add hers --adopt {folder} jane"));
+    // The workers have heard of all that they will by the time that they have stored this.
+    sandbox.ok("data put later tumours/other");
 
     wipe_and_restore(&sandbox, "before");
-    let listed = sandbox.ok(&format!("{eve} data ls hers")).to_string();
-    assert!(listed.contains("slip") && listed.contains("other"), "{listed}");
-    assert!(!listed.contains("jane"), "{listed}");
-    sandbox.ok(&format!("{eve} run wordcount data:hers"));
-    sandbox.fails(&format!("{eve} run wordcount data:emptied"), "emptied");
+    sandbox.ok(&format!("{eve} run wordcount data:hers -o counts"));
+    assert_eq!(String::from_utf8_lossy(&sandbox.parts("counts")), "jane\t1\nother\t1\n");
 }
 
 #[test]
