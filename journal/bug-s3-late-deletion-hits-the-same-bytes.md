@@ -27,3 +27,6 @@ It costs up to 8 s whenever a notice is found. On such a store, the notice of a 
 **Left.** A store that refuses expired requests must carry out one that it has accepted within 5 s of its expiry. One that does not must give ETags that follow from an upload's chunks, or that never repeat.
 
 An independent attempt to break the fix recorded the traffic. The server of the tests answers the late deletion with "Request has expired", where it carried out that of the old code.
+
+An attempt on the second fix found that one "503" for the expired request made a sound store pass for one that lets nothing expire, so that a delivery was refused. The refusal of a later try now counts.
+The test is `one_busy_answer_does_not_make_a_store_pass_for_one_that_lets_nothing_expire`.

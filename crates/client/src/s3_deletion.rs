@@ -17,6 +17,7 @@
 
 use crate::error::{Error, Result};
 use rayon::prelude::*;
+use sluice_protocol::Failure;
 use sluice_storage::{ExpiringDeletion, Object, ObjectInfo};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -103,7 +104,9 @@ pub(crate) fn wait_for(scratch: &Object, urls: &[String]) -> Result<Vec<String>>
         }
         std::thread::sleep(left + Duration::from_secs(1));
     }
-    let is_refused = probe.send().is_err() && !probe.is_in_doubt();
+    // A clear refusal counts even if an earlier try went unanswered.
+    let is_refused =
+        probe.send().is_err_and(|why| matches!(why, Failure::Fatal(_)) || !probe.is_in_doubt());
     Ok(notices.filter(|_| !is_refused).map(|(_, url)| url.clone()).collect())
 }
 

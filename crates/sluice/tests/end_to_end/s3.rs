@@ -423,6 +423,30 @@ fn a_store_that_checks_no_signatures_gets_no_object_that_a_late_deletion_could_h
 }
 
 #[test]
+fn one_busy_answer_does_not_make_a_store_pass_for_one_that_lets_nothing_expire() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.write("text", "word");
+    sandbox.ok("run wordcount text -o s3://lab/out");
+    // A client that was killed long ago has announced a deletion of the part.
+    s3(
+        &sandbox,
+        r#"etag=$(s3 /out/part-00000.tsv -I | grep -i ^etag | grep -o '".*"')
+        echo "$etag s3://lab/out/part-00000.tsv" >notice
+        s3 /out/.sluice-$(printf %032d 0)/deleting-until-1-0 -T notice"#,
+    );
+    let is_busy = Mutex::new(true);
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        match request.contains("/probe?") && std::mem::take(&mut *is_busy.lock().unwrap()) {
+            true => bare_answer("503 Slow Down"),
+            false => pass_on(),
+        }
+    });
+    sandbox.ok("run wordcount text --overwrite -o s3://lab/out");
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}
+
+#[test]
 fn a_success_that_arrives_while_a_failed_delivery_clears_up_does_not_appear() {
     if !has_tool(&format!("{WEED} version")) {
         return;
