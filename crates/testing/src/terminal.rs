@@ -216,7 +216,8 @@ impl Running {
         let what = format!("`{}` ends", self.line);
         until_within(self.timeout, &what, || self.child.try_wait().unwrap().is_some());
         let printed = fs::read_to_string(&self.stdout).unwrap();
-        serde_json::from_str(&printed).unwrap_or_else(|_| panic!("it printed {printed}"))
+        let status = self.child.wait().unwrap();
+        serde_json::from_str(&printed).unwrap_or_else(|_| panic!("{status}; it printed {printed}"))
     }
 
     /// The same, and checks its exit status.
