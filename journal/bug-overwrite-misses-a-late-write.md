@@ -37,3 +37,6 @@ Only refusing every delivery to such a store would be safe.
 
 An independent attempt to break this tried other users' outputs, read-only ones, and a program that broke the lease hundreds of times, which ended no command. It found that
 [every overwrite would fail on Amazon's S3](bug-conditional-completion-on-other-stores.md), which is fixed.
+
+An attempt on the second fix had two users replace an output of 700 files in turn, also with leases made to fail. Files with writers were kept in each batch, and a user's own output was never kept without one.
+A command that is killed in a batch leaves that batch's files in its hidden folder, under random names.
