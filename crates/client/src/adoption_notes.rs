@@ -5,13 +5,16 @@
 //! knows better. Every other command refuses to replace the folder. Workers leave no notes, because they
 //! may write only where the analyst could.
 
-use crate::destination::walk;
+use crate::export::blocking;
 use crate::{Client, delivered_among};
 use sluice_protocol::{AdoptOptions, DataFile};
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 const PREFIX: &str = ".adopted-by-sluice-";
+/// The search of a folder ends after so many entries, since a link may lead anywhere.
+const MAX_ENTRIES: usize = 200_000;
 
 /// The cluster and the data set that a note names, if this is one.
 pub(crate) fn read(path: &Path) -> Option<(u128, &str)> {
@@ -20,14 +23,19 @@ pub(crate) fn read(path: &Path) -> Option<(u128, &str)> {
     Some((u128::from_str_radix(cluster, 16).ok()?, name))
 }
 
-/// The places for the notes of one data set.
+/// The name of one data set's notes, and the files beside which they may lie.
 #[derive(Default)]
-pub struct AdoptionNotes(Vec<PathBuf>);
+pub struct AdoptionNotes {
+    name: String,
+    files: Vec<PathBuf>,
+}
 
 impl AdoptionNotes {
-    /// Removes those that this user may remove.
+    /// Removes those that this user may remove, even where the adopted files are gone.
     pub fn remove(self) {
-        self.0.iter().filter(|it| read(it).is_some()).for_each(|it| _ = fs::remove_file(it));
+        let beside = |it: PathBuf| it.canonicalize().unwrap_or(it).with_file_name(&self.name);
+        let notes = BTreeSet::from_iter(self.files.into_iter().map(beside));
+        notes.iter().filter(|it| read(it).is_some()).for_each(|it| _ = fs::remove_file(it));
     }
 }
 
@@ -35,31 +43,50 @@ impl Client {
     /// Leaves notes in the earlier outputs of which a data set has just adopted files, as far as this
     /// user can write there.
     pub async fn note_adoption(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
-        let notes = if options.is_lazy {
-            // The catalog has no files yet.
-            let folder = Path::new(folder);
-            let paths = match options.only.is_empty() {
-                _ if folder.is_relative() => Vec::new(),
-                true => walk(folder).unwrap_or_default(),
-                false => options.only.iter().map(|it| folder.join(it)).collect(),
+        // After a lazy adoption the catalog has no files yet.
+        let listed = if options.is_lazy { None } else { Some(self.adoption_notes(name).await) };
+        let (note, folder, only) = (self.note(name), PathBuf::from(folder), options.only.clone());
+        let write = move || {
+            let files = match listed {
+                Some(listed) => listed.files,
+                None if folder.is_relative() => Vec::new(),
+                None if only.is_empty() => files_below(folder),
+                None => only.iter().map(|it| folder.join(it)).collect(),
             };
-            self.notes_beside(name, paths)
-        } else {
-            self.adoption_notes(name).await
+            for file in delivered_among(files) {
+                let made = File::create_new(Path::new(&file).with_file_name(&note));
+                let _ = made.and_then(|it| it.sync_all());
+            }
+            Ok(())
         };
-        notes.0.iter().for_each(|it| _ = File::create_new(it).and_then(|it| it.sync_all()));
+        let _ = blocking(write).await;
     }
 
-    /// Where a data set has notes, or should have them.
+    /// Where a data set may have notes.
     pub async fn adoption_notes(&mut self, name: &str) -> AdoptionNotes {
         let Ok((dataset, _)) = self.dataset(name).await else { return AdoptionNotes::default() };
         let copies = dataset.files.iter().flat_map(DataFile::adopted_copies);
-        self.notes_beside(name, copies.map(|(_, copy)| copy.path.clone().into()).collect())
+        let files = copies.map(|(_, copy)| copy.path.clone().into()).collect();
+        AdoptionNotes { name: self.note(name), files }
     }
 
-    fn notes_beside(&self, name: &str, files: Vec<PathBuf>) -> AdoptionNotes {
-        let note = format!("{PREFIX}{:032x}-{name}", self.cluster.unwrap_or_default());
-        let beside = |file: String| Path::new(&file).with_file_name(&note);
-        AdoptionNotes(delivered_among(files).into_iter().map(beside).collect())
+    fn note(&self, name: &str) -> String {
+        format!("{PREFIX}{:032x}-{name}", self.cluster.unwrap_or_default())
     }
+}
+
+/// The files that a worker would find below a folder, by way of links too, and none that is hidden.
+/// What this user cannot list is passed over.
+fn files_below(top: PathBuf) -> Vec<PathBuf> {
+    let (mut unread, mut seen, mut files) = (vec![top], HashSet::new(), Vec::new());
+    while let Some(path) = unread.pop().filter(|_| seen.len() + files.len() < MAX_ENTRIES) {
+        if !path.is_dir() {
+            files.push(path);
+        } else if path.canonicalize().is_ok_and(|real| seen.insert(real)) {
+            let entries = fs::read_dir(path).into_iter().flatten().flatten();
+            let shown = entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b"."));
+            unread.extend(shown.map(|it| it.path()));
+        }
+    }
+    files
 }

@@ -537,7 +537,7 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// A folder, and all that lies below it.
-pub(crate) fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
+fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, mut listed) = (vec![root.to_owned()], 0);
     while let Some(path) = paths.get(listed) {
         if path.symlink_metadata()?.is_dir() {

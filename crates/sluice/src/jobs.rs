@@ -30,6 +30,7 @@ pub async fn run(
     let (spec, format) = submission.spec(&client.user, registry)?;
     let command = Command::new(adoption.clone().map(Proviso::Adopting));
     let whole_folder = adoption.clone().filter(|it| it.options.only.is_empty());
+    let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
     let job = match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
@@ -48,8 +49,12 @@ pub async fn run(
     };
     match interrupts.or(follow(&mut client, job, destination, to_render, registry)).await {
         Ok(outcome) => {
+            client.timeout = CANCEL_TIMEOUT;
+            if let Some(NewAdoption { name, folder, .. }) = below_a_root {
+                // Only now can the catalog tell where the files are.
+                client.note_adoption(&name, &folder, &Default::default()).await;
+            }
             if let Some(NewAdoption { name, .. }) = whole_folder.filter(|_| outcome.is_success()) {
-                client.timeout = CANCEL_TIMEOUT;
                 crate::data::name_workers_without_files(&mut client, &name).await;
             }
             Ok(outcome)

@@ -136,6 +136,31 @@ fn overwrite_spares_an_adopted_output_without_asking_its_cluster() {
 }
 
 #[test]
+fn a_lazy_adoption_leaves_notes_wherever_it_finds_an_output_and_a_removal_takes_them_all() {
+    let sandbox = Sandbox::unprivileged();
+    sandbox.up("--threads 1 --schedulers 1 --workers 2");
+    sandbox.shell(
+        "echo old >old; sluice run wordcount -o top/out old
+        mkdir top/.snapshot links; cp -a top/out top/.snapshot; mkdir -m 0 top/.private
+        ln -s top link; ln -s ../top/out links",
+    );
+    let notes = || sandbox.shell("find top -name .private -prune -o -name '.adopted*' -printf %h");
+    let [top, link, links] =
+        ["top", "link", "links"].map(|it| sandbox.path(it).display().to_string());
+    // The last is relative to the workers' root.
+    for folder in [&top, &link, &links, &top[1..]] {
+        sandbox.ok(&format!("run wordcount --adopt {folder} data:kept"));
+        assert_eq!(notes(), "top/out", "{folder}");
+        sandbox
+            .fails("--cluster= run wordcount -o top/out --overwrite old", "adopted as data:kept");
+        sandbox
+            .shell("mv top/out/part-00000.tsv .; sluice data rm kept; mv part-00000.tsv top/out");
+        assert_eq!(notes(), "", "{folder}");
+    }
+    sandbox.shell("rmdir top/.private");
+}
+
+#[test]
 fn a_later_delivery_spares_a_file_among_the_options_and_each_of_many_inputs() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("ref.fa", ">chr1\nACGTACGTAC\n");
