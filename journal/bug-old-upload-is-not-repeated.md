@@ -15,3 +15,6 @@ It holds for adoptions as well. The data set's id stays as it was.
 **Left.** A first edit that is in a snapshot or a backup of version 4. `known-issues/old-upload-that-was-edited-is-not-repeated` is expected to fail. No fix can cover all of it: an upload of `a` and `b`
 from which `a` was dropped leaves the same catalog whatever `a` held. To accept every repeat would confirm files that were never stored. Where edits have only added files, the first ones might be
 worked out from the hashes of the edits' requests. That was not tried.
+
+**An independent attempt to break the fix** looked for an entry of the log that schedulers with and without the note would apply differently, and by reading found none. The leader answers the repeat of an
+upload or an adoption that it knows without proposing anything.

@@ -584,15 +584,23 @@ impl MetaState {
     /// content, because that job's output would be a wrong answer.
     pub(crate) fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
         let repeats = |earlier: &JobRecord| {
-            // The revision is no option: an upgrade of the client changes it, and not what was asked.
-            self.fingerprint(spec, earlier.spec.program.revision).repeats(&earlier.fingerprint)
-                && runs_as(spec, &earlier.spec)
+            self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
         };
         match self.job_of(spec) {
             None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {
                 Err(Refusal::conflict(format!(
                     "this token belongs to job {job}, which ended long ago and is forgotten; use a \
                      new token to run the job again"
+                )))
+            }
+            Some(job)
+                if let Program { kind, revision, .. } = &self.jobs[&job].spec.program
+                    && *kind == spec.program.kind
+                    && *revision != spec.program.revision =>
+            {
+                Err(Refusal::conflict(format!(
+                    "this token belongs to job {job}, whose revision {revision} of `{kind}` may give \
+                     another answer; use a new token, or `sluice wait {job}` for that job's outcome"
                 )))
             }
             Some(job) if !repeats(&self.jobs[&job]) => Err(Refusal::conflict(format!(
@@ -603,10 +611,9 @@ impl MetaState {
         }
     }
 
-    fn fingerprint(&self, spec: &JobSpec, revision: u32) -> Fingerprint {
-        let JobSpec { program, inputs, copies, .. } = spec;
+    fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
         let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
-        let program = Program { folders: None, revision, ..program.clone() };
+        let program = Program { folders: None, ..program.clone() };
         // It is stored, so it must come out the same in every release.
         let request = at_version(3, || hash_of(&(program, inputs, copies)));
         Fingerprint { request, datasets: datasets.collect() }
@@ -732,7 +739,7 @@ impl MetaState {
         }
         let record = JobRecord {
             spec: accepted,
-            fingerprint: self.fingerprint(spec, spec.program.revision),
+            fingerprint: self.fingerprint(spec),
             submitted_unix_ms,
             plan: None,
             end: None,
