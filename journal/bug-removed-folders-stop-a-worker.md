@@ -22,10 +22,10 @@ An independent attempt to break this unmounted a running worker's disk. The work
 when the disk came back. It now does so only on the file system that it started on. Otherwise it reports its blobs as lost and takes none, until the disk is back or it is restarted. The test is
 `a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point`.
 
-**A worker that was killed within a second of the removal** still refused its folder, since nothing showed whose the remaining files were. Its `lock` now says so in a line of text, which stands in for the
-mark if `blobs` is gone too. And a running worker now lays its marks again if only they are missing, as after a slow removal that came to them last. That costs a `stat` and a listing each second. The test is
-`a_worker_that_is_killed_as_its_marks_are_removed_starts_again`.
+**A running worker now lays its marks again** if only they are missing, as after a slow removal that came to them last. That costs a `stat` and a listing each second. The test is
+`a_worker_whose_marks_are_removed_while_it_runs_can_restart`.
 
-One case stays open: the lock is removed with all else, and the worker writes a file and is killed before its next look. It then refuses that file, and names it.
-`known-issues/worker-killed-after-writing-to-its-emptied-folder` is expected to fail. Nothing in the folder then tells that file from a user's. A mark on the folder itself, such as an extended attribute, was
-considered and not built: it would outlast the emptying, so a worker would delete what a user put there afterwards.
+**A worker that is killed within a second of the removal** may still refuse its folder, and names what to delete. `known-issues/worker-killed-as-its-folder-is-emptied` is expected to fail.
+A fix was built and undone. It wrote a line of text in `lock`, which stood in for the mark if `blobs` was gone too. An independent attempt to break it emptied a folder but for the lock, and put a user's files there
+under names that a worker uses. The next worker started, and deleted or replaced four of them. That is worse than a refusal, and `a_lock_that_a_worker_left_does_not_make_someones_files_its_own` now guards against it.
+Any mark that outlasts the emptying, such as an extended attribute, has the same flaw.

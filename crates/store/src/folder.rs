@@ -2,7 +2,7 @@
 //! it has.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -12,11 +12,6 @@ const CLUSTER_PREFIX: &str = "cluster-";
 /// The version of everything that a worker keeps in its folder. It too is kept in a file's name.
 const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
-
-/// The content of `lock`. It shows whose the other files are, if the marks were removed with the blobs.
-fn signature() -> String {
-    format!("the lock of a Sluice worker, in format {FORMAT}\n")
-}
 
 /// The folders in which a worker deletes files, and the files that it replaces.
 const OWN_NAMES: [&str; 16] = [
@@ -67,12 +62,7 @@ impl Folder {
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
         let folder = Folder { device: path.metadata()?.dev(), path, blobs, scratch, lock };
-        folder.lay_out()?;
-        if folder.lock.metadata()?.len() == 0 {
-            // A full disk must not keep the worker from starting.
-            _ = (&folder.lock).write_all(signature().as_bytes());
-        }
-        Ok(folder)
+        folder.lay_out().map(|()| folder)
     }
 
     /// Makes what is missing of the mark and the folders.
@@ -148,7 +138,6 @@ fn check_format(path: &Path) -> io::Result<bool> {
     let formats = names_after(FORMAT_PREFIX, path)?;
     let problem = match formats.iter().filter_map(|format| format.parse::<u32>().ok()).max() {
         Some(FORMAT) => return Ok(true),
-        None if is_half_removed(path) => return Ok(true),
         None if cluster_of(path)?.is_none() => return Ok(false),
         Some(format) if format > FORMAT => format!("a newer release of Sluice, in format {format}"),
         _ => "an older release of Sluice".to_owned(),
@@ -160,14 +149,6 @@ fn check_format(path: &Path) -> io::Result<bool> {
          run that release, or give this worker an empty folder"
         ),
     ))
-}
-
-/// Whether a worker of this format has used the folder, and someone has removed its blobs.
-fn is_half_removed(path: &Path) -> bool {
-    let (lock, signature) = (path.join("lock"), signature());
-    path.join("blobs").try_exists().is_ok_and(|exists| !exists)
-        && lock.symlink_metadata().is_ok_and(|it| it.len() == signature.len() as u64)
-        && fs::read(lock).is_ok_and(|it| it == signature.as_bytes())
 }
 
 /// Refuses all but what an earlier release left if it never reached a scheduler, and so never marked
@@ -258,6 +239,17 @@ mod tests {
         let [path, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         std::os::unix::fs::symlink(&elsewhere, path.path().join("scratch")).unwrap();
         assert!(Folder::claim(path.path()).is_err());
+    }
+
+    #[test]
+    fn a_lock_that_a_worker_left_does_not_make_someones_files_its_own() {
+        let path = tempfile::tempdir().unwrap();
+        Folder::claim(path.path()).unwrap();
+        fs::remove_file(path.path().join("format-1")).unwrap();
+        fs::remove_dir(path.path().join("blobs")).unwrap();
+        fs::write(path.path().join("scratch/ada"), "hers").unwrap();
+        let refusal = Folder::claim(path.path()).err().expect("it is taken over").to_string();
+        assert!(refusal.contains("scratch/ada"), "{refusal}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A worker's disk: immutable blobs that are whole or absent, and never read back wrong.
 //!
 //! ```text
-//! DIR/lock              held for as long as a process uses the folder; it says that it is a worker's
+//! DIR/lock              held for as long as a process uses the folder
 //! DIR/format-<n>        empty; its name is the version of all that the folder holds
 //! DIR/cluster-<id>      empty; its name says whose blobs these are
 //! DIR/blobs/<id>        a blob, in the format of [`checked`]

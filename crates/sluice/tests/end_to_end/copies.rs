@@ -187,17 +187,12 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
 }
 
 #[test]
-fn a_worker_that_is_killed_as_its_marks_are_removed_starts_again() {
+fn a_worker_whose_marks_are_removed_while_it_runs_can_restart() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     let is_marked =
         || sandbox.names("cluster/worker-1").iter().any(|it| it.starts_with("cluster-"));
     until("it has joined", is_marked);
-    sandbox.signal("worker-1", Signal::KILL);
-    sandbox.shell("cd cluster/worker-1; rm -r format-* cluster-* blobs; echo >scratch/left");
-    sandbox.restart();
-    until("it has joined again", is_marked);
-
-    // So it is if a slow removal comes to the marks after the worker has made `blobs` again.
+    // A slow removal may come to the marks after the worker has made `blobs` again.
     sandbox.shell("cd cluster/worker-1; rm format-* cluster-*");
     until("it has laid its marks again", is_marked);
     sandbox.signal("worker-1", Signal::KILL);
