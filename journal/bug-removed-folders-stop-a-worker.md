@@ -29,3 +29,7 @@ when the disk came back. It now does so only on the file system that it started 
 A fix was built and undone. It wrote a line of text in `lock`, which stood in for the mark if `blobs` was gone too. An independent attempt to break it emptied a folder but for the lock, and put a user's files there
 under names that a worker uses. The next worker started, and deleted or replaced four of them. That is worse than a refusal, and `a_lock_that_a_worker_left_does_not_make_someones_files_its_own` now guards against it.
 Any mark that outlasts the emptying, such as an extended attribute, has the same flaw.
+
+**The same attempt unmounted a disk over an old folder of blobs,** such as a worker leaves that was once started before its disk was mounted. Nothing was missing there, so the worker never looked at the device. It confirmed
+an upload in the mount point, and its other blobs still counted. It now looks before each new blob and each second, which costs a `stat`. A disk that comes back as another device is known by the inode of its lock; no test covers that.
+The test is `a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_beneath_it`.

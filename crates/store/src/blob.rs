@@ -24,6 +24,7 @@ pub struct Draft {
 impl Draft {
     /// Creates an empty file for the blob `id`.
     pub fn create(store: &Store, id: BlobId) -> Result<Draft, Failure> {
+        store.check_disk()?;
         store.check_room(0)?;
         let create =
             || tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());

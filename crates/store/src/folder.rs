@@ -41,6 +41,8 @@ pub(crate) struct Folder {
     lock: File,
     /// The file system that it was on when it was claimed.
     device: u64,
+    /// The inode of the lock, by which a disk is known that comes back as another device.
+    inode: u64,
 }
 
 impl Folder {
@@ -61,7 +63,8 @@ impl Folder {
             TryLockError::Error(error) => error,
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
-        let folder = Folder { device: path.metadata()?.dev(), path, blobs, scratch, lock };
+        let (device, inode) = (path.metadata()?.dev(), lock.metadata()?.ino());
+        let folder = Folder { path, blobs, scratch, lock, device, inode };
         folder.lay_out().map(|()| folder)
     }
 
@@ -75,14 +78,22 @@ impl Folder {
         Ok(())
     }
 
-    /// Makes the mark of the format, if it is missing.
-    pub fn mark(&self) -> io::Result<()> {
-        // What was stored in a bare mount point would be hidden when the disk came back.
-        if self.path.metadata()?.dev() != self.device {
+    /// Fails if the path leads to another disk than at first. What was stored in a bare mount point
+    /// would be hidden when the disk came back.
+    pub fn check_disk(&self) -> io::Result<()> {
+        if self.path.metadata().is_ok_and(|it| it.dev() != self.device)
+            && !self.path.join("lock").metadata().is_ok_and(|it| it.ino() == self.inode)
+        {
             return Err(io::Error::other(
                 "its disk is gone; mount it again, or restart the worker",
             ));
         }
+        Ok(())
+    }
+
+    /// Makes the mark of the format, if it is missing.
+    pub fn mark(&self) -> io::Result<()> {
+        self.check_disk()?;
         let mark = self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
         if !mark.try_exists()? {
             File::create(mark)?.sync_all()?;

@@ -112,6 +112,11 @@ impl Store {
         self.folder().try_exists().is_ok_and(|exists| !exists)
     }
 
+    /// Fails if the disk has been unmounted.
+    pub(crate) fn check_disk(&self) -> Result<(), Failure> {
+        self.0.folder.check_disk().map_err(|error| self.failing(error))
+    }
+
     /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
     pub fn begin_anew(&self) -> io::Result<()> {
         self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
@@ -122,7 +127,7 @@ impl Store {
 
     /// Makes again what someone has removed. The marks can go after the blobs, or without them.
     pub fn mend(&self) -> io::Result<()> {
-        if self.is_removed() {
+        if self.is_removed() || self.check_disk().is_err() {
             return self.begin_anew();
         }
         self.0.folder.mark()?;

@@ -223,6 +223,25 @@ fn a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point() {
 }
 
 #[test]
+fn a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_beneath_it() {
+    use sluice_protocol::BlobId;
+    use sluice_store::{BlobWriter, Store};
+    if !crate::full_schedulers::may_mount() {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    // A worker was once started before its disk was mounted.
+    drop(Store::open(&sandbox.path("worker")).unwrap());
+    sandbox.shell("mount -t tmpfs tmpfs worker");
+    let store = Store::open(&sandbox.path("worker")).unwrap();
+    let put = |id| BlobWriter::create(&store, BlobId(id), None).and_then(BlobWriter::commit);
+    put(1).unwrap();
+    sandbox.shell("umount --lazy worker");
+    assert!(put(2).is_err(), "a copy is confirmed that the disk will hide");
+    assert!(store.mend().is_err() && store.blobs().is_empty(), "a copy that is gone counts");
+}
+
+#[test]
 fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
