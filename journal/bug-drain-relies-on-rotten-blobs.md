@@ -24,6 +24,8 @@ The rule is now the same whether it is up or down, for blobs and for adopted fil
 
 That has a lasting cost. The log does not record the readings, so each new leader has the other copies of every retired worker's data read again, for as long as the catalog names that worker
 as a holder. So does a holder's restart, for its own copies. The retired worker is shown as `down` meanwhile. Adoptions still go by the count, since they delete nothing and would otherwise wait after every election.
+An independent attempt to break this retired four of eight workers, and killed the leader three times. Each time the others read about 1 GB, for 400 MB of uploads and adopted files, and then stopped.
+A job and two adoptions were done, and all four were shown as drained again, within seven seconds. It was not tried with terabytes.
 
 **Left.** A copy can rot after it was read, and a read may be answered from the page cache. Outside a drain, damage counts as a copy until a reader or the scrub finds it, since only a read can tell.
 `known-issues/damage-that-nothing-has-read` is expected to fail.

@@ -17,4 +17,5 @@ from which `a` was dropped leaves the same catalog whatever `a` held. To accept 
 worked out from the hashes of the edits' requests. That was not tried.
 
 **An independent attempt to break the fix** looked for an entry of the log that schedulers with and without the note would apply differently, and by reading found none. The leader answers the repeat of an
-upload or an adoption that it knows without proposing anything.
+upload or an adoption that it knows without proposing anything. On the previous release it then made an upload, an adoption and two lazy adoptions, and edited them before or after
+the upgrade. Each repeat was confirmed, and refused once a file had changed.

@@ -189,8 +189,8 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
 #[test]
 fn a_worker_whose_marks_are_removed_while_it_runs_can_restart() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
-    let is_marked =
-        || sandbox.names("cluster/worker-1").iter().any(|it| it.starts_with("cluster-"));
+    let has = |mark: &str| sandbox.names("cluster/worker-1").iter().any(|it| it.starts_with(mark));
+    let is_marked = || has("cluster-") && has("format-");
     until("it has joined", is_marked);
     // A slow removal may come to the marks after the worker has made `blobs` again.
     sandbox.shell("cd cluster/worker-1; rm format-* cluster-*");
