@@ -1,7 +1,8 @@
 //! Ctrl-C and SIGTERM. They cancel the current work instead of ending the process, so that it can
-//! clean up. So do SIGHUP and SIGQUIT, but those cancel no job.
+//! clean up. So do SIGHUP and the other signals that would end it, but those cancel no job.
 
 use anyhow::Result;
+use std::task::Poll;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 #[derive(Debug, thiserror::Error)]
@@ -35,30 +36,44 @@ impl Interrupts {
     }
 }
 
-/// SIGHUP or SIGQUIT, by its number.
+/// Any other signal that ends a command, by its number.
 #[derive(Debug, thiserror::Error)]
 #[error("ended by signal {0}; a job that was submitted goes on, see `sluice jobs`")]
 pub struct HungUp(pub u8);
 
-/// Drops `work` at SIGHUP or SIGQUIT, unless this process was started to ignore it, as by `nohup`.
+/// The other signals that end a process and are no sign of a crash. Batch systems send several of
+/// them before a kill, and the kernel sends two at a `ulimit`.
+fn other_ending_signals() -> impl Iterator<Item = i32> {
+    use libc::*;
+    let of_timers = [SIGALRM, SIGVTALRM, SIGPROF];
+    let others = [SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ, SIGIO, SIGPWR, SIGSTKFLT];
+    // The exchange later puts a handler of its own in place for one of the real-time signals.
+    others.into_iter().chain(of_timers).chain(SIGRTMIN()..=SIGRTMAX())
+}
+
+/// Drops `work` at SIGHUP and its like, unless this process was started to ignore that signal, as
+/// by `nohup`, or already handles it, as under a profiler.
 pub async fn until_hangup<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
     // If that cannot be told, the signals are left as they are.
-    let ignored =
-        ignored.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(u64::MAX);
-    let comes = async |kind: SignalKind| {
-        let number = kind.as_raw_value() as u8;
-        match (ignored >> (number - 1) & 1 == 0).then(|| signal(kind)) {
-            Some(Ok(mut signal)) => signal.recv().await,
-            _ => std::future::pending().await,
-        };
-        Err(HungUp(number).into())
+    let mask = |name| {
+        let mask = status.lines().find_map(|line| line.strip_prefix(name));
+        mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(u64::MAX)
     };
+    let taken = mask("SigIgn:") | mask("SigCgt:");
+    let mut caught: Vec<_> = other_ending_signals()
+        .filter(|number| taken >> (number - 1) & 1 == 0)
+        .filter_map(|number| Some((number as u8, signal(SignalKind::from_raw(number)).ok()?)))
+        .collect();
+    let comes = std::future::poll_fn(|context| {
+        let came = caught
+            .iter_mut()
+            .find_map(|(number, signal)| signal.poll_recv(context).is_ready().then_some(*number));
+        came.map_or(Poll::Pending, Poll::Ready)
+    });
     tokio::select! {
         biased;
-        ended = comes(SignalKind::hangup()) => ended,
-        ended = comes(SignalKind::quit()) => ended,
+        number = comes => Err(HungUp(number).into()),
         result = work => result,
     }
 }

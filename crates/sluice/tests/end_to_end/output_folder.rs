@@ -243,6 +243,24 @@ fn a_hangup_leaves_nothing_unless_it_is_ignored() {
 }
 
 #[test]
+fn the_signals_of_a_batch_system_or_a_limit_leave_nothing() {
+    use libc::{SIGALRM, SIGRTMAX, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};
+    let sandbox = Sandbox::new();
+    fs::File::create(sandbox.path("endless")).unwrap().set_len(1_000_000_000_000).unwrap();
+    for signal in [SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGXFSZ, SIGRTMAX()] {
+        let ended = sandbox.shell(&format!(
+            "ulimit -c 0; env --default-signal={signal} \
+                sluice run sort --threads 1 --memory 64MiB -o out endless 2>said &
+            until grep -qs mapped said; do sleep 0.05; done
+            kill -{signal} $!
+            wait $! || echo $?; rm said"
+        ));
+        let status = 128 + signal;
+        assert_eq!((ended, sandbox.names(".")), (format!("{status}\n"), vec!["endless".into()]));
+    }
+}
+
+#[test]
 fn ctrl_c_on_one_machine_leaves_nothing() {
     let sandbox = Sandbox::new();
     // A terabyte of zeros takes no room, and is far more than can be read before the signal comes.
