@@ -16,6 +16,9 @@ counts as a second one, and it would not help against a lease that ran out.
 
 **Tests.** `resuming` in `exchange`, and `a_transfer_that_gets_further_with_each_try_is_resumed_and_never_handed_back` in the slot table's.
 
+**Attacked.** An independent check paused the client and all workers in turn for 2.2 s, with 2 s between pauses, under an upload and a download of one
+block that needs 8 s of its port. Both ended, after 14 and 9 pauses, with the right bytes. The download sent 11 MB for 10 MB.
+
 **Cost.** Each break still idles a slot for about 2 s: the upload above takes 32 s and the sort 23 s. A sender keeps three send buffers
 and 1 MB in memory, which is 50 MB at most. There are two new orders and one new event in version 5. A client of version 4 says
 nothing of resuming in its hello, and is treated as before. A new leader or a new session begins each item again.

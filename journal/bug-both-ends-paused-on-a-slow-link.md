@@ -16,6 +16,9 @@ The wait also [no longer ends when only the receiver is heard](bug-crawling-port
 **Test.** `a_slot_is_held_while_its_sender_is_silent_but_not_for_ever` and `a_new_leader_holds_two_slots_for_each_worker_until_it_has_joined_but_not_for_ever` in `coordinator`,
 and `ends_that_are_paused_on_a_slow_link_keep_their_slot_under_a_new_leader` in `survival`, which read a peak of 2 before.
 
+**Attacked.** An independent check paused both ends of a download for 9 s, so that the sender was a worker, while an upload wanted the only slot. The
+worker's link had 200 kbit/s, 100 kbit/s or a loss of 20%. The meter's peak was 1 each time, and the file came whole.
+
 **Cost.** If a sender freezes, loses power or is cut off from the leader, one slot is idle for up to 15 s more. After each election, so are two slots for each worker that is
 missing, even if it has long been dead. With few slots or many missing workers, nothing moves for that time.
 

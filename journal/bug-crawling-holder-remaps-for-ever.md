@@ -10,4 +10,7 @@ the port's queue must empty first.
 
 **Tests.** `part_of_a_record_counts_as_progress`, and `a_job_ends_though_the_only_holder_of_its_input_has_a_crawling_link` in the lab.
 
+**Attacked.** An independent check gave the only holder of 100 kB a link of 24 kbit/s, and restarted the leader 12 s into the job. The job gave the
+right answer after 111 s.
+
 **Cost.** A link that is cut within the first 64 kB of a transfer may take 9 s longer to be given up.

@@ -21,6 +21,9 @@ A hold keeps no ports. A sound link gives no report, so a sender that is killed 
 **Test.** The four that begin with `a_crawling_port` in `survival`, in which the sender runs, is paused, is killed or loses its leader. Each read a peak of 2 before.
 In `coordinator`, `a_slot_is_held_while_its_senders_port_has_packets_queued_but_not_for_ever` and its neighbours. `sluice-lab torture --slowness` mixes crawling links with other faults.
 
+**Attacked.** An independent check let a port fall to 10 kbit/s for 10 s under a download, twice at the receiving client and twice at the sending
+worker, while an upload wanted the only slot. The meter's peak was 1 each time, and the file came whole.
+
 **Cost.** A sender that is paused, cut off or without power idles one slot for up to 15 s more. A crawling port idles one for up to 120 s, or 30 s if it is a
 client's. A client that lies can do the same, and its user is charged for that time. Protocol 5 has one more event, which a client of version 4 does not send.
 

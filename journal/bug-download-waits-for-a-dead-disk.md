@@ -11,4 +11,7 @@ where all disks are slow, a blob begins again twice at most.
 
 **Tests.** `a_download_goes_round_a_disk_that_is_dead_or_crawls`, `an_upload_and_a_download_end_when_every_disk_crawls`.
 
+**Attacked.** An independent check let one disk of three read 1 kB/s, began a delivery by the workers and a download of one output of 4 MB, and
+restarted the leader 3 s later. Both were right, and had ended after 13 s.
+
 **Cost.** A disk that only pauses for over 4 s can cost a blob the bytes that had crossed.

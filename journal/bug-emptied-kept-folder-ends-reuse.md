@@ -8,4 +8,7 @@
 
 **Test.** `kept::they_are_used_again_after_their_folder_was_emptied`.
 
+**Attacked.** An independent check removed the folder itself on all running workers, then only its files, and then cut each file to no bytes. Each
+time the next job read its input, the three after it reused pileups, and the last output was unchanged.
+
 **Cost.** None.

@@ -12,4 +12,7 @@ submission are one entry of the log, which takes effect whole or not at all.
 `a_job_and_the_data_set_that_it_adopts_come_together_or_not_at_all`. Half of the simulator's first nights ask in this way,
 and the torture test no longer excuses a data set of a refused job.
 
+**Attacked.** An independent check had a first night refused for its ten million reducers, and another for a used token while the leader was killed.
+Neither left its data set.
+
 **Cost.** The client is shorter.

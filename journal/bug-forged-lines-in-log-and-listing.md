@@ -9,3 +9,7 @@ an operator's terminal.
 in all that a command prints. The further lines of a job's reason are marked with a bar.
 
 **Test.** `a_files_name_forges_no_line_of_the_log_and_commands_no_terminal`.
+
+**Attacked.** An independent check put a forged line, a terminal's escapes and a carriage return into the names of an adopted and an uploaded file,
+and into a `stream` program's standard error. None came through raw in `status`, `report`, `wait`, `jobs`, `data ls`, `audit` or `shares`, and no
+node's log had the line or the escape.

@@ -10,3 +10,6 @@ read, and goes on from there if it is asked for again. A copy of a lazily adopte
 others wait; that has no test.
 
 **Test.** `adoptions_of_huge_files_hold_up_no_other_users_and_stop_with_their_clients`.
+
+**Attacked.** An independent check began six adoptions of sparse files of 4 TiB, and a lazy one with two copies to prove. Another analyst's first
+night took a second, and her `data adopt` succeeded after a change of leader.

@@ -17,4 +17,7 @@ sound holder, and so is an attachment. A job does this three times at most, so i
 `a_transfer_that_waits_for_a_disk_gives_way_after_seconds_and_the_disk_still_times_out`. An older test demanded that such a transfer keep
 its slot from another for 120 s. It now demands that only where no other waits.
 
+**Attacked.** An independent check gave the cluster only one slot, and sorted an uploaded data set, so that the disk which fell to 1 kB/s in the
+shuffle could also hold input. The right output had been downloaded after 18 s.
+
 **Cost.** Each time that a transfer gives way, its slot idles for about 2 s. Map outputs that are made again cost what the loss of their worker would.

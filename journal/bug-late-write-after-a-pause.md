@@ -10,6 +10,10 @@ a pending signal before its next instruction, and the handler shuts the socket, 
 
 **Test.** `a_write_that_is_paused_past_its_deadline_sends_nothing` in `exchange`.
 
+**Attacked.** An independent check stopped a client just before its first write of bulk data, and again before its fortieth. It then restarted the
+leader, cut the client off, set a worker's wall clock back by an hour, and woke the client beside another's upload. The meter's peak stayed at the one
+slot, and the data was read back.
+
 **Cost.** Two more system calls for each write, and the signal `SIGRTMIN+4`.
 
 **Left.** A virtual machine that is frozen at that instruction must take its timer's interrupt before it goes on. That was not tried.

@@ -12,6 +12,9 @@ Two tests had the old rule built in, since they run with fewer than eight places
 and in return refuses any one user more than the limit; a forgery shows each half. `the_queue_is_bounded_and_analysts_take_turns_in_it`
 now fills both reserves, and frees the places one at a time to see who takes each.
 
+**Attacked.** An independent check let one analyst fill both the places and the queue, with `--max-running 2 --max-queued 3`, until she was refused.
+Another's job ended in 5 s, and in 4 s under a new leader.
+
 **Cost.** With a limit that is no multiple of eight, one more job may run than before, so `--max-running 1` can run two, of two users. Without that place, a
 lone user would either keep the others out or have to leave a place idle, which with one place is all of them.
 

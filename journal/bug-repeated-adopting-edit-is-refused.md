@@ -10,4 +10,7 @@ has changed on disk is still refused, and one that has been deleted is not misse
 
 **Test.** `an_adopting_edit_is_repeated_whatever_became_of_its_files_unless_they_have_changed`.
 
+**Attacked.** An independent check dropped the added file, deleted the adopted folder and restored the schedulers from a backup. The repeat of the
+edit succeeded, and did not bring the file back.
+
 **Cost.** Eight bytes of metadata for each file. An edit that an earlier build made has no marks, and is judged as before.

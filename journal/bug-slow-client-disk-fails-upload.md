@@ -10,4 +10,7 @@ failure. After 120 s without a byte the request fails, and names the client's di
 
 **Test.** `a_clients_disk_keeps_no_slot_but_is_waited_for_and_blamed_in_the_end`.
 
+**Attacked.** An independent check let the client's disk pause for 5 s after every 4 MB of a block of 20 MB. An upload, in which the leader was
+restarted, ended after 56 s. A download to such a disk ended after 27 s with the right bytes.
+
 **Cost.** While it waits, the client takes turns on a worker's port, for which its user is charged.

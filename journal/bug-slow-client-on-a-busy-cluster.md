@@ -9,4 +9,7 @@ Each later try is charged to its user as one second of a port, and not as all of
 
 **Test.** `a_transfer_that_gets_further_with_each_try_is_resumed_and_never_handed_back`.
 
+**Attacked.** An independent check tried the other direction: an upload of 400 kB at 200 kbit/s, while three clients downloaded without a break
+through the only slot. It ended after 29 s, and was read back.
+
 **Cost.** A crawling link between workers is no longer taken for a cut one, so only the test for slow ports moves work away from it.

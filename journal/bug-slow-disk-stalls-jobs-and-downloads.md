@@ -10,6 +10,9 @@ for such reads after the rate is raised and the worker is restarted. So the disk
 
 **Tests.** `a_download_goes_round_a_disk_that_is_dead_or_crawls`, in which the dead disk holds the client's port in just this way.
 
+**Attacked.** An independent check gave two workers of five syncs of 100 s, with only one slot, and began an upload, a job and a download of an
+earlier output together. The download took 2 s, the job 6 s and the upload 22 s, and both outputs were right.
+
 **A second cause.** A job that builds on an earlier output reduces each partition on a holder of its part. If all that the job asked of a dead
 disk was such a part, no map or transfer showed the disk to be bad, and the reduce was taken to hang only after 120 s. Now the part's
 other holder tries too, after 5 s and the time that a crawling disk would need, and the job prefers other workers from then on. A partition

@@ -36,6 +36,10 @@ So the limit stands where the lab has a cache, and the cases without one are hel
 
 **Test.** `checker.slow_disks`, which `make test` now runs, and `a_sender_reads_ahead_while_it_waits_for_a_slot_but_only_so_far` in `exchange`.
 
+**Attacked.** An independent check sorted 6 MB on four disks of 150 kB/s with only one slot, so that senders wait and may read ahead. It restarted the
+leader 3 s after the first part was stored, and a worker 5 s later. The right output was there after 51 s. This tried the fix under faults, and not
+the limits of the test.
+
 **Cost.** A sender that waits for a slot may hold 16 MiB more. A worker has at most three such senders. `make test` takes about four minutes longer.
 
 **Left.** Beyond its first 16 MiB, a transfer still holds its slot at the pace of its disk. And a sender that waits for its receiver's port reads nothing ahead, since it

@@ -13,6 +13,9 @@ under a new loan. Reads and file writes go on where they were. A chunk for S3 is
 **Tests.** `checker.paused_reader`, `a_read_is_cut_off_when_its_lease_ends_and_goes_on_where_it_was` in `storage`, and
 `a_lease_is_extended_while_it_runs_and_never_revived` in `worker`.
 
+**Attacked.** An independent check took the lease from a worker that went on running. In one job over 64 MB on S3, it cut the reader off from the
+schedulers for 6 s, twice, restarted the leader, and paused the leader for 4 s. The meter's peak stayed at the one slot, and the counts were right.
+
 **Cost,** only behind the switch: a connection for each request to S3, a copy of each chunk in memory, and a durable write for each 256 kB in place of each 4 MB.
 
 **Left.** The S3 library owns the socket, so its buffers have the kernel's sizes, and a pause in the midst of serving it allows one more turn of reads or writes.

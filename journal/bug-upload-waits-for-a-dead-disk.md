@@ -8,4 +8,7 @@
 
 **Test.** `an_upload_goes_round_a_disk_that_cannot_read_or_cannot_sync`.
 
+**Attacked.** An independent check used `data add` on a data set of three copies, and left the first holder of the new data reading 1 kB/s, at which
+no timeout fires. The edit ended after 8 s with three copies, and was read back.
+
 **Cost.** Such a block crosses the client's port twice. Its first copy still counts until a read of it fails.

@@ -9,4 +9,7 @@
 
 **Test.** `an_upload_goes_round_a_disk_that_cannot_read_or_cannot_sync`.
 
+**Attacked.** An independent check gave two workers of five syncs of 100 s in the middle of an upload with `--copies 3`, which left just enough sound
+ones, and then restarted the leader. The upload ended after 50 s with three copies, and was read back.
+
 **Cost.** Where all syncs are that slow, a block may be sent three times.
