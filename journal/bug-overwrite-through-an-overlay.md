@@ -8,6 +8,10 @@ was told to overwrite that folder. It deleted its input, and exited with 0.
 **Fix.** An input is also taken for a file that would be deleted if it has its name, its length and both of its times.
 The leader [compares adopted files](bug-overwrite-misses-input-under-other-names.md) in the same way.
 
+**An independent attempt to break the fix** was refused through links, a list of inputs and two stacked overlays, and could still read
+a copy or a hard link. But one file of an overlay that was mounted by itself, under another name, was deleted. The name is now
+not compared if the file is on another device than its folder.
+
 **Test.** `overwrite_knows_its_input_through_an_overlay_and_tells_it_from_a_copy`.
 
 **Cost.** A file in a snapshot of the file system has all of these too. So an output cannot be overwritten by a job that

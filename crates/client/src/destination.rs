@@ -85,13 +85,18 @@ impl Destination {
         }
         let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(it)));
         // Through an overlay or a network mount, the same file has another device or inode.
-        let key = |it: FileStamp| (it.name, it.bytes, it.modified_ns, it.changed_ns);
-        let stamps = if doomed.is_empty() { Vec::new() } else { self.doomed_files() };
-        let stamps = BTreeSet::from_iter(stamps.into_iter().map(key));
+        let key = |it: &FileStamp| (it.bytes, it.modified_ns, it.changed_ns);
+        let mut stamps = if doomed.is_empty() { Vec::new() } else { self.doomed_files() };
+        stamps.sort_by_key(key);
         let has_doomed_stamp = |path: &Path| {
-            let found =
-                path.metadata().ok().and_then(|it| LocalFile::new(path.into(), &it).stamp());
-            found.is_some_and(|it| stamps.contains(&key(it)))
+            let Ok(found) = path.metadata() else { return false };
+            let Some(own) = LocalFile::new(path.into(), &found).stamp() else { return false };
+            // A file that is mounted by itself may have any name.
+            let is_mounted =
+                || path.with_file_name("").metadata().is_ok_and(|it| it.dev() != found.dev());
+            let from = stamps.partition_point(|it| key(it) < key(&own));
+            let mut alike = stamps[from..].iter().take_while(|it| key(it) == key(&own));
+            alike.any(|it| it.name == own.name || is_mounted())
         };
         let holds = |input: &Path| match is_s3(input) {
             true => input.starts_with(&self.path),

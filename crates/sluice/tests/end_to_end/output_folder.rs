@@ -216,11 +216,13 @@ fn overwrite_knows_its_input_through_an_overlay_and_tells_it_from_a_copy() {
     sandbox.shell("mkdir empty view; sluice run wordcount -o data/out text");
     let mount = "mount -t overlay -o lowerdir=data:empty overlay view";
     if sandbox.shell(&format!("unshare -rm {mount} && echo mounted || true")).is_empty() {
-        eprintln!("this kernel or file system allows no overlay");
-        return;
+        return sluice_testing::skip("it needs an overlay mount in a user namespace");
     }
     let run = "sluice run wordcount -o data/out --overwrite";
     let said = sandbox.shell(&format!("unshare -rm sh -c '{mount}; {run} view/out 2>&1 || true'"));
+    assert!(said.contains("which is input"), "{said}");
+    let alone = format!("{mount}; touch alone; mount --bind view/out/part-00000.tsv alone");
+    let said = sandbox.shell(&format!("unshare -rm sh -c '{alone}; {run} alone 2>&1 || true'"));
     assert!(said.contains("which is input"), "{said}");
     sandbox.shell(&format!("sleep 0.05; cp -a data/out copy; {run} copy"));
 }
