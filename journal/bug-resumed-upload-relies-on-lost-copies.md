@@ -15,6 +15,6 @@ the upload by spoiling its last file, and failed in six of six. An independent c
 the leader's death and a drain, and read them all back.
 
 **Cost.** Such an upload reads each of its copies once, on the workers' own disks. A new leader does not know who began an upload, so that also happens after each election. If such a read hangs, the upload waits until
-it returns, or until that worker [leaves the cluster](bug-hung-read-counts-as-a-copy.md) 150 s later.
+it returns, or until that copy [stops counting](bug-hung-read-counts-as-a-copy.md) 150 s later.
 
 **Left.** A copy can be damaged after it was read, or after the command that sent it had it synced.

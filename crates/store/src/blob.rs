@@ -143,10 +143,12 @@ impl Blob {
             return Err(Failure::LostBlob(id));
         }
         let path = store.path(id);
-        let found = store.reading(|| path.metadata());
-        let inode = found.map_err(|error| classify(store, id, None, error))?.ino();
-        let reader = store.reading(|| checked::Reader::open(File::open(path)?, id.0));
-        let reader = reader.map_err(|error| classify(store, id, Some(inode), error))?;
+        let opened = store.reading(id, || {
+            let inode = path.metadata().map_err(|error| (None, error))?.ino();
+            let reader = File::open(path).and_then(|file| checked::Reader::open(file, id.0));
+            reader.map(|reader| (inode, reader)).map_err(|error| (Some(inode), error))
+        });
+        let (inode, reader) = opened.map_err(|(inode, error)| classify(store, id, inode, error))?;
         Ok(Blob { store: store.clone(), id, inode, reader })
     }
 
@@ -162,7 +164,7 @@ impl Blob {
 
     /// Fills `buffer` with the verified bytes at `offset`.
     pub fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Failure> {
-        let read = self.store.reading(|| self.reader.read_exact_at(offset, buffer));
+        let read = self.store.reading(self.id, || self.reader.read_exact_at(offset, buffer));
         read.map_err(|error| classify(&self.store, self.id, Some(self.inode), error))
     }
 }

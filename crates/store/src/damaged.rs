@@ -28,6 +28,23 @@ impl Store {
         lock(&self.0.damaged).iter().copied().collect()
     }
 
+    /// Adds a second to each read that is under way. A copy whose read has now waited for `limit_s`
+    /// has failed it. Its file stays where it is, since this must not wait for the disk.
+    pub fn time_reads(&self, limit_s: u32) {
+        let tick = |(id, waited_s): &mut (BlobId, u32)| {
+            *waited_s += 1;
+            (*waited_s == limit_s).then_some(*id)
+        };
+        let hung = Vec::from_iter(lock(&self.0.reads).values_mut().filter_map(tick));
+        for id in hung {
+            if lock(&self.0.index).remove(&id) {
+                lock(&self.0.damaged).insert(id);
+                tracing::warn!(blob = %id, "dropped a blob from the list, since a read of it hangs");
+                self.announce(id);
+            }
+        }
+    }
+
     /// Deletes such copies, because others have replaced them. A good copy is never touched.
     pub fn drop_damaged(&self, ids: &[BlobId]) {
         for &id in ids {
@@ -42,7 +59,7 @@ impl Store {
     /// Reads all of such a copy, and lists it again if it matches its hashes.
     pub fn read_again(&self, id: BlobId) {
         let (aside, path) = (self.damaged_path(id), self.path(id));
-        if verify(&aside, id).is_err() && aside.exists() {
+        if self.is_being_read(id) || verify(&aside, id).is_err() && aside.exists() {
             return;
         }
         {

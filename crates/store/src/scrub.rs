@@ -10,6 +10,7 @@ pub struct Scrub {
     store: Store,
     /// The blob and offset to go on from, until the pass is over.
     next: Option<(BlobId, u64)>,
+    last: BlobId,
 }
 
 impl Scrub {
@@ -20,7 +21,12 @@ impl Scrub {
 
     /// Starts a pass that leaves out the blobs before this one.
     pub fn starting_at(store: &Store, first: BlobId) -> Scrub {
-        Scrub { store: store.clone(), next: Some((first, 0)) }
+        Scrub { store: store.clone(), next: Some((first, 0)), last: BlobId(u64::MAX) }
+    }
+
+    /// Starts a pass over this blob alone, if the store still has it.
+    pub fn of_one(store: &Store, id: BlobId) -> Scrub {
+        Scrub { last: id, ..Scrub::starting_at(store, id) }
     }
 
     /// Whether every blob has been read.
@@ -32,7 +38,7 @@ impl Scrub {
     pub fn step(&mut self, mut budget_bytes: u64) -> Vec<BlobId> {
         let mut lost = Vec::new();
         while let Some((from, offset)) = self.next.take_if(|_| budget_bytes > 0) {
-            let Some(id) = self.store.first_from(from) else { break };
+            let Some(id) = self.store.first_from(from).filter(|id| *id <= self.last) else { break };
             let following = id.0.checked_add(1).map(|next| (BlobId(next), 0));
             // Opening costs a seek, so a store of tiny blobs must use up the budget too.
             budget_bytes = budget_bytes.saturating_sub(CHUNK_BYTES as u64);

@@ -2,11 +2,12 @@
 
 use crate::folder::{Folder, sync_folder};
 use sluice_protocol::{BlobId, ContentHash, Failure};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, ThreadId};
 use std::{fmt, fs};
 use tempfile::TempPath;
 
@@ -28,8 +29,8 @@ pub(crate) struct Shared {
     /// that deleting an old copy cannot take a new one with it.
     pub publishing: Mutex<Vec<BlobId>>,
     make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
-    /// The number of the last read of a blob, and those of the reads that are under way.
-    reads: Mutex<(u64, BTreeSet<u64>)>,
+    /// The blob that each thread is reading, and for how many seconds it has waited.
+    pub reads: Mutex<HashMap<ThreadId, (BlobId, u32)>>,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -70,22 +71,17 @@ impl Store {
         Ok(store)
     }
 
-    /// The number of the oldest read of a blob that the disk has yet to answer. It stays the same
-    /// while the disk hangs.
-    pub fn oldest_read(&self) -> Option<u64> {
-        lock(&self.0.reads).1.first().copied()
+    /// Whether the disk has yet to answer a read of this blob.
+    pub fn is_being_read(&self, id: BlobId) -> bool {
+        lock(&self.0.reads).values().any(|read| read.0 == id)
     }
 
-    /// Runs `read`, which counts as [under way](Store::oldest_read) meanwhile.
-    pub(crate) fn reading<T>(&self, read: impl FnOnce() -> T) -> T {
-        let number = {
-            let (last, under_way) = &mut *lock(&self.0.reads);
-            *last += 1;
-            under_way.insert(*last);
-            *last
-        };
+    /// Runs `read`, which is [timed](Store::time_reads) meanwhile.
+    pub(crate) fn reading<T>(&self, id: BlobId, read: impl FnOnce() -> T) -> T {
+        let reader = thread::current().id();
+        lock(&self.0.reads).insert(reader, (id, 0));
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read));
-        lock(&self.0.reads).1.remove(&number);
+        lock(&self.0.reads).remove(&reader);
         result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 

@@ -149,6 +149,11 @@ impl Input {
         }
     }
 
+    pub fn blobs(&self) -> Vec<BlobId> {
+        let Backing::Blobs { extents, .. } = &self.backing else { return Vec::new() };
+        extents.iter().map(|extent| extent.blob).collect()
+    }
+
     pub fn shortcut(&self) -> Option<Shortcut> {
         match &self.backing {
             Backing::Plain(plain) => plain.identity().map(Shortcut::File),

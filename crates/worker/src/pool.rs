@@ -15,7 +15,7 @@ use crate::progress::{ProgressMeter, Usage};
 use crate::run_queues::{Queue, RunQueues, Running, Ticket};
 use crate::state::TaskKey;
 use rustix::process::{Pid, Signal, kill_process};
-use sluice_protocol::{Failure, JobId, PROGRESS_INTERVAL};
+use sluice_protocol::{BlobId, Failure, JobId, PROGRESS_INTERVAL};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -47,6 +47,8 @@ struct State {
     pause_until: Option<Instant>,
     /// When the tasks' progress was last measured.
     measured_at: Option<Instant>,
+    /// The blobs that tasks were reading when they were stopped.
+    interrupted: BTreeSet<BlobId>,
 }
 
 /// A task that has started, and has neither ended nor been stopped.
@@ -57,6 +59,7 @@ struct Task {
     paused_since: Option<Instant>,
     paused_for: Duration,
     meter: ProgressMeter,
+    reads: Vec<BlobId>,
 }
 
 struct IdleThread {
@@ -75,6 +78,7 @@ impl Pool {
             last_thread: 0,
             pause_until: None,
             measured_at: None,
+            interrupted: BTreeSet::new(),
         };
         let pool = Arc::new(Pool {
             budget,
@@ -99,14 +103,21 @@ impl Pool {
     /// Stops a task. If it has not started, it never will.
     pub fn stop(self: &Arc<Self>, key: TaskKey) {
         self.update(|state| {
-            let stopped = state.queues.running.extract_if(.., |it| it.task.key == key);
-            stopped.filter_map(|it| it.task.executor).for_each(kill_tree);
+            for stopped in state.queues.running.extract_if(.., |it| it.task.key == key) {
+                stopped.task.executor.into_iter().for_each(kill_tree);
+                state.interrupted.extend(stopped.task.reads);
+            }
             let unstarted = state.queues.withdraw(key);
             if !unstarted.is_empty() {
                 // That may delete files.
                 self.runtime.spawn_blocking(move || drop(unstarted));
             }
         });
+    }
+
+    /// Takes one of the blobs that tasks were reading when they were stopped.
+    pub fn take_interrupted(&self) -> Option<BlobId> {
+        lock(&self.state).interrupted.pop_first()
     }
 
     /// Starts the tasks that may start only because time has passed.
@@ -161,8 +172,16 @@ impl Pool {
             };
             let queue = state.queues.start(next, now, |work| {
                 thread.work.send(work).expect("an idle thread is listed until it ends");
-                let (executor, paused_since, paused_for, meter) = Default::default();
-                Task { key, thread: thread.number, executor, paused_since, paused_for, meter }
+                let (executor, paused_since, paused_for, meter, reads) = Default::default();
+                Task {
+                    key,
+                    thread: thread.number,
+                    executor,
+                    paused_since,
+                    paused_for,
+                    meter,
+                    reads,
+                }
             });
             if queue == Queue::Preempting {
                 self.pause_for(MAX_PAUSE, &mut state);
@@ -267,6 +286,13 @@ impl TaskThread {
             let (ticket, key) = (Ticket { queue: Queue::Help, ..ticket.clone() }, *key);
             work.into_iter().for_each(|work| queues.push(ticket.clone(), key, Box::new(work)));
         });
+    }
+
+    /// Notes which blobs the task's executor is about to read by itself.
+    pub fn will_read(&self, blobs: Vec<BlobId>) {
+        if let Some(task) = lock(&self.pool.state).task_on(self.number) {
+            task.reads = blobs;
+        }
     }
 
     /// How long the task has been preempted so far.

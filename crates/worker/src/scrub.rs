@@ -37,31 +37,25 @@ pub struct Watch {
     /// How long the scrub's step has taken. These are counted, since a pause of the whole process
     /// says nothing about its disk.
     waited_s: AtomicU32,
-    /// The same for the oldest read of any other reader, since the scrub rests between its passes.
-    oldest_waited_s: AtomicU32,
     losses: AtomicU64,
 }
 
 impl Watch {
     /// Fails while the disk hangs. The worker then stays away, so that its blobs are copied anew.
     pub fn check(&self) -> io::Result<()> {
-        match self.waited_s.load(Relaxed).max(self.oldest_waited_s.load(Relaxed)) {
+        match self.waited_s.load(Relaxed) {
             ..HUNG_AFTER_S => Ok(()),
             _ => Err(io::Error::other("the disk has stopped answering reads; check it")),
         }
     }
+}
 
-    /// Counts how long the store's oldest read has waited.
-    pub async fn time_reads(&self, store: &Store) -> Infallible {
-        let mut oldest = None;
-        loop {
-            sleep(Duration::from_secs(1)).await;
-            let earlier = std::mem::replace(&mut oldest, store.oldest_read());
-            match oldest.is_some() && oldest == earlier {
-                true => _ = self.oldest_waited_s.fetch_add(1, Relaxed),
-                false => self.oldest_waited_s.store(0, Relaxed),
-            }
-        }
+/// Has a copy fail whose read hangs, whoever began it. The worker stays, since it may have the last
+/// copies of other blobs. That loss wakes the scrub, which finds out whether the whole disk hangs.
+pub async fn time_reads(store: &Store) -> Infallible {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        store.time_reads(HUNG_AFTER_S);
     }
 }
 
@@ -84,7 +78,8 @@ pub fn report_changes(worker: &Arc<Worker>) {
 
 /// Reads all of these blobs at once, and returns those that are sound. The store reports the others.
 pub fn sound_among(store: &Store, blobs: Vec<(BlobId, ContentHash)>) -> Vec<BlobId> {
-    let mut buffer = vec![0; 1 << 20];
+    // Each read is timed as one, and so is no longer than the scrub's.
+    let mut buffer = vec![0; 4 * sluice_store::checked::CHUNK_BYTES];
     let mut read = |id, hash| -> Result<(), Failure> {
         let mut blob = Blob::open(store, id, hash)?;
         (0..blob.bytes()).step_by(buffer.len()).try_for_each(|offset| {
@@ -110,7 +105,7 @@ pub async fn scrub(
         sleep(SCRUB_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
         let (own, exchange, exports) = (worker.clone(), exchange.clone(), exports.clone());
         let mut turn = spawn_blocking(move || {
-            let is_idle = || own.pool.is_idle() && exchange.transfers() == 0 && exports.is_idle();
+            let is_idle = || is_idle(&own, &exchange, &exports);
             let step = || {
                 pass.step(SCRUB_STEP_BYTES);
                 own.scrub_watch.waited_s.store(0, Relaxed);
@@ -140,6 +135,36 @@ pub async fn scrub(
                 (Scrub::new(&worker.store), None)
             }
         };
+    }
+}
+
+fn is_idle(worker: &Worker, exchange: &Exchange, exports: &Exports) -> bool {
+    worker.pool.is_idle() && exchange.transfers() == 0 && exports.is_idle()
+}
+
+/// Reads the blobs of the tasks that were stopped, once the worker has been idle for a while. A task
+/// whose read hangs is overtaken and stopped, and only a read in this process is [timed](time_reads).
+pub async fn read_interrupted(
+    worker: &Arc<Worker>,
+    exchange: &Arc<Exchange>,
+    exports: &Exports,
+) -> Infallible {
+    let (mut unfinished, mut idle_s) = (None, 0);
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        idle_s = if is_idle(worker, exchange, exports) { idle_s + 1 } else { 0 };
+        if idle_s < SCRUB_EVERY.as_secs() {
+            continue;
+        }
+        let next = || Some(Scrub::of_one(&worker.store, worker.pool.take_interrupted()?));
+        let Some(mut pass) = unfinished.take().or_else(next) else { continue };
+        let (own, exchange, exports) = (worker.clone(), exchange.clone(), exports.clone());
+        let turn = spawn_blocking(move || {
+            let is_idle = || is_idle(&own, &exchange, &exports);
+            take_turn(None, is_idle, || drop(pass.step(SCRUB_STEP_BYTES)));
+            pass
+        });
+        unfinished = turn.await.ok().filter(|pass| !pass.is_done());
     }
 }
 
@@ -200,27 +225,36 @@ fn a_worker_that_is_never_idle_is_scrubbed_once_the_scrub_has_given_way_for_long
 
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
-async fn a_worker_stays_away_while_any_read_of_a_blob_hangs() {
-    let (folder, watch) = (tempfile::tempdir().unwrap(), Watch::default());
-    let store = Store::open(folder.path()).unwrap();
-    let blob = sluice_store::BlobWriter::create(&store, BlobId(7), None).unwrap();
-    let (_, hash) = blob.commit().unwrap();
+async fn a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, [hung, other]) = (Store::open(folder.path()).unwrap(), [BlobId(7), BlobId(8)]);
+    let create = |id| sluice_store::BlobWriter::create(&store, id, None).unwrap();
+    let [(_, hash), _] = [hung, other].map(|id| create(id).commit().unwrap());
+    let (tell, told) = std::sync::mpsc::channel();
+    store.on_change(move |blob| tell.send(blob).unwrap());
     // Opening a pipe hangs until it has a writer.
-    let path = folder.path().join("blobs/7");
-    std::fs::remove_file(&path).unwrap();
+    let (path, sound) = (store.path(hung), folder.path().join("sound"));
+    std::fs::rename(&path, &sound).unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
     let own = store.clone();
-    let reader = std::thread::spawn(move || sound_among(&own, vec![(BlobId(7), hash)]));
-    let is_away_after = async |seconds: u32| {
-        _ = timeout(Duration::from_secs(seconds.into()), watch.time_reads(&store)).await;
-        watch.check().is_err()
-    };
-    let began = Instant::now();
-    while !is_away_after(HUNG_AFTER_S + 5).await {
-        assert!(began.elapsed() < Duration::from_secs(60), "the read is not noticed");
+    let reader = std::thread::spawn(move || sound_among(&own, vec![(hung, hash)]));
+    while !store.is_being_read(hung) {
+        assert!(!reader.is_finished(), "the read does not hang");
+        std::thread::sleep(Duration::from_millis(1));
     }
-    assert!(!is_away_after(HUNG_AFTER_S - 5).await, "it has not waited for long enough");
+    let listed_after = async |seconds: u32| {
+        _ = timeout(Duration::from_secs(seconds.into()), time_reads(&store)).await;
+        store.blobs()
+    };
+    assert_eq!(listed_after(HUNG_AFTER_S - 5).await, [hung, other]);
+    assert_eq!(listed_after(10).await, [other]);
+    assert_eq!(told.try_recv(), Ok(hung));
+    // This must not hang too.
+    store.read_again(hung);
 
     drop(std::fs::File::create(&path).unwrap());
-    assert!(reader.join().unwrap().is_empty() && !is_away_after(HUNG_AFTER_S + 5).await);
+    assert!(reader.join().unwrap().is_empty());
+    std::fs::rename(&sound, &path).unwrap();
+    store.read_again(hung);
+    assert_eq!(listed_after(HUNG_AFTER_S + 5).await, [hung, other]);
 }

@@ -210,6 +210,7 @@ impl Runner<'_> {
         let (stamp, shortcut) =
             (input.seen().map(|it| (it.inode, it.file.changed_ns)), input.shortcut());
         let call = call(InputFile { name: name.into(), bytes, identity, stamp, shortcut });
+        self.thread.will_read(input.blobs());
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
         // This failure comes first, because a file that is being rewritten also looks damaged.
         input.check_unchanged().and(result)
@@ -301,6 +302,7 @@ impl Runner<'_> {
             stamp: None,
             shortcut: input.shortcut(),
         });
+        self.thread.will_read(input.blobs());
         self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })
     }
 

@@ -113,6 +113,11 @@ impl Gate {
         fs::write(self.mark("open"), "").unwrap();
     }
 
+    /// Makes a gate that has been passed as new.
+    pub fn shut(&self) {
+        ["open", "reached"].iter().for_each(|it| fs::remove_file(self.mark(it)).unwrap());
+    }
+
     fn mark(&self, what: &str) -> PathBuf {
         self.0.with_extension(what)
     }

@@ -1,5 +1,6 @@
 //! Each kind of item, moved between two workers, and damaged at either.
 
+use crate::probe::Gate;
 use crate::script::*;
 use sluice_protocol::*;
 use std::fs::{self, Permissions};
@@ -217,4 +218,25 @@ async fn the_scrub_leaves_the_disk_to_a_delivery_and_then_finds_the_damage() {
     leader.send(FromLeader::Loan(number, Loan::Prepared(TransferId(1))));
     leader.send(FromLeader::Transfer(TransferOrder::Grant(TransferId(1), until)));
     while !matches!(leader.hear().await.unwrap(), ToLeader::LostBlob(BlobId(20))) {}
+}
+
+/// A task that waits at a gate plays one whose read hangs, and a flipped bit shows who reads next.
+#[tokio::test]
+async fn the_worker_itself_reads_the_blob_of_a_task_that_was_stopped() {
+    let rig = Rig::start().await;
+    let (mut leader, gate) = (rig.session().await, Gate::new(rig.root.path()));
+    // By then the scrub has found the store empty, and rests for an hour.
+    tokio::time::sleep(Duration::from_secs(16)).await;
+    let line = gate.line("a-map");
+    gate.open();
+    let Item::Blob { blob, bytes, hash } = make_blob(&rig, &mut leader, &line).await else {
+        unreachable!()
+    };
+    gate.shut();
+    let source = Source::Blobs(vec![(blob, hash, std::iter::once(0..bytes).collect())]);
+    leader.send(FromLeader::Map(JOB, MapTask { source, ..rig.task(2, &line) }));
+    gate.reached().await;
+    flip_a_bit(&rig.path("dir/blobs/20"));
+    leader.send(FromLeader::Abandon(JOB, AttemptId(2)));
+    while leader.hear().await.unwrap() != ToLeader::LostBlob(blob) {}
 }
