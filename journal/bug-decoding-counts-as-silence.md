@@ -20,4 +20,7 @@ the other sessions there, the workers' among them, and that still counted as the
 A dead node is missed later by that time alone, and the holding of slots still goes by when a node was really heard. The test then passed 144 such runs of 144.
 
 A second reader found that this had no bound. Analysts are paced by the length of their messages, so on a slow machine several could keep one being decoded at all times, and a dead worker
-would never be missed. At most 12 s of a silence are now excused. `a_dead_worker_is_missed_even_if_messages_are_decoded_without_a_break` shows it on the leader alone. It was not tried with real processes.
+would never be missed. At most 12 s of a silence are now excused. `a_dead_worker_is_missed_even_if_messages_are_decoded_without_a_break` shows it on the leader alone.
+
+With real processes, eight analysts kept sending requests of 450,000 inputs to a leader that shared two cores with busy loops, on a loaded machine. A paused worker was missed after about 11 s, and after about 20 s
+when the leader was starved further. But the sessions of the living workers also broke now and then, and were opened again, so such analysts still [cost time](../docs/limits.md#one-analyst).

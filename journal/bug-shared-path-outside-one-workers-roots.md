@@ -20,4 +20,5 @@ half hour. A worker now passes over the folders in which it has met such a file,
 `workers_with_different_roots_do_not_keep_pausing_at_each_others_files` shows it.
 
 **Left.** A worker still pauses once for each folder that is outside its roots, so a job over many such folders is slow. On three workers, one small file in each of 200 folders took 63 s, and 900 took 433 s.
-Both jobs committed. Nor does this help if a root, or a link, divides one folder's files between workers.
+Both jobs committed. That is no regression, since e0185c3 failed such a job at once. Nor does it touch adoptions: both builds adopted the 900 files in under 2 s, and counted that data set
+in half a second. Nor does this help if a root, or a link, divides one folder's files between workers.

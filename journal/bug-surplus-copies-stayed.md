@@ -13,6 +13,9 @@ And a copy whose transfer was aborted just as it finished is not counted, rightl
 **An independent check** found a bug in this fix by reading. A transfer of many blobs confirms them all at its end. If the first was committed with other copies while a slow disk synced the rest,
 it could be deleted as uncounted, and then be counted though it was gone. It now stays while any transfer is bringing it (`an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it`).
 
+An attempt to break that with real processes delayed one worker's syncs by up to 9 s, while other workers and the leader were killed or paused. It made 1,878 data sets on two clusters, and ran a job on each.
+Every blob then had at least two files, and all data sets read back after a worker's disk was wiped. It is not known whether those runs met this very race.
+
 **Cost.** None.
 
 **Left.** An uncounted copy waits for repair's next look, so until then the count can be too low.

@@ -150,3 +150,11 @@ Someone who did not change these has judged them.
 | `misses_a_retired_worker` in `restores.rs` | As strict. Its second half has moved into a function, whose worker joins once more only if the leader hangs up on it. |
 | The scripts that wait for a worker's `withdrawals` | As strict. That file is no longer empty before the first withdrawal, so they wait for one that is made no earlier than the one they need. Their verdicts are unchanged. |
 | `a_disk_that_has_only_missed_a_cold_start_that_left_no_mark_catches_up` | It failed as expected in all of 46 runs, 12 of them at once on one core. |
+
+## The tests of a resumed upload, a wrong guess and a hung read
+
+| test | verdict |
+|---|---|
+| `a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen` | As strict, in the view of someone who did not change it. It can no longer pass for want of an interruption, and without the fix it left a confirmed data set with no copies. It loses one block where the old test lost all, which is harder to notice. Its upload now ends by an error, and not by a kill, but the leader takes both over in the same way. It waits for conditions, and needs only that two workers restart within 30 s. |
+| `a_wrong_guess_is_not_taken_for_bad_input_once_the_true_start_is_known` | It is new, runs in virtual time, and fails without its fix. |
+| `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` | It replaces `a_worker_stays_away_while_any_read_of_a_blob_hangs`, which asserted [a harmful rule](bug-hung-read-counts-as-a-copy.md). It keeps the same hang and the same two limits. This line is by its author. |
