@@ -21,6 +21,10 @@ impl Remains {
     /// Opens this store's copy of a blob of so many `bytes`, in whatever state it is.
     pub fn open(store: &Store, id: BlobId, bytes: u64) -> Result<Remains, Failure> {
         let gone = || Failure::Retryable(format!("nothing is left of blob {id}"));
+        // It would hang too, and hold up the sound blobs in its transfer.
+        if store.is_being_read(id) {
+            return Err(Failure::Retryable(format!("a read of blob {id} has yet to end")));
+        }
         Remains::all(store, id, bytes).into_iter().next().ok_or_else(gone)
     }
 

@@ -249,8 +249,9 @@ async fn a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does()
     assert_eq!(listed_after(HUNG_AFTER_S - 5).await, [hung, other]);
     assert_eq!(listed_after(10).await, [other]);
     assert_eq!(told.try_recv(), Ok(hung));
-    // This must not hang too.
+    // These must not hang too.
     store.read_again(hung);
+    assert!(sluice_store::Remains::open(&store, hung, 0).is_err());
 
     drop(std::fs::File::create(&path).unwrap());
     assert!(reader.join().unwrap().is_empty());
