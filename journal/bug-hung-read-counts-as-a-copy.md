@@ -21,7 +21,8 @@ were paused for 170 s during a download all came back with their copies.
 **Test.** `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` and
 `the_worker_itself_reads_the_blob_of_a_task_that_was_stopped`. With real processes, a last copy stopped counting after 155 s,
 its neighbour could still be read, and it was copied within seconds of the read's end. When all of a worker's copies hung under a job,
-the first was made anew 156 s after the job, and the worker left after 311 s.
+the first was made anew 156 s after the job, and the worker left after 311 s. Sound blobs that were to be repaired in one transfer with a hung
+last copy had their second copies after 250 s. Before the fix they had none after 330 s.
 
 **Cost.** Each read of a blob takes a lock twice. The blobs of a task that was overtaken or cancelled are read once more, at up to
 8 MB/s and only while their worker is idle.
