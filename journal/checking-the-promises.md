@@ -265,9 +265,10 @@ In the ninth run, 18 cuts of the power (seed 160011) lost nothing of 167 confirm
 
 Three lesser things were seen too:
 
-- One worker of four without `--allow-stream` failed a `stream` job.
+- One worker of four without `--allow-stream` failed a `stream` job. That is [fixed](bug-one-worker-refuses-stream-jobs.md).
 - An empty output folder of mode 700, or an overwritten one, came back with the mode that the umask gives.
 - A job with `--copies 3`, on three workers of which one was drained, still waited after three times its `--input-timeout`. It said why.
+  That is meant, since the limit is for input and for room, and the guarantees now say so. In a repeat the job committed once the worker was undrained.
 
 These held. Each is one way in, and no proof.
 

@@ -31,6 +31,8 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// What takes long to prepare on a machine that has not seen it, such as "the reference". The
     /// user is told so while she waits.
     const PREPARATION: &'static str = "";
+    /// Whether the job needs [`Host::allow_programs`]. Workers without that are given none of its tasks.
+    const RUNS_PROGRAMS: bool = false;
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
     /// into them.

@@ -5,6 +5,7 @@ use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
 use crate::{Failure, Host, Job, JobFactory, OutputFormat, Program, Result};
 use clap::{ArgMatches, Command};
+use sluice_protocol::REFUSED_REVISION;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -21,6 +22,7 @@ struct Entry {
     revision: u32,
     extensions: &'static [&'static str],
     preparation: &'static str,
+    runs_programs: bool,
     command: fn() -> Command,
     prepare: fn(&ArgMatches, &[PathBuf]) -> Result<String>,
     open: fn(&str, &Host) -> Result<Box<dyn Job>>,
@@ -36,6 +38,7 @@ impl Registry {
             revision: R::REVISION,
             extensions: R::EXTENSIONS,
             preparation: R::PREPARATION,
+            runs_programs: R::RUNS_PROGRAMS,
             command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
             prepare: |matches, files| {
                 let mut factory = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
@@ -74,6 +77,14 @@ impl Registry {
     /// The revision of each job.
     pub fn revisions(&self) -> BTreeMap<String, u32> {
         self.entries.iter().map(|entry| (entry.name.to_owned(), entry.revision)).collect()
+    }
+
+    /// The same as a worker announces them, with [`REFUSED_REVISION`] for each job that its host forbids.
+    pub fn revisions_on(&self, host: &Host) -> BTreeMap<String, u32> {
+        let refused = self.entries.iter().filter(|it| it.runs_programs && !host.allow_programs);
+        let mut revisions = self.revisions();
+        revisions.extend(refused.map(|entry| (entry.name.to_owned(), REFUSED_REVISION)));
+        revisions
     }
 
     /// [Prepares](Registry::prepare) a job from its command line, such as `["kmers", "-k", "3"]`.

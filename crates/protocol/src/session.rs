@@ -17,6 +17,9 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a worker judges whether its long tasks are making progress.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 
+/// The revision that a worker announces of a kind of job that it may not run. No job has it.
+pub const REFUSED_REVISION: u32 = 0;
+
 /// The first message of a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
@@ -53,7 +56,7 @@ pub struct Inventory {
     pub blobs: Vec<BlobId>,
     /// What it holds for jobs. This does not outlive its process.
     pub jobs: Vec<JobHoldings>,
-    /// The [`Program::revision`] of each kind of job that it knows.
+    /// The [`Program::revision`] of each kind of job that it knows, or [`REFUSED_REVISION`].
     pub revisions: BTreeMap<String, u32>,
     /// The files of which it has kept runs, and [whom those serve](FileKey::serving).
     pub kept: Vec<FileKey>,

@@ -238,7 +238,7 @@ impl Node {
                     speed,
                     free_bytes,
                     damaged: store.damaged(),
-                    revisions: self.worker.registry.revisions(),
+                    revisions: self.worker.registry.revisions_on(&self.worker.host),
                     withdrawals: self.withdrawals.held(),
                     landmarks: self.landmarks.held(),
                     ..held

@@ -5,7 +5,7 @@ use super::health::WorkerHealth;
 use crate::network::{NodeId, Port, Reads};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_protocol::{Inventory, Program, Time};
+use sluice_protocol::{Inventory, Program, REFUSED_REVISION, Time};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -79,6 +79,11 @@ impl WorkerInfo {
     /// altogether is not ruled out: its first task fails the job, and says why.
     pub fn has_code_of(&self, program: &Program) -> bool {
         self.revisions.get(&program.kind).is_none_or(|revision| *revision == program.revision)
+    }
+
+    /// Whether it has said that it may not run this kind of job.
+    pub fn refuses(&self, program: &Program) -> bool {
+        self.revisions.get(&program.kind) == Some(&REFUSED_REVISION)
     }
 
     /// Whether it has the program's code, and has or will soon have its files.

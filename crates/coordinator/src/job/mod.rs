@@ -259,10 +259,22 @@ impl RunningJob {
             && workers.schedulable(now).next().is_some()
         {
             let Program { kind, revision, .. } = &**program;
-            let reason = format!(
-                "waiting for a worker that has revision {revision} of `{kind}`, as the client had; \
-                 run the same release as client and as worker"
-            );
+            // One that is down, or that this leader has yet to see, may be the one that runs it.
+            let mut seen = workers.iter().filter(|(_, it)| it.since.is_some());
+            let wanted =
+                format!("runs `{kind}` jobs; an operator can start one with --allow-stream");
+            if seen.all(|(_, it)| it.refuses(program))
+                && cluster.unseen_within(cluster.settings().input_timeout) == 0
+            {
+                return self.core.fail(format!("no worker {wanted}"));
+            }
+            let reason = match workers.schedulable(now).all(|(_, it)| it.refuses(program)) {
+                true => format!("waiting for a worker that {wanted}"),
+                false => format!(
+                    "waiting for a worker that has revision {revision} of `{kind}`, as the client had; \
+                     run the same release as client and as worker"
+                ),
+            };
             self.core.waits.report(Need::Worker, reason, None, now);
         }
         if self.core.waits.is_empty() {

@@ -57,6 +57,7 @@ pub struct Stream {
 impl JobFactory for Stream {
     const NAME: &'static str = "stream";
     const ABOUT: &'static str = "Run any programs as mapper and reducer, over tab-separated lines";
+    const RUNS_PROGRAMS: bool = true;
 
     fn prepare(&mut self) -> Result<()> {
         self.shipped = Shipped::pack(&self.files_to_ship)?;

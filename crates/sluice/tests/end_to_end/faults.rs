@@ -46,6 +46,31 @@ fn input_that_no_worker_can_read_for_a_while_is_waited_for() {
 }
 
 #[test]
+fn a_worker_that_may_not_run_programs_leaves_them_to_the_others() {
+    let sandbox = cluster();
+    sandbox.ok("data put in in/numbers");
+    sandbox.shell("sed -i '/^allow-stream/d' cluster/worker-2.toml");
+    sandbox.reconfigure_workers("");
+    sandbox.signal("worker-1", Signal::KILL);
+    until("the one that may has left", || sandbox.workers_up() == 1);
+    sandbox.ok("submit stream --mapper cat --split-size 25kB data:in");
+    until_it_waits_for(&sandbox, "waiting for a worker that runs `stream` jobs");
+    sandbox.restart();
+    commits(&sandbox);
+}
+
+#[test]
+fn a_job_of_three_copies_waits_for_a_third_machine_that_is_drained() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 3 --threads 1 --allow-stream");
+    sandbox.shell("mkdir in; seq 100000 199999 >in/numbers");
+    sandbox.ok("admin drain worker-1");
+    sandbox.ok("submit stream --mapper cat --copies 3 in/numbers");
+    until_it_waits_for(&sandbox, "waiting for a third machine");
+    sandbox.ok("admin undrain worker-1");
+    commits(&sandbox);
+}
+
+#[test]
 fn a_path_that_no_worker_has_ever_read_fails_the_job_at_once() {
     let sandbox = cluster();
     sandbox.signal("worker", Signal::KILL);
