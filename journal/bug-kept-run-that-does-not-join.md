@@ -9,8 +9,9 @@ is known.
 
 **Test.** `a_kept_run_that_does_not_join_up_costs_only_time` in the simulator.
 
-**Attacked.** An independent check looked for a natural trigger with real processes, on a BAM whose tags look like reads. It ran 12 nights with four
-sizes of split, and after each deleted about 40% of the kept files and restarted the workers. The leader logged 49 wrong guesses, and every night gave
-one machine's rows. Each night reused all of the file or none, so no kept run met a fresh split, and the fix itself was probably not reached.
+**Attacked.** An independent check ran 12 nights with real processes over a BAM whose tags look like reads, so that splits guess their first records wrong. It used
+three sizes of split, and after most nights deleted about 30% of the kept files and restarted the workers. The leader's log, which now tells of it, showed that the fix was
+reached on each of the 11 later nights. Every night gave one machine's rows. So did e0185c3 in the same scene, so no natural way to the failure itself is known.
 
-**Cost.** A wrong guess beside a kept run costs its whole file, and not one split.
+**Cost.** A wrong guess beside a kept run costs its whole file, and not one split. Of that BAM, nothing was reused on any night, where e0185c3
+reused some of it on 8 of 11. With ordinary tags, the runs that were left were reused.

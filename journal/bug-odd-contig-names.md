@@ -12,6 +12,8 @@ header.
 **Test.** `a_contig_that_a_vcf_cannot_name_is_refused`.
 
 **Attacked.** An independent check put each of the 32 punctuation marks of ASCII, and `é`, at the start and in the middle of a contig's name. Nine
-names were refused. For the other 57, bcftools read the row and the index under the right name. Parquet was not tried.
+names were refused. For the other 57, bcftools read the row and the index under the right name.
+A second check wrote Parquet for those 57 and for seven more, such as `CHROM`, `01`, `null` and one of 300 letters, and read it with pyarrow. Each had its row under the right
+name: alone on one machine, all together on a cluster, and fetched one by one with `--regions`.
 
 **Cost.** The reference is refused even if no read lies on that contig, since the header names them all.

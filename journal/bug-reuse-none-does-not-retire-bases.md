@@ -12,9 +12,10 @@ bases, an operator's runs in an analyst's jobs, and workers that were down.
 **Test.** `bases::reading_a_file_afresh_retires_every_older_base_and_the_pileups_of_a_worker_that_is_down`, and the test in
 `meta/rereads.rs`.
 
-**Attacked.** An independent check made two bases of an upload, ran `--reuse none` with another threshold, removed that job's output, and restarted
-all three schedulers together. The next job with the first threshold reported no base. No file was changed, so this shows only that the older bases
-stayed retired.
+**Attacked.** An independent check changed a file behind its kept pileups and three bases, by writing into the image of its mounted disk, so that its `ctime` stayed.
+Jobs then gave the old counts, both from a base and from the pileups alone. It killed a worker that had pileups, ran `--reuse none` with another threshold, and removed that job's
+output. Then it put back every worker's old `kept` folder, and restarted all nodes. The next job reused nothing. It gave the new counts, and so did three more, with
+`--reuse pileups`, with another threshold and after a failover.
 
 **Cost.** A new entry of the log, and about 1 MB of metadata for each user at most. Beyond 50,000 files a check retires all that
 its user could retire.

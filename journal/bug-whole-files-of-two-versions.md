@@ -27,6 +27,10 @@ and for sound use `equal_copies_of_small_files_are_counted_though_no_worker_has_
 The check's three scripts showed the bug before, and now end with a failed job that names the file. With equal and with differing copies on three workers, jobs also
 ended rightly while the schedulers were paused in turn, the one worker with the client's files was killed or paused, or another's copies were deleted.
 
+**Attacked.** An independent check ran 87 jobs over 400 small files on three workers, and killed or paused the leader at a random moment of all but four. A new leader took
+over 77 of them. With equal copies on all workers or on two, all 39 jobs gave the right answer. With one file that differed from the client's on all workers, all 20 failed and named
+it. With that file on two workers and the client's on the third, 18 failed in that way, and 10 gave the client's answer. No job took over 25 s.
+
 **Cost.** None where all workers see the client's very files. Otherwise each worker opens one file more, for which the commit waits at most 30 s, and the referee opens
 all. Where workers have copies of their own, or a mount that numbers inodes differently on each machine, the referee also reads all of the input once, and files that were
 mapped before that was noticed are mapped again. Version 5 has two more messages and one more field.

@@ -360,6 +360,8 @@ impl MapStage {
         if self.kept.reused_in(file) == 0 || !self.kept.distrusted.insert(file) {
             return false;
         }
+        let name = &self.locality.file(file).name;
+        tracing::info!(name, "kept runs do not join up, so their file is mapped afresh");
         let holders = self.kept.reused.iter().filter(|it| it.0.0 == file).map(|it| *it.1);
         if let Some(keeping) = &self.kept.keeping[file as usize] {
             let user = (!keeping.is_for_all).then(|| cx.job.program.user.clone());
