@@ -48,6 +48,10 @@ impl Crew {
         !self.choice.shunned.is_empty() || !self.avoided.is_empty()
     }
 
+    pub fn avoids(&self, worker: NodeId) -> bool {
+        self.avoided.contains_key(&worker)
+    }
+
     pub fn avoid(&mut self, worker: NodeId, span: Range<Time>) {
         self.avoided.insert(worker, span);
     }

@@ -138,6 +138,19 @@ fn a_job_goes_back_to_a_silent_worker_if_no_other_can_do_its_work() {
     }
 }
 
+/// The same, but the only other worker finds the input bad, and so is given no more of it.
+#[test]
+fn a_job_goes_back_to_a_silent_worker_if_the_only_other_has_a_stale_mount() {
+    for seed in 0..6 {
+        let mut world = staged_cluster(seed);
+        world.workload.staged.iter_mut().for_each(|work| work.speedups.last_map = 1.5e-3);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        world.worker(1).refuses = Some(Failure::Input("a stale mount".into()));
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(60_000), client, &format!("seed {seed}"));
+    }
+}
+
 /// The job is old by then, so the timeout of its tasks has grown to most of an hour.
 #[test]
 fn a_reduce_that_hangs_is_soon_tried_elsewhere_though_its_disk_still_syncs() {

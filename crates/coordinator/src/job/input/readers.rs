@@ -238,7 +238,9 @@ impl MapStage {
         else {
             return;
         };
-        let mut all = workers.schedulable_for(now, &cx.job.program).peekable();
+        // The wait has the job take back those that it avoids.
+        let all = workers.schedulable_for(now, &cx.job.program);
+        let mut all = all.filter(|(id, _)| !cx.job.crew.avoids(*id)).peekable();
         if all.peek().is_some() && all.all(|(id, _)| self.locality.is_excluded(id)) {
             drop(all);
             let reason =
