@@ -112,6 +112,7 @@ impl Sandbox {
         bwrap.arg(verdict_writer.as_raw_fd().to_string()).envs([variable]);
         bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         bwrap.process_group(guard.group().as_raw_pid());
+        let open = open_descriptors();
         let prepare = move || {
             // A worker limits its executors' memory. Runtimes such as Java's reserve far more than
             // they use, and would not start under that limit.
@@ -120,6 +121,10 @@ impl Sandbox {
             // Whoever started this process may have left files open in it. Linux can do this since 5.11.
             // SAFETY: this only sets a flag of each descriptor.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+            for &descriptor in &open {
+                // SAFETY: so does this, for older kernels.
+                unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
+            }
             heed_all_signals();
             fcntl_setfd(&filter, FdFlags::empty())?;
             fcntl_setfd(&verdict_writer, FdFlags::empty())?;
@@ -203,6 +208,12 @@ impl Drop for Sandbox {
         self.watch.kill();
         let _ = self.wait();
     }
+}
+
+/// Those of this process, but for the standard three.
+fn open_descriptors() -> Vec<i32> {
+    let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(|&it| it > 2).collect()
 }
 
 /// Whoever started this process may have had it ignore or block signals, as `nohup` does. A command

@@ -207,6 +207,19 @@ fn a_command_gets_no_file_that_was_left_open_for_sluice() {
 }
 
 #[test]
+fn a_command_gets_no_open_file_on_a_kernel_without_close_range() {
+    // A seccomp filter answers that call with ENOSYS.
+    let scene = r#"echo secret >key; exec 77<key; start python3 -c "import ctypes, os, struct, sys
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 436), (6, 0, 0, 0x50026), (6, 0, 0, 0x7fff0000)]
+rules = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *it) for it in rules))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(rules))) == 0
+os.execvp(sys.argv[1], sys.argv[1:])"
+        tell 'cat <&77; echo whole'; finish"#;
+    assert_eq!(play("", scene), "whole\n");
+}
+
+#[test]
 fn a_command_heeds_the_signals_that_sluice_was_started_without() {
     let scene = r#"start perl -MPOSIX -e '$SIG{$_} = q(IGNORE) for qw(HUP INT QUIT CHLD);
             sigprocmask SIG_BLOCK, POSIX::SigSet->new(SIGUSR1); exec @ARGV'
