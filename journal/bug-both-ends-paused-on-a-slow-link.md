@@ -22,8 +22,8 @@ worker's link had 200 kbit/s, 100 kbit/s or a loss of 20%. The meter's peak was 
 **Cost.** If a sender freezes, loses power or is cut off from the leader, one slot is idle for up to 15 s more. After each election, so are two slots for each worker that is
 missing, even if it has long been dead. With few slots or many missing workers, nothing moves for that time.
 
-**Left.** A still slower link, which [cannot be told from a dead machine](bug-crawling-port-outlasts-the-margin.md). Nor does a new leader wait for a client, since nobody
-keeps a list of those. If a client's receiver runs, it resets the connection, so only the queue of a crawling port is left to cross. At most the sender's buffer crosses late,
+**Left.** A still slower link, which [cannot be told from a dead machine](bug-crawling-port-outlasts-the-margin.md). Nor did a new leader wait for a client, since nobody
+kept a list of those, which [has since been fixed](bug-paused-client-is-unknown-to-a-new-leader.md) unless its receiver restarts too. At most the sender's buffer crosses late,
 which is 20 ms of the port's rate and at least 32 kB.
 
 **An independent check.** The renamed test expects a hold for a silent sender alone, where the old one expected 2 s. That is stricter about the slots, and a cost in time that is recorded above.

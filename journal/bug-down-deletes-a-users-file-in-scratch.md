@@ -11,6 +11,6 @@ Only the folder of a job is still removed as a tree, as the worker itself remove
 
 **Cost.** A new kind of file in a worker's folder must be added to that list, or `down` leaves it behind.
 
-**Left.** A file with exactly the name of one of the worker's, such as `blobs/7`, is taken for the worker's.
+**Left.** A file with exactly the name of one of the worker's, such as `blobs/7`, is taken for the worker's (`known-issues/down-deletes-a-file-under-a-name-of-its-own`). Nothing was tried against that.
 
 An independent attempt to break the fix killed every node during uploads, jobs and deliveries, in clusters of this build and of e0185c3. `down` left nothing behind.

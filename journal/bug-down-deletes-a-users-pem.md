@@ -14,4 +14,4 @@ link called `worker-7.pem`. `cluster down` left exactly those three.
 
 **Cost.** A credential that was copied or renamed within the folder stays, and so does the folder.
 
-**Left.** A user's file that has replaced an issued credential, under the same name, is deleted.
+**Left.** A user's file that has replaced an issued credential, under the same name, is deleted, as [among a worker's files](bug-down-deletes-a-users-file-in-scratch.md).

@@ -17,4 +17,5 @@ not compared if the file is on another device than its folder.
 **Cost.** A file in a snapshot of the file system has all of these too. So an output cannot be overwritten by a job that
 reads its snapshot.
 
-**Left.** A mount that shows other times than the file's own still hides it. That was not tried.
+**Left.** A mount that shows other times than the file's own, or another name, still hides it. `overwrite_knows_its_input_through_a_mount_that_shows_other_times` is expected to fail.
+Such a file looks like a copy, which is sound input. No fix was tried.

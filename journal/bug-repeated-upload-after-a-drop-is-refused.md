@@ -11,5 +11,5 @@ An independent attempt to break the fix found `data adopt --lazy` still refused,
 
 **Cost.** None.
 
-**Left.** The first files are not recorded for a data set from before protocol 5, so after an edit its repeat is refused, and changes nothing. So is that of a lazy adoption
+**Left.** The first files are not known of a data set that version 4 [edited before its last snapshot](bug-old-upload-is-not-repeated.md), so its repeat is refused, and changes nothing. So is that of a lazy adoption
 if one of its copies has been touched or is out of reach. A job's token, as in `run --adopt`, is refused after an edit on purpose.

@@ -12,4 +12,4 @@ or endpoint is still reported at once. The wait blocks its thread, so the comman
 
 **Cost.** A store that answers 500 for good is reported only after 30 minutes, though the command shows the error from the start. The end of those 30 minutes has no test.
 
-**Left.** A command whose very first request finds no connection fails at once, since that looks like a wrong endpoint. Requests for tags and for lists of uploads do not wait, since they are optional and stores refuse them in many ways.
+**Left.** A command whose very first request finds no connection fails at once, since that looks like a wrong endpoint (`known-issues/wait-gives-up-on-s3-that-it-has-never-reached`). Requests for tags and for lists of uploads do not wait, since they are optional and stores refuse them in many ways.

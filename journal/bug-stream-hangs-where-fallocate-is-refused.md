@@ -11,4 +11,5 @@
 
 **Cost.** Each of Sluice's two calls takes a pipe.
 
-**Left.** A filter that kills whoever calls `fallocate` now ends a `stream` job without a cluster too. Workers already made that call. The set `@system-service` of systemd allows it.
+**Left.** A filter that kills whoever calls `fallocate` now ends a `stream` job without a cluster too (`known-issues/filter-that-kills-on-fallocate`). The call could be made in a process of its own, which was not tried.
+Workers already made that call. The set `@system-service` of systemd allows it.

@@ -81,6 +81,18 @@ fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {
     assert!(!said.trim().parse().is_ok_and(|words: u32| words > 1), "versions are mixed");
 }
 
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the input is replaced"]
+fn overwrite_knows_its_input_through_a_mount_that_shows_other_times() {
+    let script = "sluice run wordcount -o out text >&2; ln -sf out/part-00000.tsv text; cp text old
+        sluice run wordcount -o out --overwrite remote/text >&2 || true
+        cmp -s text old || echo replaced";
+    let said = with_remote_text("", script);
+    let said = said.expect("without FUSE, take it that the input is replaced");
+    assert!(said.is_empty(), "the input is replaced");
+}
+
 /// The disk comes back when the worker opens a file that it has found in the bare mount point.
 #[test]
 fn a_linked_mount_that_returns_during_a_listing_is_listed() {
