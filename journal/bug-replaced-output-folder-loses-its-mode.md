@@ -12,4 +12,8 @@ group and the others get only what both the old group and the others had. A fold
 **Cost.** None that is known.
 
 **Left.** The files have the analyst's umask, as promised, whatever modes the earlier files had, and they take nothing from the folder's default access list. The access lists of NFS version 4 are not copied.
-The owner may always read, write and enter the new folder.
+The owner may always read, write and enter the new folder. Inside a container, lists that differ only in users who do not exist there look alike, and the one from the folder above is kept.
+
+An independent attempt to break the fix tried modes from 000 to 2777, foreign groups and both kinds of access list, as an ordinary user. Each folder was replaced or refused as before. But in a user namespace a list that names
+an outside user can be read and not set, so a finished job failed with "Invalid argument". A list that the new folder has already is now left alone. If another cannot be set, the output is open to its owner only, and the command says so.
+The test of access lists has both cases, and its script fails without this.

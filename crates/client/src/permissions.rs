@@ -30,9 +30,16 @@ pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<(
     }
     for name in ACCESS_LISTS {
         match (attribute(old, name), attribute(new, name)) {
-            (Some(list), _) => setxattr(new, name, &list, XattrFlags::empty())?,
-            (None, Some(_)) => removexattr(new, name)?,
-            (None, None) => {}
+            (list, inherited) if list == inherited => {}
+            (Some(list), _) => {
+                // It may name a user who does not exist in this container.
+                if let Err(error) = setxattr(new, name, &list, XattrFlags::empty()) {
+                    let old = old.display();
+                    tracing::error!("{old} loses its access list ({error}), so it is made private");
+                    mode &= 0o7700;
+                }
+            }
+            (None, _) => removexattr(new, name)?,
         }
     }
     // A file system without permissions gives both the same mode, and may refuse to set any.

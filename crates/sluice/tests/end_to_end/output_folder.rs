@@ -454,6 +454,16 @@ except OSError:
     exit()
 subprocess.run("echo word >text; sluice run wordcount text -o out", shell=True, check=True)
 assert os.getxattr("out", name) == acl
+
+# In a container without that user, the list can be read but not set.
+if subprocess.run("unshare -Ur true", shell=True).returncode == 0:
+    os.mkdir("team")
+    os.setxattr("team", "system.posix_acl_default", acl)
+    os.mkdir("team/out")
+    for folder, mode in [("out", 0o700), ("team/out", 0o750)]:
+        subprocess.run(f"unshare -Ur sluice run wordcount text -o {folder} --overwrite", shell=True, check=True)
+        assert os.stat(folder).st_mode & 0o777 == mode, folder
+    assert os.getxattr("team/out", name) == acl
 "#;
     sandbox.write("acl.py", script);
     sandbox.shell("python3 acl.py");
