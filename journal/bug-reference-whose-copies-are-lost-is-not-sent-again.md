@@ -15,3 +15,6 @@ Users still cannot edit an attachment.
 **Cost.** The reference may be uploaded again although its holders would have returned soon. No message or stored type changes.
 
 **Left.** Large options are uploaded for each job, and not again while that job runs. A job that loses every copy of them waits, and must be submitted again.
+
+An independent attempt to break the fix replaced all workers three times, with two clients running each time. Twice it killed all schedulers as the first new block arrived, and at last it brought the earlier workers back.
+All nine jobs gave the right answer, and each output could still be fetched.

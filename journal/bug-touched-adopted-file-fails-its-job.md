@@ -13,3 +13,7 @@ another length or another hash is still lost.
 **Cost.** A copy that really was rewritten is read once more before it is given up.
 
 **Left.** A file that is not adopted has no hash, so a `touch` under a job still fails that job. A `touch` during an adoption's own hashing is still taken for a write.
+So is one of a file's only copy before it is first hashed, since nothing says what that held.
+
+An independent attempt to break the fix ran twenty jobs, with one copy or two, hashed or not. Under each a copy was touched, rewritten in whole or in its unread end, rewritten and restored, or rewritten with its old time put back.
+Each job gave the answer of the adopted content, or failed and named the file.
