@@ -11,4 +11,8 @@ the walk itself may have set off an automount. After three repeats it reports th
 
 **Cost.** The table is read twice more for each listing.
 
-**Left.** Only the table's two ends are compared, as for a folder that is named. A disk that both goes and returns within one walk would not show. That was not reproduced.
+**A second fix.** An independent attempt to break this had the disk both go and return within one walk. The table was the same at both ends, and the adoption left out a file, with status 0. The worker now also notes
+on which mount it read each folder, and walks again if one is on another by the end (`covered_since`). That holds for folders that no link leads to as well, and costs one more `open` for each folder. The test is
+`a_linked_mount_that_goes_and_returns_during_a_listing_is_listed`.
+
+**Left.** Before Linux 5.8 a mount is known only by its device, so that second check does not see a bind mount from the same file system.

@@ -7,7 +7,7 @@ use crate::file_hashes::Stamp;
 use crate::plain::{open_regular, unreadable};
 use crate::worker::Worker;
 use crate::{lock, mounts};
-use rustix::fs::{Dir, OFlags};
+use rustix::fs::{AtFlags, Dir, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use sluice_mapreduce::{Host, Result, hidden_content};
 use sluice_protocol::{
@@ -18,6 +18,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
@@ -102,11 +103,13 @@ impl Listing {
             let (files, why) = loop {
                 // A mount may come or go during the walk.
                 let (mounts_before, before, mut linked) = (mounts::mounted(), doubt(), Vec::new());
-                let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked));
+                let mut read = Vec::new();
+                let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked, &mut read));
                 let doubt_links = || worker.mounts.doubt_links(host, folder, &linked);
                 let why = before.or_else(doubt).or_else(doubt_links);
                 // Where links lead is known only now. The walk itself may have set off an automount.
-                match mounts::changed_near(&mounts_before, &linked).filter(|_| why.is_none()) {
+                let changed = mounts::changed_near(&mounts_before, &linked);
+                match changed.or_else(|| covered_since(host, read)).filter(|_| why.is_none()) {
                     None => break (files, why),
                     Some(point) if repeats.next().is_none() => {
                         break (
@@ -228,17 +231,34 @@ fn hash_ends(file: &File, bytes: u64) -> std::io::Result<ContentHash> {
     Ok(ContentHash::of(&ends))
 }
 
+/// A mount's device and its id, which is 0 on kernels that do not give one.
+type Mount = (u32, u32, u64);
+
+fn mount_of(folder: &OwnedFd) -> Option<Mount> {
+    let found = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
+    Some((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
+}
+
+/// A folder that was read on another mount than it is on now. The table of mounts would not show a disk
+/// that went and came back.
+fn covered_since(host: &Host, read: Vec<(PathBuf, Mount)>) -> Option<PathBuf> {
+    let now = |path| mount_of(&host.open(path, OFlags::PATH | OFlags::DIRECTORY).ok()?.1);
+    read.iter().find(|(path, then)| now(path).is_some_and(|it| it != *then)).map(|it| it.0.clone())
+}
+
 /// The files below `folder`, which is at `top`. They are not yet hashed. The places to which links
-/// have led are added to `linked`.
+/// have led are added to `linked`, and all folders to `read`.
 fn walk(
     host: &Host,
     folder: &str,
     top: &Path,
     linked: &mut Vec<PathBuf>,
+    read: &mut Vec<(PathBuf, Mount)>,
 ) -> Result<Vec<FoundFile>> {
     let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) = host.open(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
+        read.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
         let failed = |error: Errno| unreadable(&here, error.into());
         for entry in Dir::new(opened).map_err(failed)? {
             let name = OsStr::from_bytes(entry.map_err(failed)?.file_name().to_bytes()).to_owned();
