@@ -22,8 +22,10 @@ const OTHER_LOCAL_FILE_SYSTEMS: [u32; 4] = [0xf2f5_2010, 0xca45_1a4e, 0x7371_736
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// Whether a file is on this machine's own disk or in its memory, and yet may be written without a trace.
+/// An overlay counts as this machine's, since no other has the same one.
 pub fn is_local_and_may_hide_writes(file: &File) -> bool {
-    let is_local = |it: u32| LOCAL_FILE_SYSTEMS.contains(&it) || IN_MEMORY.contains(&it);
+    let is_local =
+        |it: u32| it == OVERLAY || LOCAL_FILE_SYSTEMS.contains(&it) || IN_MEMORY.contains(&it);
     file_system(file).is_some_and(is_local) && !shows_next_write(file)
 }
 
