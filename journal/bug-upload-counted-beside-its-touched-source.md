@@ -27,7 +27,11 @@ without a hash an equal last part of the name. The tests are `an_upload_is_refus
 That refuses some sound jobs, with advice that works: an upload of version 4 beside an equal copy, an equal file in a reused inode that has no time of birth, and a source that was rewritten to the
 same length and adopted with `--trust-copies`. For each job, a client hashes every file that it names and that has the length of an upload of version 4.
 
+**A third fix.** An independent attempt to break this added the upload to its data set between the client's check and the submission. The job counted the file twice, with status 0. The client now checks again once the job
+is accepted. If it finds such a file then, it cancels the job, and fails with an error that names it. That costs one more request for each data set of a job that has paths too, and no file is hashed twice. The test is
+`an_upload_that_comes_just_before_a_submission_is_not_counted_beside_its_touched_source`. A client that dies just then, or finds no leader for its whole `--timeout`, does not make the second check, and the job goes on.
+
 **Left.** Version 4 kept nothing of an upload but its name, length and hash. Its catalog after `ln a b; data put d a b` is therefore the same as after `cp a b; data put d a b`, and the
 sources may be long gone. Any rule gives both one answer, and the second is a sound data set that must still be counted after the upgrade.
 `two_uploads_that_an_earlier_release_made_of_one_file_are_one` is expected to fail. The same holds if version 4 has listed one side, and the source has another name and no hash, since only the lengths are left to compare.
-A path is not checked against the touched source of an upload that joins the data set between the client's check and the submission.
+The refusal of an equal copy is the other side of that doubt, and `an_upload_of_an_earlier_release_and_an_equal_copy_are_two` is expected to fail.

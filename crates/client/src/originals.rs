@@ -43,7 +43,12 @@ impl Originals {
 impl Client {
     /// Refuses a shared file that was uploaded into one of these data sets, and only touched since. The
     /// leader cannot tell that from a file that was written again, since it has no hash of it.
-    pub(crate) async fn refuse_touched_sources(&mut self, inputs: &[Input]) -> Result<()> {
+    /// `hashes` has those of the files that an earlier call has read, by their names.
+    pub(crate) async fn refuse_touched_sources<'a>(
+        &mut self,
+        inputs: &'a [Input],
+        hashes: &mut BTreeMap<&'a String, Option<OwnFile>>,
+    ) -> Result<()> {
         let (mut shared, mut names) = (BTreeMap::<u64, Vec<_>>::new(), Vec::new());
         for input in inputs {
             match input {
@@ -55,7 +60,6 @@ impl Client {
             }
         }
         shared.retain(|_, files| !files.is_empty());
-        let mut hashes = BTreeMap::new();
         for name in names.into_iter().filter(|_| !shared.is_empty()) {
             let dataset = match self.dataset(name).await {
                 // The submission will say so, unless it makes that data set.

@@ -6,6 +6,7 @@ use crate::error::{Error, Result};
 use crate::originals::Originals;
 use crate::{Client, Command, EarlyUpload, Notice};
 use sluice_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,7 +40,21 @@ impl Client {
     /// Submits a job as this command, which may [adopt](Proviso::Adopting) its input in the same step.
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
-        self.refuse_touched_sources(&spec.inputs).await?;
+        let mut hashes = BTreeMap::new();
+        self.refuse_touched_sources(&spec.inputs, &mut hashes).await?;
+        let status = self.submit_unchecked(command, spec).await?;
+        // An upload may have come in between. The job exists now, so an outage is no reason to give it up.
+        if let Err(twice @ Error::Local(_)) =
+            self.refuse_touched_sources(&spec.inputs, &mut hashes).await
+        {
+            let job = status.job;
+            _ = self.cancel(job).await;
+            return Err(Error::Local(format!("{twice}, and use no output of job {job}")));
+        }
+        Ok(status)
+    }
+
+    async fn submit_unchecked(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
         let (spec, attached) = detach_options(spec)?;
         self.hold(&spec.program.on_demand);
         // The output cannot be fetched without its options, so they need as many copies.

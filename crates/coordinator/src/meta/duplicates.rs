@@ -365,6 +365,14 @@ mod tests {
         assert!(are_one(&file, &link), "a link is counted beside its file");
     }
 
+    /// This is expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "a copy is refused"]
+    fn an_upload_of_an_earlier_release_and_an_equal_copy_are_two() {
+        let (file, copy) = (upload("file", None), adopted("a", "/in/copy", 7));
+        assert!(!are_one(&file, &copy), "a copy is refused");
+    }
+
     #[test]
     fn empty_files_that_an_earlier_release_listed_are_two_although_their_times_are_equal() {
         let empty = |path| DataFile { bytes: 0, ids: [].into(), ..adopted("a", path, 0) };
