@@ -40,7 +40,8 @@ fn a_touched_source_without_a_time_of_birth_is_not_counted_beside_its_upload() {
         "{CLUSTER}
         sluice data put uploaded remote/text >&2; touch -d 2001-01-01 text
         sluice run wordcount data:uploaded remote/text 2>&1 || true
-        sed -i s/1/0/ text; sluice run wordcount -o out data:uploaded remote/text >&2"
+        sed -i s/1/0/ text; touch -d 2002-01-01 text
+        sluice run wordcount -o out data:uploaded remote/text >&2"
     );
     let Some(said) = with_remote_text("THAWED=1", &script) else { return };
     assert!(said.contains("may be given twice"), "{said}");
@@ -59,6 +60,26 @@ fn a_write_through_a_mapping_fails_the_job_that_reads_the_file() {
             "{folder} {options}: {said}"
         );
     }
+}
+
+#[test]
+fn a_write_through_a_mapping_fails_the_job_on_an_overlay_in_memory_too() {
+    if !has_tool("unshare --map-root-user --mount true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("mapped_write.py", include_str!("mapped_write.py"));
+    let script = format!(
+        "mkdir lower layer merged; mount -t tmpfs none layer; mkdir layer/upper layer/work
+        mount -t overlay none -o lowerdir=lower,upperdir=layer/upper,workdir=layer/work merged ||
+            {{ echo no overlay; exit; }}
+        {}
+        python3 mapped_write.py merged",
+        CLUSTER.replace("--threads", "--allow-stream --threads")
+    );
+    sandbox.write("script", script);
+    let said = sandbox.shell("unshare --map-root-user --mount sh -e script");
+    assert!(["changed", "not the same", "no overlay"].iter().any(|it| said.contains(it)), "{said}");
 }
 
 /// Each version of the file has one word.
@@ -107,4 +128,40 @@ fn a_linked_mount_that_returns_during_a_listing_is_listed() {
     let settings = "ON_OPEN='[ -e point/late ] || (sleep 0.5; mount --bind disk point)'";
     let Some(said) = with_remote_text(settings, &script) else { return };
     assert!(said.contains("more/late"), "{said}");
+}
+
+/// The disk goes when the one worker opens a file beside the link, and comes back at one in the bare mount point.
+#[test]
+fn a_linked_mount_that_goes_and_returns_during_a_listing_is_listed() {
+    let script = format!(
+        r#"mkdir reads point disk; ln -s ../point reads/more; echo word >disk/late; echo other >disk/text
+        ln -s $PWD/remote/text point; ln -s $PWD/remote/text reads
+        mount --bind disk point
+        {CLUSTER}
+        kill -9 $(grep -o '"pid": [0-9]*' inner/sluice-cluster.json | tail -n 1 | cut -d ' ' -f 2)
+        sluice data adopt reads $PWD/reads --allow-absent >&2; test -e gone; sluice data ls reads"#
+    );
+    let settings = "ON_OPEN='if mkdir gone 2>/dev/null; then umount point
+        elif [ ! -e point/late ]; then mount --bind disk point; fi'";
+    let Some(said) = with_remote_text(settings, &script) else { return };
+    assert!(said.contains("more/late"), "{said}");
+}
+
+/// The client opens the remote file to list it, and again to tell it from the upload in the second data set.
+#[test]
+fn an_upload_that_comes_just_before_a_submission_is_not_counted_beside_its_touched_source() {
+    let script = format!(
+        "{CLUSTER}
+        echo word >source; touch -r source listed; echo filler >filler
+        sluice data put first filler >&2; sluice data put second remote/text >&2
+        sed -i s/1/0/ text; touch -d 2002-01-01 text
+        echo 'mkdir opened 2>/dev/null && exit; rm hook; touch -d 2001-01-01 source
+            sluice data add first source --cluster inner >&2; touch -r listed source' >hook
+        sluice run wordcount -o out source remote/text data:first data:second 2>&1 || true
+        test ! -e out; sluice jobs"
+    );
+    let settings = "THAWED=1 ON_OPEN='[ ! -e hook ] || sh hook'";
+    let Some(said) = with_remote_text(settings, &script) else { return };
+    assert!(said.contains("given twice") && said.contains("no output of job 1"), "{said}");
+    assert!(said.contains("cancelled"), "{said}");
 }
