@@ -23,4 +23,5 @@ that copy which is skipped now counts as bad input. This was not timed.
 **Left.** Nothing that is known.
 
 An independent attempt to break this gave the workers equal copies of BAM files with spliced, clipped and unmapped reads, under a `.bai` and a `.csi`, with four sets of regions and
-two sizes of split. None was refused, and all gave one machine's output.
+two sizes of split. None was refused, and all gave one machine's output. After the second fix, another gave three workers a copy that took 130 s to read once. The first split needed
+almost four minutes and was not given up, and the job committed one machine's output.

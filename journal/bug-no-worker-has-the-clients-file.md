@@ -28,5 +28,7 @@ machine that submitted the job. So an old client's job on copies, or one that wa
 
 **Left.** `a_job_of_equal_copies_commits_without_its_client` is expected to fail, since only the client can tell that job from one whose copies differ from the client's.
 
+In an independent check, a real client of version 4 counted two files that the workers saw too, and its job committed without a hash.
+
 An independent attempt to break this used 600 files, and a client that was killed and started again, one that was paused, the Python client, and another analyst's. It found only that
 [a wait on another machine failed the job](bug-wait-elsewhere-fails-the-job.md).
