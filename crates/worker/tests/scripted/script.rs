@@ -207,6 +207,8 @@ impl Call {
                     Some(order) = to_send.recv() => order,
                     up = ups.recv() => match up {
                         Ok(ToLeader::Heartbeat { .. }) => FromLeader::Heartbeat,
+                        // These tell only of how busy the machine's disk is.
+                        Ok(ToLeader::SlowSync(_) | ToLeader::Syncing(_)) => continue,
                         Ok(report) => { _ = heard.send(report); continue }
                         Err(_) => return,
                     },
