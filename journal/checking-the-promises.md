@@ -285,9 +285,29 @@ These held. Each is one way in, and no proof.
 Three of the four cases that broke a promise on ba68945f were run again, and held. The fourth, a revocation that the only worker had missed, is partly a known issue and was not run.
 Access rights, HTTP, hostile requests, upgrades and Spark were not probed again.
 
+### Rights, HTTP, tokens and upgrades on 3d6aa534
+
+A second independent check took up what that one had left, but for Spark, on a machine with a load of 100 to 300. **Two cases broke a promise,** and both are fixed.
+
+| promise | case |
+|---|---|
+| X9 | [A follower whose disk stalled](bug-stalled-follower-serves-a-revoked-credential.md) went on serving a revoked credential over HTTP. |
+| O3 | [SIGUSR1, SIGXFSZ and their like](bug-other-signals-leave-the-hidden-folder.md) left the hidden folder behind. |
+
+These held. Each is one way in, and no proof. No hand-made request of the control protocol was sent, and X2, X12 and X13 were not probed.
+
+| promises | case |
+|---|---|
+| E4, X4, X5, X7, X14 | The routes of the API on each of three schedulers, before and after a change of leader, as the owner, a stranger, a monitor, a worker and nobody. Malformed queries, a cancellation from another site, an unsharing during a long poll, and no quorum. |
+| X3 to X6, X8, X10 | An analyst tried links, `..`, `/proc/self/root` and a folder with a similar name, in jobs and adoptions, and swapped an adopted folder for a link. She tried 25 commands on another's data and on the cluster, and 16 again after a share. Her `stream` program looked for files and credentials. |
+| E5, L13, X11 | Extreme options, a full queue and huge adoptions. 3,717 connections sent garbage to all nine ports, beside 8,000 HTTP requests. Another analyst's jobs were right, and no node took over 40 MB. |
+| J2, J3, J7, D11 | Two users raced with one token, and two inputs with another, while the leader was killed. All schedulers were paused under 134 submissions, of which 42 ended with the status 4. Their repeats left exactly 134 jobs. |
+| V1, V2 | The disks and the backup of e0185c3 gave back uploads, adoptions, shares, the audit log and 13 outputs. From the backup, the repeats of two uploads that had been edited were refused, which is a known issue. A folder of an unknown format was refused and left unchanged, and nodes of e0185c3 could not join. |
+| T1, T2, L9 | One new way into each of 14 bugs of slow disks and links, which their pages describe. Every transfer ended, and the meter's peak never passed the slots. |
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
-were not checked again from outside. Among them are misread input, hand-made and oversized requests, revocations, the audit log, HTTP
+were not checked again from outside but for the probes above. Among them are misread input, hand-made and oversized requests, revocations, the audit log, HTTP
 and Spark. One rule has become more lenient: since a restart of *most* schedulers now sets blobs aside, the check gives `admin purge`
 after that too, before it demands that no blob is left.

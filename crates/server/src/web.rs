@@ -13,6 +13,8 @@ use tokio::time::timeout;
 /// A leader that takes longer than this, beyond what the request allows it, is paused or cut off.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(1);
+
 pub struct Web {
     pub scheduler: Handle,
     pub security: Security,
@@ -27,7 +29,8 @@ impl Backend for Web {
         };
         let allowed =
             if let Request::Status { timeout, .. } = request { timeout } else { Duration::ZERO };
-        let relayed = timeout(TIMEOUT + allowed, self.relay(&leader, caller, request)).await;
+        let relayed =
+            timeout(TIMEOUT + allowed, relay(&self.security, &leader, caller, request)).await;
         relayed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(|error| {
             let reason = format!("the leader at {leader} does not answer ({error})");
             Err(Refusal::unavailable(reason, Duration::from_secs(1)))
@@ -46,20 +49,31 @@ impl Backend for Web {
     }
 }
 
-impl Web {
-    async fn relay(
-        &self,
-        leader: &str,
-        caller: &Identity,
-        request: Request,
-    ) -> io::Result<Result<Reply, Refusal>> {
-        let stream = self.security.connect(leader, Role::Scheduler).await?;
-        let (mut receiver, mut sender) =
-            framed::<FromLeader, Opening>(stream, MAX_FRAME_BYTES).await?;
-        sender.send(&Opening::Relay(caller.name.clone(), caller.role, Box::new(request))).await?;
-        match receiver.recv().await? {
-            FromLeader::Reply(_, reply) => Ok(reply),
-            _ => Err(io::Error::other("it sent no reply")),
+/// The leader is told a caller's name and not her credential, so only this scheduler can refuse one
+/// that is revoked. Its own log does not say which are while its disk stalls, so it asks.
+pub async fn ask_for_revocations(scheduler: Handle, security: Security) {
+    let own = Identity { role: Role::Operator, name: "scheduler".into() };
+    loop {
+        tokio::time::sleep(REVOCATIONS_INTERVAL).await;
+        let Some(leader) = scheduler.other_leader() else { continue };
+        let answer = timeout(TIMEOUT, relay(&security, &leader, &own, Request::Revoked)).await;
+        if let Ok(Ok(Ok(Reply::Revoked(serials)))) = answer {
+            security.revoke(serials);
         }
+    }
+}
+
+async fn relay(
+    security: &Security,
+    leader: &str,
+    caller: &Identity,
+    request: Request,
+) -> io::Result<Result<Reply, Refusal>> {
+    let stream = security.connect(leader, Role::Scheduler).await?;
+    let (mut receiver, mut sender) = framed::<FromLeader, Opening>(stream, MAX_FRAME_BYTES).await?;
+    sender.send(&Opening::Relay(caller.name.clone(), caller.role, Box::new(request))).await?;
+    match receiver.recv().await? {
+        FromLeader::Reply(_, reply) => Ok(reply),
+        _ => Err(io::Error::other("it sent no reply")),
     }
 }

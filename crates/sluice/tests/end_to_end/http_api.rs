@@ -46,6 +46,47 @@ fn cluster(sandbox: &Sandbox) -> [usize; 3] {
     [leader, (leader + 1) % 3, (leader + 2) % 3]
 }
 
+/// Holds a sync for as long as the link `STALLED` names a part of its file's path.
+const STALLING_DISK: &str = r#"
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void stall(int fd) {
+    char link[40], path[4096] = "", part[99] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, 4095) < 0) return;
+    while (readlink(STALLED, part, 98) > 0 && strstr(path, part)) usleep(50000);
+}
+int fsync(int fd) { stall(fd); return syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { stall(fd); return syscall(SYS_fdatasync, fd); }
+"#;
+
+#[test]
+fn a_follower_whose_disk_stalls_passes_nothing_on_for_a_revoked_credential() {
+    let sandbox = Sandbox::new();
+    sandbox.write("stall.c", STALLING_DISK);
+    sandbox.shell(
+        r#"cc -shared -fPIC -DSTALLED="\"$PWD/stalled\"" -o stall.so stall.c
+        export LD_PRELOAD=$PWD/stall.so
+        sluice cluster up --dir cluster --schedulers 3 --workers 2 --threads 1"#,
+    );
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.shell("cp cluster/credentials/client-eve.pem stolen.pem");
+    let follower = sandbox.nodes().schedulers.iter().position(|it| !it.leads).unwrap();
+    let call = "GET /api/v1/jobs";
+    json(&sandbox, follower, "../../stolen", call);
+
+    sandbox.shell(&format!("ln -s /scheduler-{}/ stalled", follower + 1));
+    for slots in 1..=3 {
+        sandbox.ok(&format!("--cluster cluster admin slots {slots}"));
+    }
+    sandbox.ok("--cluster cluster credentials revoke cluster/credentials client-eve");
+    until("it refuses her", || curl(&sandbox, follower, "../../stolen", call).0 == 0);
+    json(&sandbox, follower, "operator", call);
+    sandbox.shell("rm stalled");
+}
+
 #[test]
 fn only_health_is_open_and_each_caller_has_the_rights_of_its_credential() {
     let sandbox = Sandbox::new();
