@@ -31,5 +31,9 @@ under names that a worker uses. The next worker started, and deleted or replaced
 Any mark that outlasts the emptying, such as an extended attribute, has the same flaw.
 
 **The same attempt unmounted a disk over an old folder of blobs,** such as a worker leaves that was once started before its disk was mounted. Nothing was missing there, so the worker never looked at the device. It confirmed
-an upload in the mount point, and its other blobs still counted. It now looks before each new blob and each second, which costs a `stat`. A disk that comes back as another device is known by the inode of its lock; no test covers that.
+an upload in the mount point, and its other blobs still counted. It now looks before each new blob and each second, which costs a `stat`. A disk that comes back as another device is known by its lock.
 The test is `a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_beneath_it`.
+
+**A second attempt** used loop devices with ext4. A disk that came back as another device was taken again, and its copies counted again. A worker on an overlay, on btrfs or on a subvolume of it took copies as usual.
+But another disk with a worker's folder was taken for this one's, and confirmed an upload, since the locks of new disks get one inode number. The lock's time of birth is now compared too. The tests are
+`a_worker_takes_no_other_workers_disk_for_its_own` and `a_disk_that_comes_back_as_another_device_is_known_by_its_lock`. A file system without times of birth still has only the number.

@@ -5,6 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// The cluster's id is kept in a file's name, which cannot be half written.
 const CLUSTER_PREFIX: &str = "cluster-";
@@ -41,8 +42,13 @@ pub(crate) struct Folder {
     lock: File,
     /// The file system that it was on when it was claimed.
     device: u64,
-    /// The inode of the lock, by which a disk is known that comes back as another device.
-    inode: u64,
+    /// A disk that comes back as another device is known by its lock.
+    lock_id: (u64, Option<SystemTime>),
+}
+
+/// The number alone would not do, since the first files of new disks all get the same.
+fn id_of(file: fs::Metadata) -> (u64, Option<SystemTime>) {
+    (file.ino(), file.created().ok())
 }
 
 impl Folder {
@@ -63,8 +69,8 @@ impl Folder {
             TryLockError::Error(error) => error,
         })?;
         let (blobs, scratch) = (path.join("blobs"), path.join("scratch"));
-        let (device, inode) = (path.metadata()?.dev(), lock.metadata()?.ino());
-        let folder = Folder { path, blobs, scratch, lock, device, inode };
+        let (device, lock_id) = (path.metadata()?.dev(), id_of(lock.metadata()?));
+        let folder = Folder { path, blobs, scratch, lock, device, lock_id };
         folder.lay_out().map(|()| folder)
     }
 
@@ -82,7 +88,7 @@ impl Folder {
     /// would be hidden when the disk came back.
     pub fn check_disk(&self) -> io::Result<()> {
         if self.path.metadata().is_ok_and(|it| it.dev() != self.device)
-            && !self.path.join("lock").metadata().is_ok_and(|it| it.ino() == self.inode)
+            && !self.path.join("lock").metadata().is_ok_and(|it| id_of(it) == self.lock_id)
         {
             return Err(io::Error::other(
                 "its disk is gone; mount it again, or restart the worker",
@@ -261,6 +267,17 @@ mod tests {
         fs::write(path.path().join("scratch/ada"), "hers").unwrap();
         let refusal = Folder::claim(path.path()).err().expect("it is taken over").to_string();
         assert!(refusal.contains("scratch/ada"), "{refusal}");
+    }
+
+    #[test]
+    fn a_disk_that_comes_back_as_another_device_is_known_by_its_lock() {
+        let path = tempfile::tempdir().unwrap();
+        let mut folder = Folder::claim(path.path()).unwrap();
+        folder.device ^= 1;
+        folder.check_disk().unwrap();
+        fs::rename(path.path().join("lock"), path.path().join("old")).unwrap();
+        fs::write(path.path().join("lock"), "").unwrap();
+        assert!(folder.check_disk().is_err());
     }
 
     #[test]

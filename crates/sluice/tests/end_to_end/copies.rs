@@ -242,6 +242,34 @@ fn a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_beneath_it()
 }
 
 #[test]
+fn a_worker_takes_no_other_workers_disk_for_its_own() {
+    use sluice_protocol::BlobId;
+    use sluice_store::{BlobWriter, Store};
+    use std::os::unix::fs::MetadataExt;
+    if !crate::full_schedulers::may_mount() {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    // On new file systems, the two locks get one number.
+    sandbox.shell("mkdir other && mount -t tmpfs tmpfs other");
+    drop(Store::open(&sandbox.path("other")).unwrap());
+    // Times of birth are as coarse as the kernel's tick.
+    sandbox.shell("sleep 0.05; mkdir worker && mount -t tmpfs tmpfs worker");
+    let store = Store::open(&sandbox.path("worker")).unwrap();
+    let put = |id| BlobWriter::create(&store, BlobId(id), None).and_then(BlobWriter::commit);
+    let [own, other] = ["worker/lock", "other/lock"].map(|it| sandbox.path(it).metadata().unwrap());
+    sandbox.shell("mount --bind other worker");
+    let on_other = put(1);
+    sandbox.shell("umount --lazy worker other");
+    let on_own = put(2);
+    sandbox.shell("umount --lazy worker");
+    // Before Linux 5.18, tmpfs has no time of birth.
+    let can_tell = own.created().is_ok() || own.ino() != other.ino();
+    assert!(on_other.is_err() || !can_tell, "a copy is confirmed on another's disk");
+    on_own.unwrap();
+}
+
+#[test]
 fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
