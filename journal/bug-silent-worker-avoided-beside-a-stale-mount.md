@@ -10,6 +10,9 @@ to wait for something. But it noted a wait for a worker only if all were distrus
 
 **Test.** `a_job_goes_back_to_a_silent_worker_if_the_only_other_has_a_stale_mount` in `sim` allows 60 s. Its jobs take up to 114 s without the fix, and up to 38 s with it. The seed passes too.
 
+**Attacked.** A second reader found no way for the new wait to fail a sound job, since it lapses a second after the worker is taken back. The reader noted, and did not try, that no wait is noted if all
+other workers that may run the job leave. The job then does without the silent one until its time is over.
+
 **Cost.** None.
 
 **Left.** The slow worker still maps its input again, three times at most.

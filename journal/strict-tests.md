@@ -157,7 +157,7 @@ Someone who did not change these has judged them.
 |---|---|
 | `a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen` | As strict, in the view of someone who did not change it. It can no longer pass for want of an interruption, and without the fix it left a confirmed data set with no copies. It loses one block where the old test lost all, which is harder to notice. Its upload now ends by an error, and not by a kill, but the leader takes both over in the same way. It waits for conditions, and needs only that two workers restart within 30 s. |
 | `a_wrong_guess_is_not_taken_for_bad_input_once_the_true_start_is_known` | It is new, runs in virtual time, and fails without its fix. |
-| `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` | It replaces `a_worker_stays_away_while_any_read_of_a_blob_hangs`, which asserted [a harmful rule](bug-hung-read-counts-as-a-copy.md). It keeps the same hang and the same two limits. This line is by its author. |
+| `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` | It replaces `a_worker_stays_away_while_any_read_of_a_blob_hangs`, which asserted [a harmful rule](bug-hung-read-counts-as-a-copy.md). Someone who did not change it finds it as strict. It keeps the same hang and the same two limits, and also asks that the leader is told, that the neighbour stays, and that the copy counts again. |
 
 ## The last changes to the tests of files that are given twice or misreported
 
@@ -168,3 +168,13 @@ Someone who did not change these has judged them.
 | `a_touched_source_is_its_upload_but_an_inode_that_was_used_again_is_not` | Stricter about wrong answers. The assertion that was turned round asked for a file to be counted beside an upload with its inode number, length and hash, which is just what a touched source without a time of birth has. A new one keeps other content from being refused. The price is a refusal if an equal file takes over the inode on such a file system. |
 | `a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients` | Stricter. It keeps its scene and its assertion, which must now hold, and also asks for the reason of the failure. The job has a user now, so that `wait` is its owner's and may answer for the file. |
 | `frozen_times.py` | As strict. Without its three new settings it gives the same answers as before. |
+
+## The tests of three fixes that were undone
+
+Someone who did not change these has judged them. Each was as new as its fix, and went with it. None could be as strict about its old bug, so each of those has an expected failure again.
+
+| test | verdict |
+|---|---|
+| `a_restore_gives_back_no_adopted_file_that_an_operator_has_dropped` | Rightly removed. Its promise is asserted by `known-issues/dropped-adopted-file-returns-with-a-restore`. Its successor, `a_restore_leaves_out_no_file_that_was_dropped_and_adopted_again`, compares a job's whole output. |
+| `a_job_is_found_by_its_token_after_its_client_was_upgraded` | It asked for the answer of an older revision, which may be wrong, and is now expected to fail. It covers the removed expected failure for added options, whose repeat had another revision too. `a_token_does_not_get_the_answer_of_another_revision` guards the refusal. |
+| `a_worker_that_is_killed_as_its_marks_are_removed_starts_again` | Its second half is unchanged in `a_worker_whose_marks_are_removed_while_it_runs_can_restart`. The removal of its first half is now made by `known-issues/worker-killed-as-its-folder-is-emptied`, which asks for the same joining. |
