@@ -207,8 +207,8 @@ impl Call {
                     Some(order) = to_send.recv() => order,
                     up = ups.recv() => match up {
                         Ok(ToLeader::Heartbeat { .. }) => FromLeader::Heartbeat,
-                        // These tell only of how busy the machine's disk is.
-                        Ok(ToLeader::SlowSync(_) | ToLeader::Syncing(_)) => continue,
+                        // These tell only that a sync or a listing is slow, as on a busy machine.
+                        Ok(ToLeader::SlowSync(_) | ToLeader::Syncing(_) | ToLeader::Hashed(..)) => continue,
                         Ok(report) => { _ = heard.send(report); continue }
                         Err(_) => return,
                     },
