@@ -15,4 +15,6 @@ the walk itself may have set off an automount. After three repeats it reports th
 on which mount it read each folder, and walks again if one is on another by the end (`covered_since`). That holds for folders that no link leads to as well, and costs one more `open` for each folder. The test is
 `a_linked_mount_that_goes_and_returns_during_a_listing_is_listed`.
 
+An independent attempt to break the second fix adopted 33,000 folders in 3 s, with another file system and a bind mount among them, and a folder on an overlay. Neither was doubted. Automounts and Btrfs were not run.
+
 **Left.** Before Linux 5.8 a mount is known only by its device, so that second check does not see a bind mount from the same file system.

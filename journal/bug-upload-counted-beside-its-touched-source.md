@@ -30,6 +30,12 @@ same length and adopted with `--trust-copies`. For each job, a client hashes eve
 **A third fix.** An independent attempt to break this added the upload to its data set between the client's check and the submission. The job counted the file twice, with status 0. The client now checks again once the job
 is accepted. If it finds such a file then, it cancels the job, and fails with an error that names it. That costs one more request for each data set of a job that has paths too, and no file is hashed twice. The test is
 `an_upload_that_comes_just_before_a_submission_is_not_counted_beside_its_touched_source`. A client that dies just then, or finds no leader for its whole `--timeout`, does not make the second check, and the job goes on.
+`an_upload_is_not_counted_beside_its_touched_source_although_the_client_dies` shows that, and is expected to fail.
+
+An independent attempt to break the third fix found its other side. The second check sees a data set as it is, and the job as it was when accepted. So an upload that comes in between the two makes the client
+cancel a sound job and exit with 1. `an_upload_that_comes_just_after_a_submission_does_not_cancel_it` is expected to fail. A job that a repeat with its token has found is open to the same race. Without such an edit the
+repeat found its job and left it alone. The fix stays, since the old bug was a wrong answer. To mend both, the leader would have to refuse a submission whose data sets have changed since the client's check, which needs
+a new message and was not built.
 
 **Left.** Version 4 kept nothing of an upload but its name, length and hash. Its catalog after `ln a b; data put d a b` is therefore the same as after `cp a b; data put d a b`, and the
 sources may be long gone. Any rule gives both one answer, and the second is a sound data set that must still be counted after the upgrade.

@@ -17,6 +17,8 @@ An independent attempt to break this found that a cluster still mixed versions o
 first sight if its layer cannot be synced. That costs each worker one more read of it. The test is `a_write_through_a_mapping_fails_the_job_on_an_overlay_in_memory_too`. An overlay on a disk failed the job, as it should.
 The leases did no harm in 206 local jobs on a file that another program opened for writing 106,000 times: no job died, and no `open` was refused.
 
+Another attempt looked for harm to ordinary containers. On an overlay on ext4, three workers read 40.4 MB in all for a file of 40 MB in either layer, as they did without an overlay.
+
 **Left.** A cluster still believes the `ctime` on a network file system, and on any other that is not a known local one. The same check was built for all file systems, and run on FUSE. It failed the job that had mixed versions, as it should.
 But eight workers read 371 MB for a file of 40 MB, where they had read 41 MB, since each needs the whole file. So 400 would read it 401 times, and outside the slots. That was taken out again.
 To have the workers repeat only their own reads would take another round before each commit, which was not built. `a_cluster_counts_one_version_of_a_file_on_a_network_file_system` is expected to fail.

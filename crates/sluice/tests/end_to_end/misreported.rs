@@ -165,3 +165,46 @@ fn an_upload_that_comes_just_before_a_submission_is_not_counted_beside_its_touch
     assert!(said.contains("given twice") && said.contains("no output of job 1"), "{said}");
     assert!(said.contains("cancelled"), "{said}");
 }
+
+/// The same scene, but the source is remote too. It is uploaded with this `content` just before the submission.
+/// `later` runs when it is next opened, which is after the job's acceptance, and holds up the client's second check.
+fn during_the_second_check(content: &str, later: &str, end: &str) -> Option<String> {
+    let script = format!(
+        r#"mkdir near; echo word >source; cp -p source listed; echo filler >filler
+        cat >scene <<'END'
+        {CLUSTER}
+        sluice data put first filler >&2; sluice data put second remote/text >&2
+        sed s/f/m/ filler >other; sluice data put third other >&2
+        sed -i s/1/0/ text; touch -d 2002-01-01 text
+        echo 'mkdir opened 2>/dev/null && exit; rm hook; echo {content} >source; touch -d 2001-01-01 source
+            sluice data add first near/source --cluster inner >&2; cp -p listed source; touch armed' >hook
+        inputs='near/source remote/text data:first data:second data:third'
+        sh -c "echo \$\$ >client; exec sluice run wordcount $inputs" 2>&1 || true
+        test -e fired
+        {end}
+END
+        ON_OPEN='[ ! -e armed ] || (mv armed fired; {later})' python3 frozen_times.py source near 'sh -e scene'"#
+    );
+    with_remote_text("THAWED=1 ON_OPEN='[ ! -e hook ] || sh hook'", &script)
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the source is counted twice"]
+fn an_upload_is_not_counted_beside_its_touched_source_although_the_client_dies() {
+    let end = "if sluice wait 1 -o out >&2; then cat out/part-*; fi";
+    let said = during_the_second_check("word", "kill -9 $(cat client)", end);
+    let said = said.expect("without FUSE, take it that the source is counted twice");
+    assert!(!said.contains("word\t2"), "the source is counted twice");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a sound job is given up"]
+fn an_upload_that_comes_just_after_a_submission_does_not_cancel_it() {
+    let later = "sluice data add third remote/text --cluster inner >&2";
+    let said = during_the_second_check("else", later, "");
+    let said = said.expect("without FUSE, take it that a sound job is given up");
+    assert!(!said.contains("of data:first"), "{said}");
+    assert!(!said.contains("no output of job 1"), "a sound job is given up");
+}

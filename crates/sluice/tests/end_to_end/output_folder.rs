@@ -468,3 +468,32 @@ if subprocess.run("unshare -Ur true", shell=True).returncode == 0:
     sandbox.write("acl.py", script);
     sandbox.shell("python3 acl.py");
 }
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the output is open to another user"]
+fn a_folder_that_is_replaced_in_a_container_takes_no_user_from_the_folder_above() {
+    let sandbox = Sandbox::new();
+    let script = r#"
+import os, struct, subprocess
+def acl(user):
+    entries = [(1, 7, -1), (2, 5, user), (4, 0, -1), (16, 5, -1), (32, 0, -1)]
+    return b"\2\0\0\0" + b"".join(struct.pack("<HHi", *it) for it in entries)
+access = "system.posix_acl_access"
+try:
+    os.mkdir("team")
+    os.setxattr("team", "system.posix_acl_default", acl(4005))
+    os.mkdir("team/out")
+    os.setxattr("team/out", access, acl(4006))
+    subprocess.run("unshare -Ur true", shell=True, check=True)
+except (OSError, subprocess.CalledProcessError):
+    print("without access lists or containers, take it that it is open")
+    exit()
+subprocess.run("echo word >text; unshare -Ur sluice run wordcount text -o team/out >&2", shell=True, check=True)
+if os.getxattr("team/out", access) == acl(4005):
+    print("it is open to 4005")
+"#;
+    sandbox.write("acl.py", script);
+    let said = sandbox.shell("python3 acl.py");
+    assert!(said.is_empty(), "the output is open to another user: {said}");
+}
