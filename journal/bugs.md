@@ -8,6 +8,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A CRAM slice without any checksum took any reference](bug-cram-without-any-checksum.md)
 - [A `bgzip` that was killed before its first block left a file that passed](bug-bgzip-killed-before-its-first-block.md)
 - [A `stream` reducer that hung was said to make progress](bug-watching-counts-as-progress.md)
+- [A `touch` of an adopted file failed its job](bug-touched-adopted-file-fails-its-job.md)
 - [A backup of an empty cluster replaced the real one](bug-backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](bug-backup-to-a-pipe-is-not-a-backup.md)
 - [A base kept the counts of a changed copy](bug-base-forgets-a-changed-copy.md)
@@ -20,7 +21,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A command was refused for what its own first try had done](bug-lost-answer-then-refused.md)
 - [A copy that could not be read once was never compared](bug-unread-copy-is-never-compared.md)
 - [A copy that could not be read was counted for ever](bug-unreadable-copy-counts-as-good.md)
+- [A copy that is rewritten while its worker restarts becomes the file](bug-copy-rewritten-while-its-worker-restarts.md)
 - [A copy that was rewritten during a first night became the file](bug-first-night-counts-a-rewritten-copy.md)
+- [A copy whose reading hung was still counted](bug-hung-read-counts-as-a-copy.md)
 - [A crawling copy kept the port that its replacement needed](bug-job-waits-for-a-crawling-disk.md)
 - [A crawling port emptied its queue after the margin](bug-crawling-port-outlasts-the-margin.md)
 - [A cut that leaves a valid file: no fix is possible](bug-cuts-that-leave-a-valid-file.md)
@@ -33,6 +36,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A download waited 120 s for each transfer that it had asked of a dead disk](bug-download-waits-for-a-dead-disk.md)
 - [A drain relied on an adopted copy that had rotted](bug-drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](bug-drain-relies-on-rotten-blobs.md)
+- [A drained worker that still runs stands in for its replacement](bug-drained-worker-stands-in-for-its-replacement.md)
 - [A false hash poisoned another user's base](bug-false-hash-poisons-anothers-base.md)
 - [A file from a killed bgzip was taken for whole](bug-killed-bgzip-is-taken-whole.md)
 - [A file that all workers had in place of the client's was counted](bug-no-worker-has-the-clients-file.md)
@@ -42,19 +46,24 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A file that was moved or restored after its adoption was counted twice](bug-moved-file-counted-twice.md)
 - [A file that was rewritten under a job gave a mixture](bug-shared-file-rewritten-under-a-job.md)
 - [A file was read with the header of a namesake](bug-header-of-a-namesake.md)
+- [A file whose length was given too small was cut short](bug-length-given-too-small.md)
 - [A file's name forged lines of the log](bug-forged-lines-in-log-and-listing.md)
 - [A first night committed before its copies were compared](bug-first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](bug-flood-erases-own-read-from-audit.md)
 - [A folder's name could forge a line of `data ls`](bug-forged-line-in-the-list-of-data-sets.md)
+- [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
+- [A job did without a slow worker, though the only other had a stale mount](bug-silent-worker-avoided-beside-a-stale-mount.md)
 - [A job did without the only worker that could read its input](bug-only-reader-avoided.md)
 - [A job lost a small reference when its workers restarted](bug-small-reference-lost-in-a-restart.md)
+- [A job mixed two versions of a file that was written through a mapping](bug-write-through-a-mapping-under-a-job.md)
 - [A job moved to the side that lacked its mount](bug-job-moves-to-the-side-without-the-mount.md)
 - [A job that was run again deleted its committed parts](bug-rollback-deletes-committed-parts.md)
 - [A job waited for ever if no worker reached all the others](bug-partial-partition-waits-for-ever.md)
 - [A job waited for its base's last holder, which hung](bug-base-with-one-hung-holder.md)
+- [A job was refused when an upgraded client repeated it](bug-upgraded-client-cannot-repeat-a-job.md)
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
 - [A job without room for a second copy never ended](bug-no-room-for-the-second-copy.md)
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)
@@ -62,6 +71,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A large piece of an index hung a delivery](bug-large-index-piece-hangs-delivery.md)
 - [A late deletion on S3 hit the next delivery's object](bug-s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](bug-late-mount-fails-a-new-job.md)
+- [A lazy adoption often left no note, so `--overwrite` still replaced its files](bug-lazy-adoption-leaves-no-note.md)
 - [A leader that could accept no connection led on](bug-leader-that-accepts-no-connection.md)
 - [A leader that no worker could reach led for ever](bug-leader-cut-from-workers.md)
 - [A leader whose clock said 1970 refused everyone](bug-leader-clock-1970-stops-cluster.md)
@@ -85,6 +95,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A plan could invent workers](bug-plan-invents-workers.md)
 - [A quotation mark in a sample sheet swallowed the next line](bug-quotation-mark-swallows-a-line.md)
 - [A reduce that hung was waited for, though others could have done it](bug-hung-reduce-is-waited-for.md)
+- [A reference whose uploaded copies were lost was never sent again](bug-reference-whose-copies-are-lost-is-not-sent-again.md)
 - [A refused first night left its data set](bug-first-night-leaves-its-data-set.md)
 - [A removed output left its options after a restart](bug-removed-options-stay-after-a-restart.md)
 - [A repeated read group gave reads to another sample](bug-cram-repeated-read-group.md)
@@ -111,6 +122,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A shared path outside one worker's roots failed the job](bug-shared-path-outside-one-workers-roots.md)
 - [A sheet's line for a missing read group was dropped](bug-sheet-line-for-a-missing-group.md)
 - [A sheet's path missed a data set's file](bug-sheet-path-misses-data-set-file.md)
+- [A shipped script that quoted a lack of room failed its job](bug-shipped-script-quotes-a-lack-of-room.md)
+- [A short outage of S3 ended a command](bug-short-s3-outage-fails-a-delivery.md)
 - [A silent sender idles its slot](bug-silent-sender-idles-its-slot.md)
 - [A site that was not shifted left was called 0/0](bug-unshifted-site-is-called-reference.md)
 - [A skipped transfer read its bytes twice](bug-skipped-transfer-reads-twice.md)
@@ -127,6 +140,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stream program was refused a process unseen](bug-stream-program-refused-a-process-unseen.md)
 - [A stream program's memory had no limit](bug-stream-memory-has-no-limit.md)
 - [A survivor that had lagged deleted confirmed blobs](bug-lagging-survivor-sweeps-confirmed-blobs.md)
+- [A table's lines for a sex that no sample had were dropped](bug-table-spells-a-sex-otherwise.md)
 - [A task that had never been measured was said to make progress](bug-late-tick-reports-progress.md)
 - [A test of resuming failed by chance](bug-test-of-resuming-fails-by-chance.md)
 - [A token ignored `--reuse none`](bug-token-ignores-reuse-none.md)
@@ -150,6 +164,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
 - [An adoption discarded the copies of an uploaded file](bug-adopt-discards-uploaded-copies.md)
 - [An adoption left out a worker that was only draining](bug-adoption-skips-a-draining-worker.md)
+- [An adoption missed a linked disk that was mounted during its walk](bug-linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)
 - [An empty cluster overwrote the real logs](bug-empty-cluster-overwrites-real-log.md)
 - [An index of a file's first, unplaced reads hid all the others](bug-index-of-leading-unplaced-reads.md)
@@ -157,6 +172,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An index was believed of a file on which it had not been proved](bug-index-of-the-clients-copy.md)
 - [An old disk overruled a restored cluster](bug-old-disk-overrules-restored-cluster.md)
 - [An older copy under a vanished mount was adopted in its place](bug-older-copy-under-a-mount.md)
+- [An output folder lost its private mode and its group](bug-replaced-output-folder-loses-its-mode.md)
 - [An overwrite that was undone deleted another command's output](bug-undone-overwrite-deletes-a-later-output.md)
 - [An upload asked a dead disk for a block's second copy, for ever](bug-upload-waits-for-a-dead-disk.md)
 - [An upload that version 4 had edited is refused when it is repeated](bug-old-upload-is-not-repeated.md)
@@ -177,6 +193,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Eight seconds of 503 from S3 failed a job](bug-short-s3-outage.md)
 - [Empty blocks and long skips took quadratic time](bug-empty-blocks-spin-the-guesser.md)
 - [Emptying the folder of kept runs ended reuse](bug-emptied-kept-folder-ends-reuse.md)
+- [Every stream job hung where another filter refuses fallocate](bug-stream-hangs-where-fallocate-is-refused.md)
 - [Four adoptions blocked all others](bug-four-adoptions-block-all-others.md)
 - [Four of five schedulers waited for ever for the one that was gone](bug-five-schedulers-wait-for-the-one-that-is-gone.md)
 - [HTTP requests were not slowed down](bug-http-requests-are-not-paced.md)
@@ -208,6 +225,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One slow disk stopped jobs and downloads while every slot was idle](bug-slow-disk-stalls-jobs-and-downloads.md)
 - [One submission stopped every scheduler](bug-one-submission-kills-every-scheduler.md)
 - [One unreachable holder blocked all repair](bug-repair-blocked-by-one-unreachable-holder.md)
+- [One worker without `--allow-stream` failed every `stream` job](bug-one-worker-refuses-stream-jobs.md)
 - [One worker without the reference held a job up](bug-reducer-without-the-reference.md)
 - [One worker's unusable copy failed a job, though another had a good one](bug-copy-outside-the-roots-fails-a-job.md)
 - [One wrong clock deleted outputs](bug-one-wrong-clock-deletes-outputs.md)
@@ -230,6 +248,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Small jobs kept repair from starting](bug-repair-starved-by-small-jobs.md)
 - [Some options came to nothing without a word](bug-options-that-come-to-nothing.md)
 - [Some wrong keys for S3 were waited for](bug-wrong-s3-key-waits.md)
+- [Ten analysts can use up the leader's time](bug-ten-analysts-use-up-the-leader.md)
 - [The audit log called a read refused](bug-audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](bug-audit-report-lacks-the-last-refusal.md)
 - [The chunks of an upload to S3 differed in length](bug-s3-chunks-differ-in-length.md)
@@ -241,7 +260,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The repeat of an adopting edit was refused](bug-repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](bug-upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](bug-report-names-no-disk-that-was-gone-round.md)
+- [The signals of batch systems and limits left the hidden folder behind](bug-other-signals-leave-the-hidden-folder.md)
+- [The simulator missed faults that are mixed or that last](bug-simulator-missed-mixed-and-lasting-faults.md)
 - [The tests' S3 server sometimes did not start](bug-tests-s3-server-loses-its-port.md)
+- [The tests' scripted leader took news of a slow sync for an answer](bug-scripted-leader-takes-a-slow-sync-for-an-answer.md)
 - [The threads that render grew with the square of the cores](bug-rendering-threads-grow-with-the-square.md)
 - [The token of a lax adoption confirmed a strict one](bug-token-confirms-a-lax-adoption.md)
 - [The tracer of stream programs gave wrong answers of its own](bug-tracer-gave-wrong-answers.md)
@@ -258,18 +280,21 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Waiting loans wedged the leader](bug-waiting-loans-wedge-the-leader.md)
 - [With both ends paused, a slow link outlasted the margin](bug-both-ends-paused-on-a-slow-link.md)
 - [Without `_SUCCESS`, an edited object passed for Sluice's own](bug-s3-edited-leftover-is-overwritten.md)
+- [Without a cluster, `--overwrite` replaced an adopted output](bug-local-overwrite-replaces-an-adopted-output.md)
 - [Workers could not rejoin after mapping a file of many samples](bug-many-samples-many-splits-lock-workers-out.md)
 - [Workers that were long gone idled a new leader's slots](bug-gone-workers-idle-a-new-leaders-slots.md)
 - [`--overwrite` asked about input before the delivery, and not after it](bug-overwrite-asks-about-input-too-early.md)
 - [`--overwrite` deleted adopted files](bug-overwrite-deletes-adopted-input.md)
 - [`--overwrite` deleted input on S3](bug-overwrite-deletes-s3-input.md)
 - [`--overwrite` deleted input that it reached through a second mount](bug-overwrite-through-bind-mount.md)
+- [`--overwrite` deleted input that it read through an overlay](bug-overwrite-through-an-overlay.md)
 - [`--overwrite` lost what was written after its last check](bug-overwrite-misses-a-late-write.md)
 - [`--overwrite` replaced a delivered file that had been edited](bug-overwrite-replaces-an-edited-file.md)
 - [`--overwrite` replaced input that the leader did not recognize](bug-overwrite-misses-input-under-other-names.md)
 - [`--overwrite` still replaced some earlier outputs that were in use](bug-overwrite-misses-earlier-outputs.md)
 - [`--reuse none` did not retire older bases](bug-reuse-none-does-not-retire-bases.md)
 - [`cluster down` deleted a user's `.pem` files](bug-down-deletes-a-users-pem.md)
+- [`cluster down` deleted a user's files in a node's subfolders](bug-down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](bug-cluster-up-advises-deleting-the-data.md)
 - [`init` overwrote credentials that were in use](bug-init-overwrites-credentials-in-use.md)
 - [`run --help` gave every job the same description](bug-run-help-misdescribes-jobs.md)

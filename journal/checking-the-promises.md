@@ -285,7 +285,7 @@ These held. Each is one way in, and no proof.
 Three of the four cases that broke a promise on ba68945f were run again, and held. The fourth, a revocation that the only worker had missed, is partly a known issue and was not run.
 Access rights, HTTP, hostile requests, upgrades and Spark were not probed again.
 
-### Rights, HTTP, tokens and upgrades on 3d6aa534
+### Rights, HTTP, tokens and upgrades on 0f3fecd5
 
 A second independent check took up what that one had left, but for Spark, on a machine with a load of 100 to 300. **Two cases broke a promise,** and both are fixed.
 
