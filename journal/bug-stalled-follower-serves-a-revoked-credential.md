@@ -16,3 +16,4 @@ requests on, so it cannot keep doing one without the other. No message changes.
 
 **Left.** As [the guarantees](../docs/guarantees.md#security) say, a follower refuses a credential only once it has heard. On sound disks it answered
 for up to 0.14 s after eight revocations. With a stalled disk that can be about a second.
+X9 says "at once", so this is among the README's known issues. No test is expected to fail for it, since a request would have to win a race with the leader's news.

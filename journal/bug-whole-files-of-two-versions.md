@@ -35,4 +35,8 @@ it. With that file on two workers and the client's on the third, 18 failed in th
 all. Where workers have copies of their own, or a mount that numbers inodes differently on each machine, the referee also reads all of the input once, and files that were
 mapped before that was noticed are mapped again. Version 5 has two more messages and one more field.
 
-**Left.** A referee that cannot read some of the files vouches only for the rest. The simulator's runs have no witnesses.
+**Left.** The simulator's runs have no witnesses.
+
+A referee that cannot read some of the files vouches only for the rest, but that leaves none unchecked. The job waits until some referee has agreed with each file, and the client hashes each that no
+worker has as it was listed. An independent check gave each of two workers only one of a job's two files. Both jobs with equal copies gave the right answer, and all three with a copy that differed
+from the client's failed and named it. In one job of each kind, the first worker had the client's very file.
