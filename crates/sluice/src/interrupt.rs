@@ -2,6 +2,7 @@
 //! clean up. So do SIGHUP and the other signals that would end it, but those cancel no job.
 
 use anyhow::Result;
+use std::sync::LazyLock;
 use std::task::Poll;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -51,18 +52,23 @@ fn other_ending_signals() -> impl Iterator<Item = i32> {
     others.into_iter().chain(of_timers).chain(SIGRTMIN()..=SIGRTMAX())
 }
 
-/// Drops `work` at SIGHUP and its like, unless this process was started to ignore that signal, as
-/// by `nohup`, or already handles it, as under a profiler.
-pub async fn until_hangup<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+/// The mask of the signals that were ignored or handled before this module caught any. It is read
+/// once, since a command has two listeners, and neither may take the other's handlers for a stranger's.
+static TAKEN: LazyLock<u64> = LazyLock::new(|| {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     // If that cannot be told, the signals are left as they are.
     let mask = |name| {
         let mask = status.lines().find_map(|line| line.strip_prefix(name));
         mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(u64::MAX)
     };
-    let taken = mask("SigIgn:") | mask("SigCgt:");
+    mask("SigIgn:") | mask("SigCgt:")
+});
+
+/// Drops `work` at SIGHUP and its like, unless this process was started to ignore that signal, as
+/// by `nohup`, or already handles it, as under a profiler.
+pub async fn until_hangup<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut caught: Vec<_> = other_ending_signals()
-        .filter(|number| taken >> (number - 1) & 1 == 0)
+        .filter(|number| *TAKEN >> (number - 1) & 1 == 0)
         .filter_map(|number| Some((number as u8, signal(SignalKind::from_raw(number)).ok()?)))
         .collect();
     let comes = std::future::poll_fn(|context| {

@@ -1104,11 +1104,13 @@ fn a_delivery_waits_out_an_outage_at_any_step_and_can_be_interrupted() {
         assert_eq!(s3(&sandbox, &format!("s3 /{}", whole[1])), "word\t1\n");
     }
 
-    *outage.lock().unwrap() = (Some(("tsv?uploads", busy)), false);
-    let mut run = sandbox.start("run wordcount text -o s3://lab/late");
-    run.until_it_says("waiting for S3");
-    run.signal(Signal::INT);
-    run.ends_with(130);
+    for (signal, status) in [(Signal::INT, 130), (Signal::USR1, 128 + libc::SIGUSR1)] {
+        *outage.lock().unwrap() = (Some(("tsv?uploads", busy.clone())), false);
+        let mut run = sandbox.start(&format!("run wordcount text -o s3://lab/late{status}"));
+        run.until_it_says("waiting for S3");
+        run.signal(signal);
+        run.ends_with(status);
+    }
 
     *outage.lock().unwrap() = (None, false);
     sandbox.set("AWS_SECRET_ACCESS_KEY", "wrong");
