@@ -7,6 +7,7 @@
 //! so a job does well to keep it compact, and to *render* it in [`OutputFormat::write_part`]. The
 //! engine begins that while the job still runs, on the workers' own disks.
 
+use crate::temp_folder::create_folders;
 use crate::{Failure, Job, ReadAt, Result, Selection, disk};
 use rayon::prelude::*;
 use std::fs::{self, File};
@@ -255,7 +256,7 @@ pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> 
     let write = |(rendered, place): (&PathBuf, &Placement)| {
         let path = folder.join(&place.name);
         let write = || {
-            fs::create_dir_all(path.with_file_name(""))?;
+            create_folders(&path.with_file_name(""))?;
             if let Layout::Separate { .. } = layout {
                 return fs::rename(rendered, &path);
             }

@@ -6,6 +6,7 @@
 use crate::{Result, disk};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, chmod, openat, renameat, unlinkat};
 use rustix::io::Errno;
+use sluice_protocol::STAGING_PREFIX;
 use std::ffi::CStr;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -18,7 +19,7 @@ pub struct TempFolder(PathBuf);
 impl TempFolder {
     /// Creates it within `parent`, and `parent` too if need be.
     pub fn create(prefix: &str, parent: &Path) -> Result<TempFolder> {
-        std::fs::create_dir_all(parent).map_err(disk(parent))?;
+        create_folders(parent).map_err(disk(parent))?;
         let folder = tempfile::TempDir::with_prefix_in(prefix, parent).map_err(disk(parent))?;
         Ok(TempFolder(folder.keep()))
     }
@@ -34,6 +35,20 @@ impl Drop for TempFolder {
         // Whoever removes the parent tries again, and can report a failure.
         let _ = remove_tree(&self.0);
     }
+}
+
+/// As [`std::fs::create_dir_all`], but it never makes a command's hidden folder. Tasks go on for a
+/// moment after Ctrl-C has removed that, and nobody would remove it again.
+pub(crate) fn create_folders(path: &Path) -> io::Result<()> {
+    let missing = Vec::from_iter(path.ancestors().take_while(|it| !it.is_dir()));
+    // A relative path has the empty one as its last ancestor, which has no name.
+    for (folder, name) in missing.into_iter().rev().filter_map(|it| Some((it, it.file_name()?))) {
+        if name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes()) {
+            return Err(Errno::NOENT.into());
+        }
+        std::fs::create_dir(folder).or_else(|error| folder.is_dir().then_some(()).ok_or(error))?;
+    }
+    Ok(())
 }
 
 /// Removes whatever is at `path`, however deep it is and whatever its modes. It follows no link.

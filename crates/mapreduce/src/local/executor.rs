@@ -1,5 +1,6 @@
 //! The threads that run one job, and what each may use.
 
+use crate::temp_folder::create_folders;
 use crate::{Failure, Job, Result, Workspace, disk};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{Mutex, OnceLock};
@@ -26,7 +27,7 @@ impl<'a> Executor<'a> {
             ))
         })?;
         let Workspace { folder, memory_bytes, pool: memory } = workspace;
-        std::fs::create_dir_all(folder).map_err(disk(folder))?;
+        create_folders(folder).map_err(disk(folder))?;
         let share = |_| {
             let own = TempDir::new_in(folder).map_err(disk(folder))?;
             let (folder, memory_bytes) = (own.path().into(), memory_bytes / threads);

@@ -152,3 +152,18 @@ fn the_job_decides_about_an_empty_file() {
         run_on(&bench, &[path], |split| Err(Failure::Input(format!("{:?}", split.range))));
     assert_eq!(outcome, Err(Failure::Input("0..0".into())));
 }
+
+#[test]
+fn a_hidden_folder_that_ctrl_c_has_removed_is_not_made_again() {
+    let mut bench = Bench::new(64 << 20);
+    let (files, hidden) = ([input(&bench)], bench.folder.path().join(".sluice-x"));
+    bench.workspace.folder = hidden.join("secret/scratch");
+    let begin = |split: &InputSplit<'_>| Ok(split.range.start);
+    assert!(run_on(&bench, &files, begin).is_err());
+    assert!(TempFolder::create("script-", &bench.workspace.folder).is_err());
+    assert!(!hidden.exists());
+
+    std::fs::create_dir(&hidden).unwrap();
+    run_on(&bench, &files, begin).unwrap();
+    TempFolder::create("script-", &hidden.join("secret/job/shipped")).unwrap();
+}
