@@ -37,3 +37,4 @@ The test is `a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_be
 **A second attempt** used loop devices with ext4. A disk that came back as another device was taken again, and its copies counted again. A worker on an overlay, on btrfs or on a subvolume of it took copies as usual.
 But another disk with a worker's folder was taken for this one's, and confirmed an upload, since the locks of new disks get one inode number. The lock's time of birth is now compared too. The tests are
 `a_worker_takes_no_other_workers_disk_for_its_own` and `a_disk_that_comes_back_as_another_device_is_known_by_its_lock`. A file system without times of birth still has only the number.
+A third attempt unmounted a running worker's disk and mounted its image as another device, on ext4 with and without times of birth. Each time the worker counted its copy again and took a new one.

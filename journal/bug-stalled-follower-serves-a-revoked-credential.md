@@ -17,3 +17,7 @@ requests on, so it cannot keep doing one without the other. No message changes.
 **Left.** As [the guarantees](../docs/guarantees.md#security) say, a follower refuses a credential only once it has heard. On sound disks it answered
 for up to 0.14 s after eight revocations. With a stalled disk that can be about a second.
 X9 says "at once", so this is among the README's known issues. No test is expected to fail for it, since a request would have to win a race with the leader's news.
+
+**Attacked.** An independent check found nothing. In 20 idle seconds, three schedulers added nothing to their logs, their folders or the audit log, and held no more descriptors.
+A credential was revoked while the leader was paused, and the schedulers were then restored from an earlier backup. After each step all three refused that credential, and served an
+operator and an analyst named `scheduler`. Without credentials, three schedulers answered and warned of nothing. By the code, only analysts have an allowance.

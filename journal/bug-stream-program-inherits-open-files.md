@@ -12,3 +12,4 @@
 
 **A second fix.** The call that does this needs Linux 5.11, and Rocky 8 has 4.18. So the descriptors in `/proc/self/fd` are now marked one by one as well, which costs a listing for each command.
 `a_command_gets_no_open_file_on_a_kernel_without_close_range` refuses that call with a seccomp filter. No old kernel was tried.
+An independent check left open a folder, an `O_PATH` descriptor and one above the limit on open files, and had the call refused with three different errors. No program got any of them, while those of 7f6023c8 got all.

@@ -184,4 +184,4 @@ Someone who did not change these has judged them. Each was as new as its fix, an
 | change | verdict |
 |---|---|
 | It passes over [reports of slow syncs](bug-scripted-leader-takes-a-slow-sync-for-an-answer.md). | As strict, in the view of someone who did not change it. No test asked for either report, and neither answers an order. Any other stray report still fails, and the 60 s for an answer are not renewed by them. A worker that called a quick sync slow would no longer fail this suite, but no test was about that. All 34 tests pass. |
-| It passes over a listing's progress. | The same reasons hold, and a listing that hangs still fails after 60 s. This line is by its author. |
+| It passes over a listing's progress. | As strict, in the view of someone else who did not change it. No test asked for that report, and it answers no order. It is sent only when a listing has taken a second, and it does not renew the 60 s. `Listed` and `HashedCopy` still reach the tests. The suite no longer fails a listing that takes between 1 and 60 s, which no test was about. |
