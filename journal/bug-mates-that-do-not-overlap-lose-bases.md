@@ -28,8 +28,7 @@ A spliced read has a record in each window of its intron. On one machine, 295 MB
 
 **Left.** Mates whose names differ are not a pair, as in samtools, and both count. Where both span a position, the one whose half it is
 decides, even if its base there is below `--min-baseq`. That is the documented rule.
-Reads whose names were all replaced by one, such as `*`, are all each other's mates, so one whose own mate is missing still loses bases.
-`known-issues/reads-of-one-name-lose-bases` is expected to fail: of the 200 bases of ten such reads, 155 are counted. No fix was tried.
+[Reads without names](bug-nameless-reads-lose-bases.md) are refused.
 
 An independent check counted 36,000 pairs with long indels, introns, low qualities, and filtered, missing or scattered mates by a program of its own. A cluster gave the same
 table in one stage and two, in waves, with divided partitions, kept pileups, regions and a killed worker. A million pairs at one place, under one name or many, were counted rightly.

@@ -129,7 +129,7 @@ impl<'a> Counter<'a> {
                     }
                     let sample = self.sample_of(read).map_err(bad)?;
                     let positions = position..position + span as u32;
-                    let share = self.share_with_mate(read, (contig, positions), sample)?;
+                    let share = self.share_with_mate(read, (contig, positions), sample, bad)?;
                     if self.order.is_ascending() {
                         self.kernel.builders.advance(Window::of(contig, position))?;
                         self.kernel.add(read, (contig, position), sample, share)?;
@@ -159,11 +159,16 @@ impl<'a> Counter<'a> {
         read: &Read<'_>,
         place: (u32, Range<u32>),
         sample: u32,
+        bad: impl FnOnce(String) -> Failure,
     ) -> Result<Option<Range<u32>>> {
         let options = &self.options.pileup;
         // No entry of a read without `SEQ` reaches any least quality.
         let applies = options.count_mates_once && (read.length > 0 || options.min_baseq == 0);
         let Some(halves) = applies.then(|| read.halves()).flatten() else { return Ok(None) };
+        if read.name == b"*" {
+            let problem = "it has no name to find its mate by; leave out --count-mates-once";
+            return Err(bad(problem.into()));
+        }
         let sample = &self.header.samples.names[sample as usize];
         mates::emit(read, place, &halves, sample, self.kernel.builders.out)?;
         Ok(Some(halves.own))

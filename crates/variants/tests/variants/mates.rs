@@ -196,6 +196,27 @@ fn a_read_gives_up_nothing_that_its_mate_does_not_count() {
     }
 }
 
+/// These two are of different pairs, and the first would give up bases to the second.
+#[test]
+fn a_mate_without_a_name_is_refused() {
+    let bench = bench!();
+    bench.write("ref.fa", format!(">c\n{}\n", "A".repeat(40)));
+    let sam = |flags: [u16; 2]| {
+        let (bases, [one, other]) = ("C".repeat(20), flags);
+        format!(
+            "@SQ\tSN:c\tLN:40\n*\t{one}\tc\t1\t60\t20M\t=\t11\t30\t{bases}\t*\n\
+             *\t{other}\tc\t11\t60\t20M\t=\t3\t-28\t{bases}\t*\n"
+        )
+    };
+    bench.bam("s.bam", &sam([99, 147]));
+    for file in ["draft.sam", "s.bam"] {
+        bench.refuses(ONCE, &[file], &[file, "has no name"]);
+        bench.run("", &[file]).unwrap();
+    }
+    bench.bam("s.bam", &sam([0, 16]));
+    bench.run(ONCE, &["s.bam"]).unwrap();
+}
+
 /// The differences that `docs/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
 /// its second half begins at 4.
 #[test]
