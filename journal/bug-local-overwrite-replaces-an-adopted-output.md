@@ -15,8 +15,8 @@ A note outlasts `data drop`, `data add --replace`, a removal from a machine that
 
 **Left.** There is no note if the adopting user may not write in the folder (`known-issues/overwrite-without-a-cluster-after-a-read-only-adoption`). No fix is possible there: neither she nor a worker,
 which may write only where she could, can change the folder, and a command without a cluster sees nothing else. Nor is there a note if her machine lacks the folder, if her command ends before it has the answer
-and is not repeated, or if the adoption was made through the HTTP API or by an earlier build. A lazy adoption of a relative path leaves none until `run` has seen its job end, and with `submit` or `data adopt --lazy` none at all
-(`known-issues/overwrite-without-a-cluster-after-a-relative-lazy-adoption`). The client does not know the workers' roots, so it would have to wait for their listings. That was not tried.
+and is not repeated, or if the adoption was made through the HTTP API or by an earlier build. A lazy adoption of a relative path leaves none until `run` has seen its job end, and with `submit` or `data adopt --lazy`
+[only if the workers list it in time](bug-relative-lazy-adoption-leaves-no-note.md).
 
 An independent attempt to break the fix found that [a lazy adoption often left no note](bug-lazy-adoption-leaves-no-note.md), which is fixed. A note is neither adopted nor counted as input.
 It also looked into one failure of `overwrite_spares_an_earlier_output_that_is_input_or_adopted`, in which `submit` printed nothing. That did not recur in 240 runs at loads of up to 290. The machine's disk had been full for a minute

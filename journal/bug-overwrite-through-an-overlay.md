@@ -17,5 +17,11 @@ not compared if the file is on another device than its folder.
 **Cost.** A file in a snapshot of the file system has all of these too. So an output cannot be overwritten by a job that
 reads its snapshot.
 
-**Left.** A mount that shows other times than the file's own, or another name, still hides it. `overwrite_knows_its_input_through_a_mount_that_shows_other_times` is expected to fail.
-Such a file looks like a copy, which is sound input. No fix was tried.
+**Through FUSE.** A mount that showed other times than the file's own, or another name, still hid it. So if an input has the length of a file that would be deleted, is on another device, and either of the two is on FUSE,
+their bytes are now compared. The folder is refused if they are equal or cannot be read. `overwrite_knows_its_input_through_a_mount_that_shows_other_times` shows it, and
+`overwrite_tells_an_input_on_fuse_from_an_output_of_the_same_length` shows that a file which differs only at its end is still sound input. The cost is that such files are read up to their first difference,
+and that a true copy is refused too if it or the output is on FUSE, unless both are on one mount.
+
+**Left.** A mount that shows other bytes, as one that decompresses does, still hides the file. `overwrite_knows_its_input_through_a_mount_that_shows_other_bytes` is expected to fail. No comparison can fix that:
+the name, the times, the length and the bytes are all the mount's to choose, so the file can equal any unrelated input in all of them. A file system other than FUSE that shows other times or names hides the file too.
+The bytes are not compared there, since that would refuse an ordinary copy on another disk.

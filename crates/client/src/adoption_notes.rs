@@ -7,14 +7,18 @@
 
 use crate::export::blocking;
 use crate::{Client, delivered_among};
-use sluice_protocol::{AdoptOptions, DataFile};
+use sluice_protocol::{AdoptOptions, DataFile, DatasetSummary};
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const PREFIX: &str = ".adopted-by-sluice-";
 /// The search of a folder ends after so many entries, since a link may lead anywhere.
 const MAX_ENTRIES: usize = 200_000;
+/// How long a command waits for the workers to say where a relative path leads.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The cluster and the data set that a note names, if this is one.
 pub(crate) fn read(path: &Path) -> Option<(u128, &str)> {
@@ -60,6 +64,25 @@ impl Client {
             Ok(())
         };
         let _ = blocking(write).await;
+    }
+
+    /// Leaves the notes of a lazy adoption whose folder is relative to the workers' roots. Only their
+    /// listings tell where that is, so this waits a little for them.
+    pub async fn note_once_listed(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
+        if !options.is_lazy || Path::new(folder).is_absolute() {
+            return;
+        }
+        let is_awaited = |it: &DatasetSummary| {
+            it.name == name && it.incomplete.as_ref().is_some_and(|why| why.starts_with("waiting"))
+        };
+        let patience = LISTING_TIMEOUT.min(self.timeout);
+        let listed = async {
+            while self.datasets().await.is_ok_and(|all| all.iter().any(is_awaited)) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::time::timeout(patience, listed).await;
+        self.note_adoption(name, folder, &AdoptOptions::default()).await;
     }
 
     /// Where a data set may have notes.

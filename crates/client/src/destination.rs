@@ -23,7 +23,7 @@ use sluice_protocol::{FileStamp, STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -76,12 +76,17 @@ impl Destination {
     /// Refuses if publishing would delete one of these files or folders, under whatever name.
     pub fn spare(&self, inputs: impl IntoIterator<Item: AsRef<Path>>) -> Result<()> {
         let inode = |found: fs::Metadata| (found.dev(), found.ino());
-        let mut doomed = BTreeSet::new();
+        let (mut doomed, mut by_length) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         if self.may_replace() && !is_s3(&self.path) {
             let paths = walk(&self.path).unwrap_or_else(|_| vec![self.path.clone()]);
-            let found = paths.iter().filter_map(|path| path.symlink_metadata().ok());
+            let found = paths.into_iter().filter_map(|it| Some((it.symlink_metadata().ok()?, it)));
             // A file with a second name outlasts the folder, unless it is given by the first.
-            doomed.extend(found.filter(|it| it.is_dir() || it.nlink() == 1).map(inode));
+            for (found, path) in found.filter(|(it, _)| it.is_dir() || it.nlink() == 1) {
+                if found.is_file() && found.len() > 0 {
+                    by_length.entry(found.len()).or_default().push((found.dev(), path));
+                }
+                doomed.insert(inode(found));
+            }
         }
         let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(it)));
         // Through an overlay or a network mount, the same file has another device or inode.
@@ -98,11 +103,22 @@ impl Destination {
             let mut alike = stamps[from..].iter().take_while(|it| key(it) == key(&own));
             alike.any(|it| it.name == own.name || is_mounted())
         };
+        // FUSE may show a file with any name and times, so that only its bytes are left to compare.
+        let has_doomed_bytes = |path: &Path| {
+            let Some(found) = path.metadata().ok().filter(|it| it.is_file()) else { return false };
+            by_length.get(&found.len()).into_iter().flatten().any(|(device, other)| {
+                *device != found.dev()
+                    && (is_on_fuse(path) || is_on_fuse(other))
+                    && begins_with(path, other).unwrap_or(true)
+            })
+        };
         let holds = |input: &Path| match is_s3(input) {
             true => input.starts_with(&self.path),
             false if doomed.is_empty() => false,
             false => resolve(input).is_ok_and(|real| {
-                real.ancestors().take(2).any(is_doomed) || has_doomed_stamp(&real)
+                real.ancestors().take(2).any(is_doomed)
+                    || has_doomed_stamp(&real)
+                    || has_doomed_bytes(&real)
             }),
         };
         match inputs.into_iter().find(|input| holds(input.as_ref())) {
@@ -530,6 +546,26 @@ impl Drop for StagingFolder {
 fn is_at(folder: &File, path: &Path) -> bool {
     let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
     inode(folder.metadata()) == inode(path.symlink_metadata())
+}
+
+fn is_on_fuse(path: &Path) -> bool {
+    const FUSE: u32 = 0x6573_5546;
+    rustix::fs::statfs(path).is_ok_and(|it| it.f_type as u32 == FUSE)
+}
+
+/// Whether a file begins with all the bytes of another.
+fn begins_with(path: &Path, other: &Path) -> io::Result<bool> {
+    let (mut file, mut other) = (File::open(path)?, BufReader::new(File::open(other)?));
+    let mut own = Vec::new();
+    loop {
+        let expected = other.fill_buf()?;
+        own.resize(expected.len(), 0);
+        file.read_exact(&mut own)?;
+        if own.is_empty() || own != expected {
+            return Ok(own.is_empty());
+        }
+        other.consume(own.len());
+    }
 }
 
 /// Follows the links in as much of `path` as exists.

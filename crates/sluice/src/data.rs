@@ -287,6 +287,7 @@ async fn adopt(
         return Outcome::of_request(error.into(), &token);
     }
     client.note_adoption(name, folder, &options).await;
+    client.note_once_listed(name, folder, &options).await;
     let summary = summary(client, name).await;
     if may_leave_out && summary.as_ref().is_none_or(|it| it.incomplete.is_some()) {
         say("warning: files of absent workers may be left out; `sluice data ls` names those");

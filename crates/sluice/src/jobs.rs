@@ -187,8 +187,19 @@ pub async fn submit(
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
     let command = Command::new(adoption.clone().map(Proviso::Adopting));
-    Ok(match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
-        Ok(status) => Outcome::new(&status, status.job.to_string()).with("token", spec.token),
+    let submitted = submit_and_warn(&mut client, &command, &spec, adoption.clone());
+    Ok(match interrupts.or(submitted).await {
+        Ok(status) => {
+            if let Some(NewAdoption { name, folder, options }) = &adoption {
+                // The job is submitted, so Ctrl-C only ends the wait.
+                let noted = async {
+                    client.note_once_listed(name, folder, options).await;
+                    anyhow::Ok(())
+                };
+                let _ = interrupts.or(noted).await;
+            }
+            Outcome::new(&status, status.job.to_string()).with("token", spec.token)
+        }
         Err(error) => Outcome::of_request(error, &spec.token),
     })
 }

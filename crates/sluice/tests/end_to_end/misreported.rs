@@ -102,16 +102,33 @@ fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {
     assert!(!said.trim().parse().is_ok_and(|words: u32| words > 1), "versions are mixed");
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the input is replaced"]
 fn overwrite_knows_its_input_through_a_mount_that_shows_other_times() {
     let script = "sluice run wordcount -o out text >&2; ln -sf out/part-00000.tsv text; cp text old
         sluice run wordcount -o out --overwrite remote/text >&2 || true
         cmp -s text old || echo replaced";
-    let said = with_remote_text("", script);
+    let Some(said) = with_remote_text("", script) else { return };
+    assert!(said.is_empty(), "the input is replaced");
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the input is replaced"]
+fn overwrite_knows_its_input_through_a_mount_that_shows_other_bytes() {
+    let script = "sluice run wordcount -o out text >&2; cp out/part-00000.tsv old; cp old text
+        sluice run wordcount -o out --overwrite remote/text >&2 || true
+        cmp -s out/part-00000.tsv old || echo replaced";
+    let said = with_remote_text("ON_OPEN='tr 1 2 <out/part-00000.tsv 1<>text'", script);
     let said = said.expect("without FUSE, take it that the input is replaced");
     assert!(said.is_empty(), "the input is replaced");
+}
+
+#[test]
+fn overwrite_tells_an_input_on_fuse_from_an_output_of_the_same_length() {
+    let script = "seq 10000 >words; sluice run wordcount -o out words >&2
+        sed '$s/1$/2/' out/part-00000.tsv >text; cmp -s text out/part-00000.tsv && exit 1
+        sluice run wordcount -o out --overwrite remote/text >&2";
+    with_remote_text("", script);
 }
 
 /// The disk comes back when the worker opens a file that it has found in the bare mount point.

@@ -4,6 +4,7 @@
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::fs;
+use std::time::Instant;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
     sandbox.write("text", "to be or not to be");
@@ -158,6 +159,23 @@ fn a_lazy_adoption_leaves_notes_wherever_it_finds_an_output_and_a_removal_takes_
         assert_eq!(notes(), "", "{folder}");
     }
     sandbox.shell("rmdir top/.private");
+}
+
+#[test]
+fn a_lazy_adoption_of_a_relative_path_waits_for_the_listings_and_leaves_a_note() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("old", "old");
+    for (name, adoption) in [("a", "data adopt --lazy a"), ("b", "submit wordcount data:b --adopt")]
+    {
+        let run = format!("--cluster= run wordcount -o {name} --overwrite old");
+        sandbox.ok(&run);
+        let (folder, began) = (sandbox.path(name).display().to_string(), Instant::now());
+        sandbox.ok(&format!("{adoption} {}", &folder[1..]));
+        // On a very busy machine the command may give up on the listings, but only after its wait.
+        if began.elapsed().as_secs() < 10 {
+            sandbox.fails(&run, &format!("adopted as data:{name}"));
+        }
+    }
 }
 
 #[test]
