@@ -34,7 +34,7 @@ use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -179,6 +179,11 @@ fn lock(folder: &Path) -> Result<File> {
         .create(folder)
         .and_then(|()| File::options().append(true).create(true).open(&path))
         .with_context(|| format!("cannot write in {}; check --dir", folder.display()))?;
+    // A scheduler that has been killed may hold the lock for a moment longer.
+    let (began, patience) = (Instant::now(), Duration::from_secs(5));
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < patience {
+        std::thread::sleep(patience / 100);
+    }
     match file.try_lock() {
         Ok(()) => {
             // The log names every user, file and job.

@@ -5,8 +5,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
+/// How long a worker that has been killed may still hold the lock.
+const DYING: Duration = Duration::from_secs(5);
 /// The cluster's id is kept in a file's name, which cannot be half written.
 const CLUSTER_PREFIX: &str = "cluster-";
 
@@ -61,6 +63,10 @@ impl Folder {
             OWN_NAMES.iter().try_for_each(|name| check_unused(&path.join(name), 0))?;
         }
         let lock = File::options().append(true).create(true).open(path.join("lock"))?;
+        let began = Instant::now();
+        while matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < DYING {
+            std::thread::sleep(DYING / 100);
+        }
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(
                 ErrorKind::ResourceBusy,

@@ -154,3 +154,19 @@ fn a_shared_path_fails_its_job_only_if_it_is_outside_the_roots_of_all_workers() 
     assert_eq!(sandbox.parts("out"), b"word\t400000\n");
     sandbox.fails("run wordcount wide/text nobodys/text", "outside this worker's roots");
 }
+
+/// The test holds the locks, as a killed process does until its last thread has ended.
+#[test]
+fn a_node_that_is_restarted_at_once_waits_for_its_predecessor_to_die() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    for name in ["worker-2", "scheduler-1"] {
+        sandbox.signal(name, Signal::KILL);
+        let lock = std::fs::File::open(sandbox.path(&format!("cluster/{name}/lock"))).unwrap();
+        lock.lock().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            lock.unlock().unwrap();
+        });
+        sandbox.restart();
+    }
+}
