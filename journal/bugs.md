@@ -71,6 +71,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A large piece of an index hung a delivery](bug-large-index-piece-hangs-delivery.md)
 - [A late deletion on S3 hit the next delivery's object](bug-s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](bug-late-mount-fails-a-new-job.md)
+- [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](bug-relative-lazy-adoption-leaves-no-note.md)
 - [A lazy adoption often left no note, so `--overwrite` still replaced its files](bug-lazy-adoption-leaves-no-note.md)
 - [A leader that could accept no connection led on](bug-leader-that-accepts-no-connection.md)
 - [A leader that no worker could reach led for ever](bug-leader-cut-from-workers.md)
@@ -86,6 +87,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A mount that was over a minute late failed a job](bug-very-late-mounts.md)
 - [A new leader dropped the answers of its candidates for referee](bug-new-leader-drops-a-witness.md)
 - [A new leader held no slot for a paused client](bug-paused-client-is-unknown-to-a-new-leader.md)
+- [A node that was restarted at once found its folder in use](bug-restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](bug-region-list-swallows-numbered-contig.md)
 - [A partial partition took time that grew with the square of the workers](bug-partial-partition-stalls-a-job.md)
 - [A pause in writing kept transfers from ever ending](bug-a-pause-in-writing-breaks-transfers.md)
@@ -235,6 +237,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Python did not say that workers' files were left out](bug-python-hides-absent-workers.md)
 - [Quick resets hid a transfer's progress](bug-quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](bug-storage-reads-outlive-their-slot.md)
+- [Reads without names were all each other's mates](bug-nameless-reads-lose-bases.md)
 - [Regions skipped CRAM slices that had their reads](bug-cram-regions-skip-later-slices.md)
 - [Requests just under the limit on memory dropped every worker](bug-swelling-requests-drop-the-workers.md)
 - [Retired workers counted towards --expect-workers](bug-lazy-adoption-counts-retired-workers.md)
@@ -248,6 +251,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Small jobs kept repair from starting](bug-repair-starved-by-small-jobs.md)
 - [Some options came to nothing without a word](bug-options-that-come-to-nothing.md)
 - [Some wrong keys for S3 were waited for](bug-wrong-s3-key-waits.md)
+- [Tasks made the hidden folder again after Ctrl-C had removed it](bug-interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](bug-ten-analysts-use-up-the-leader.md)
 - [The audit log called a read refused](bug-audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](bug-audit-report-lacks-the-last-refusal.md)
