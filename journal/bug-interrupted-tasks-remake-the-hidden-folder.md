@@ -12,3 +12,6 @@ sorts that had only just begun. Only SIGKILL or a crash may leave it (O3).
 **Cost.** None.
 
 **Left.** A user's own job that calls `create_dir_all` in its workspace at that moment can still do it.
+
+An independent check ended 60 `stream` jobs on one machine within 0.3 s of the hidden folder's making, by SIGHUP, SIGINT, SIGTERM or SIGUSR1. None left anything.
+An output whose own name or whose parent's name begins with `.sluice-` is still written.

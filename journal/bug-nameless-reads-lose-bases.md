@@ -12,3 +12,6 @@ positions would only make the mistake rarer, since two fragments can have the sa
 **Cost.** A file without names is refused with this option even if no mate is missing, when its answer used to be right.
 
 **Left.** Reads that share any other name say that they are of one template, and are believed.
+
+An independent check wrote 7,600 reads, with missing and filtered mates among them, as CRAM with `lossy_names=1` in five ways: versions 3.0 and 3.1, two sizes of small slices, and no reference.
+Each gave the rows of the BAM with `--count-mates-once`. With every name replaced by `*`, SAM, BAM and two kinds of CRAM were refused.

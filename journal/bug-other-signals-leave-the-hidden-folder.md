@@ -18,3 +18,6 @@ at the start is now read once, and all of 3 and of 200 ended. `a_delivery_waits_
 
 **What held.** An upload was paused for 12 s just after the exchange had set its timer. The exchange's handler shut the socket, and the upload went on and was right. 56 runs
 succeeded while another program kept opening their input and output for writing. The nodes of `cluster up` had none of these signals ignored or blocked.
+
+A later independent check sent SIGHUP, SIGQUIT, SIGUSR1 and SIGXCPU to commands that waited for S3. Each ended within about three seconds, with 128 plus the signal's number.
+One under `nohup` ignored SIGHUP, and succeeded once S3 was back.

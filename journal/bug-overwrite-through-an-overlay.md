@@ -25,3 +25,6 @@ and that a true copy is refused too if it or the output is on FUSE, unless both 
 **Left.** A mount that shows other bytes, as one that decompresses does, still hides the file. `overwrite_knows_its_input_through_a_mount_that_shows_other_bytes` is expected to fail. No comparison can fix that:
 the name, the times, the length and the bytes are all the mount's to choose, so the file can equal any unrelated input in all of them. A file system other than FUSE that shows other times or names hides the file too.
 The bytes are not compared there, since that would refuse an ordinary copy on another disk.
+
+An independent check gave an earlier output through FUSE by its path, by a link, by a folder of links and as a `--file` of `stream`. All four were refused, and the output was unchanged.
+Another output could still be overwritten by a job with that input.

@@ -11,3 +11,6 @@ That this was the holder in the failed run is likely, but was not seen.
 **Test.** `a_node_that_is_restarted_at_once_waits_for_its_predecessor_to_die`, which holds each lock for a second, and fails without the fix.
 
 **Cost.** A second node in one folder is refused after five seconds, and not at once.
+
+An independent check started a second worker and a second scheduler in the folders of running ones, and of paused ones. All four were refused.
+Of three that waited while the holder was killed, exactly one went on, for both kinds of node, and the cluster then counted an earlier upload.

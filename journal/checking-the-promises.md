@@ -305,6 +305,35 @@ These held. Each is one way in, and no proof. No hand-made request of the contro
 | V1, V2 | The disks and the backup of e0185c3 gave back uploads, adoptions, shares, the audit log and 13 outputs. From the backup, the repeats of two uploads that had been edited were refused, which is a known issue. A folder of an unknown format was refused and left unchanged, and nodes of e0185c3 could not join. |
 | T1, T2, L9 | One new way into each of 14 bugs of slow disks and links, which their pages describe. Every transfer ended, and the meter's peak never passed the slots. |
 
+## The last repeat, on 2c3524f9
+
+An independent check made the runs once more on commit 2c3524f9, "List the newest bugs in the journal's index", with the seed 170001 and the same limits, on a machine with a load of 60 to 150.
+Each was made once. **All nine held.** The recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 170002 | 235 | 213 | 2,023 | 240 | 420 | 4,876 | held |
+| `restore`, five schedulers | 170003 | 239 | 202 | 2,105 | 246 | 419 | 4,892 | held |
+| `plain` | 170004 | 250 | 246 | 1,476 | 163 | 446 | 6,216 | held |
+| `nightly` | 170005 | 247 | 242 | 1,703 | 163 | 425 | 5,468 | held |
+| `waves` | 170006 | 46 | 38 | 2,369 | 13 | 30 | 1,726 | held |
+| `delivery` | 170007 | 66 | 36 | 245 | 10 | 20 | 720 | held |
+| `disk` | 170008 | 12 | 8 | 1,984 | 239 | 778 | 9,698 | held |
+| `partition` | 170009 | 12 | 8 | 1,996 | 236 | 747 | 9,028 | held |
+| Total | | 1,107 | 993 | 13,901 | 1,310 | 3,285 | 42,624 | |
+
+In the ninth run, 18 cuts of the power (seed 170010) lost nothing of 160 confirmations.
+
+The three cases that broke a promise on 7f6023c8 were run again, and held: the reference was sent again, the output was delivered after an outage of S3 of five seconds, and the job with a touched file committed.
+
+The last five commits that changed the programs were read, and each was tried briefly by hand. **None broke.** Their pages say what was run. Each is one way in, and no proof.
+
+- [A node waits for its predecessor's lock](bug-restart-meets-a-dying-predecessor.md), and two live nodes in one folder are still refused.
+- `--overwrite` spares [an input on FUSE](bug-overwrite-through-an-overlay.md), and [an output that was adopted by a relative path](bug-relative-lazy-adoption-leaves-no-note.md).
+- [A mate without a name](bug-nameless-reads-lose-bases.md) is refused, and CRAM that has dropped the names of linked mates is still counted.
+- [Interrupted tasks](bug-interrupted-tasks-remake-the-hidden-folder.md) leave no hidden folder.
+- [A hangup](bug-other-signals-leave-the-hidden-folder.md) ends a command that waits for S3.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
