@@ -323,6 +323,7 @@ Each was made once. **All nine held.** The recounted peak was never above the th
 | Total | | 1,107 | 993 | 13,901 | 1,310 | 3,285 | 42,624 | |
 
 In the ninth run, 18 cuts of the power (seed 170010) lost nothing of 160 confirmations.
+The simulator passed 10,000 new seeds, from 400000, on that commit.
 
 The three cases that broke a promise on 7f6023c8 were run again, and held: the reference was sent again, the output was delivered after an outage of S3 of five seconds, and the job with a touched file committed.
 
