@@ -145,6 +145,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A table's lines for a sex that no sample had were dropped](bug-table-spells-a-sex-otherwise.md)
 - [A task that had never been measured was said to make progress](bug-late-tick-reports-progress.md)
 - [A test of resuming failed by chance](bug-test-of-resuming-fails-by-chance.md)
+- [A test of reuse after a first night needed a quiet machine](bug-test-of-reuse-needs-a-quiet-machine.md)
 - [A token ignored `--reuse none`](bug-token-ignores-reuse-none.md)
 - [A transfer could start over for ever](bug-transfer-starts-over-for-ever.md)
 - [A wait on another machine failed a sound job](bug-wait-elsewhere-fails-the-job.md)

@@ -170,10 +170,18 @@ fn the_files_of_a_killed_holder_are_mapped_from_their_other_copies_under_a_new_l
 
 #[test]
 fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
-    let sandbox = cluster_without(&[]);
-    let (expected, bytes) = lay_cohort(&sandbox);
     let count = format!("run {VARIANTS} -o out --overwrite data:reads");
-    sandbox.ok(&format!("{count} --adopt reads --stages 2"));
+    // On a busy machine a holder may be helped by a worker that has no copy, and so keeps nothing.
+    let first_night_without_help = |_| {
+        let sandbox = cluster_without(&[]);
+        let (expected, bytes) = lay_cohort(&sandbox);
+        let report = sandbox.ok(&format!("{count} --adopt reads --stages 2"))["report"].take();
+        assert!(sandbox.vcf("out") == expected);
+        (report["bytes"]["remote_read"].is_null() && report["remapped_bytes"] == 0)
+            .then_some((sandbox, expected, bytes))
+    };
+    let (sandbox, expected, bytes) =
+        (0..30).find_map(first_night_without_help).expect("the holders never map their own files");
     let later_night = |base: u64| {
         let report = sandbox.ok(&count)["report"].take();
         assert_eq!(
