@@ -9,4 +9,4 @@ later that the file has changed, so it keeps no pileup. In 100 further runs, eac
 **Fix.** The test checks the answer of its first night, and sets its scene anew if that night's report shows either. It then asks, as before, that
 both later nights reuse every byte. Those are never repeated.
 
-**Test.** That one.
+**Test.** That one, which then passed 240 of 240 runs, 80 at once. An independent reader found it as strict. Why a split that is mapped again can cost a pileup was not traced.

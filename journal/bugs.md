@@ -53,6 +53,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A folder's name could forge a line of `data ls`](bug-forged-line-in-the-list-of-data-sets.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
+- [A job can stand still for minutes after disks have stalled](bug-job-stands-still-after-slow-disks.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
 - [A job did without a slow worker, though the only other had a stale mount](bug-silent-worker-avoided-beside-a-stale-mount.md)
