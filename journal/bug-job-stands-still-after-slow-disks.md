@@ -6,9 +6,10 @@ of over 100. Two minutes after the last fault, one job was still running and gav
 Eight more runs of `sluice-lab torture --slowness`, with the same seed and side by side, all passed. But in one of them a `stream` job of 1 MB stood at 90% for
 most of 111 s, saying "1 s to go", and then committed. One of its commands was running all that time, on a worker whose disk had been taken for sick.
 Its executor was waiting for the command, and no other worker was running that split.
+Fourteen further runs passed too. In those, three commands that had run for over 25 s were looked at. Each was waiting for input, while its executor slept, as it does in a read that the lab slows down.
 
-**Cause.** It was not found. A worker that does not hold a split's input races it only after two minutes, which would explain why nobody helped. It is not known why the
-command took so long, whether the failed run had the same cause, or whether earlier builds do the same.
+**Cause.** It is not proved. Likely a read that begins while the lab slows a disk to 3 kB/s keeps that pace to its end, even after the fault. A worker that does not hold
+a split's input races it [only after two minutes](bug-hung-reduce-is-waited-for.md), which is as long as the test waits. It is not known whether the failed run had that cause.
 
 **Fix.** None was tried. The test is unchanged, and can fail again.
 
