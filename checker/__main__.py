@@ -29,8 +29,16 @@ def parse(arguments):
         "--read-rate", default="1MB/s", help="the slowest disks' speed; others are 2 and 4 times it"
     )
     add("--scale", type=int, default=1, help="the input's size, in units of about 1 MB a job")
+    # Checks reuse under faults; the gain was not measured. It is off, and other jobs reuse nothing,
+    # so that faults meet real maps. Give it after a change to reuse. See journal/second-night.md.
     add("--nightly", type=int, default=0, help="further analysts, whose jobs reuse earlier work")
+    # Strikes the end of a job, which random faults seldom meet; the gain was not measured. It is
+    # off since such a run has only `variants`. Give it after a change to waves or delivery. See
+    # journal/independent-check.md.
     add("--aim-at", choices=aimed.MOMENTS, help="strike `variants` jobs only at such moments")
+    # These showed five known bugs that the plain runs had missed. They are off since not all go
+    # together, and a lasting fault displaces all others. Give them before a release, as
+    # checker/all.sh does. See journal/checking-the-promises.md.
     add(
         "--also", nargs="+", default=[], choices=recorder.EXTRAS, help="further requests and faults"
     )

@@ -30,6 +30,7 @@ Names = str | list[str] | tuple[str, ...] | None
 
 _REPORT_EVERY_S = 1.0
 # The variables that say which cluster is meant, and who asks.
+# SLUICE_PLAINTEXT is off by default: see --plaintext in crates/sluice/src/global.rs, and journal/cost-of-tls.md.
 _SETTINGS = ("SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_USER", "SLUICE_PLAINTEXT")
 
 
@@ -65,6 +66,8 @@ class Cluster:
         credential = os.path.abspath(credential) if credential else None
         self._options: dict[str, Option] = {"cluster": self._address, "credential": credential, "timeout": timeout_s}
 
+    # The options that are off by default are explained at their flags, in crates/sluice/src/job_args.rs and in the
+    # job's own crate, with their journal entries.
     def submit(self, kind: str, inputs: Place | Job | Iterable[Place | Job], **options: Option) -> Job:
         """Submits a job, and returns when the cluster has accepted it.
 
@@ -90,6 +93,8 @@ class Cluster:
         """Every job that the cluster remembers, oldest first."""
         return [Status.of(job) for job in self._ask(["jobs"])["jobs"]]
 
+    # `token`, here and in `add` and `drop`, makes it safe to repeat a call; there is no measured gain. It is off since
+    # only the caller knows that two calls are one. Give it if you retry. See journal/identity-of-data.md.
     def put(self, name: str, files: Place | Iterable[Place], *, token: str | None = None) -> str:
         """Uploads files to two machines each, and returns the input that names them: `"data:NAME"`."""
         listed = [files] if isinstance(files, (str, os.PathLike)) else files
@@ -101,7 +106,11 @@ class Cluster:
         name: str,
         files: Place | Iterable[Place] | None = None,
         *,
+        # Saves the upload; the gain was not measured. It is off since adopted files are neither replicated nor
+        # repaired. Give it for files that already lie on the workers. See journal/editing-data-sets.md.
         adopt: str | None = None,
+        # Swaps a file in one step; there is no measured gain. It is off so that a clash of names cannot take a file out
+        # unnoticed. Turn it on for a file that was redone. No journal entry treats this keyword.
         replace: bool = False,
         remove: Sequence[str] = (),
         token: str | None = None,
@@ -182,6 +191,8 @@ class Job:
         """Cancels it. Raises `SluiceError` if it was committed first."""
         return Status.of(self.cluster._ask(["cancel"], [str(self.id)]))
 
+    # `timeout_s` bounds the wait; there is no measured gain. It is off since an outage only delays a job. Give it if
+    # the caller has a deadline. No journal entry treats it.
     def wait(self, *, progress: Callable[[Status], None] | None = show, timeout_s: float | None = None) -> Status:
         """Waits for the commit, through any outage of the cluster, and tells `progress` about once a second.
 
@@ -203,6 +214,11 @@ class Job:
             progress(status)
         return status
 
+    # `overwrite` lets one folder serve night after night; there is no measured gain. It is off since it deletes. Turn
+    # it on for an earlier output that nobody edits or reads as input. See journal/what-deletes-files.md.
+    # `regions` and `samples`, here and below, move only a piece: 1,000 positions and two samples of 111 MB of VCF took
+    # 0.24 s (one run, busy machine). They are off since they leave the rest out. Give them when a piece is all that you
+    # need. See journal/delivery.md.
     def fetch(
         self, folder: Place, *, overwrite: bool = False, regions: Names = None, samples: Names = None
     ) -> Path | str:

@@ -14,6 +14,7 @@ pub struct Contact {
     /// The client's credential. In a file, it may be relative to that file's folder.
     pub credential: Option<PathBuf>,
     /// Whether to go without TLS even beyond loopback, if there is no credential.
+    // Off by default: see --plaintext in crates/sluice/src/global.rs, and journal/cost-of-tls.md.
     #[serde(default)]
     pub plaintext: bool,
 }

@@ -9,6 +9,8 @@ pub struct Shape {
     pub samples: usize,
     /// Cuts each sample by region into files of about this size, give or take a third. With `None`,
     /// every file covers the whole genome.
+    // This and the fields down to `platform` turn on other kinds of input. Each is explained at its
+    // flag in crates/lab/src/cli/cohort.rs, with its journal entry.
     pub file_bytes: Option<u64>,
     /// The share of the samples whose reads are divided among the files of 2 to 4 lanes.
     pub laned_share: f64,

@@ -53,6 +53,8 @@ pub struct Config {
     pub security: Security,
     /// Members not to wait for at the start. If this disk is old, what only they remember is lost.
     /// That is refused if an earlier process of this member could be running elsewhere.
+    // Off (empty) by default: see --presume-lost in crates/server/src/config.rs, and
+    // journal/rolled-back-disks.md.
     pub presume_lost: BTreeSet<MemberId>,
     /// The versions that this member speaks and reads.
     pub versions: Versions,

@@ -11,6 +11,8 @@ pub struct Settings {
     /// What one port carries, in bytes a second.
     pub port_rate: u64,
     /// How many workers there will be when all have joined.
+    // Off (0) by default, as is `stagger`. Both are explained at their flags in
+    // crates/server/src/config.rs. See journal/shares.md.
     pub expect_workers: u32,
     /// How far apart they join.
     pub stagger: Duration,
@@ -21,6 +23,8 @@ pub struct Settings {
     /// How long a job waits for input that has no living copy, or for room on the disks.
     pub input_timeout: Duration,
     /// How long outputs are kept, until the metadata says otherwise. `None` is for ever.
+    // Off by default: see --keep-outputs in crates/server/src/config.rs, and
+    // journal/bug-one-wrong-clock-deletes-outputs.md.
     pub keep_outputs: Option<Duration>,
 }
 

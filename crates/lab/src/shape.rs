@@ -15,6 +15,8 @@ const MAX_NODES: usize = 4000;
 pub const TRUNK_PORT: u16 = 4789;
 
 /// One worker's hardware.
+// The limits that are off by default are explained at --speeds, --cpu-shares and --port-rates in
+// cli/up.rs, with their journal entries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
     /// How fast it reads input and blobs, in bytes a second. `None` is as fast as the host.
@@ -42,6 +44,7 @@ impl Default for Machine {
 }
 
 /// A lab's nodes, its switch, and how the engine is run on them.
+// What `Shape::new` leaves off is explained at the flags in cli/up.rs, with its journal entries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     /// The workers, by number.

@@ -32,6 +32,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// user is told so while she waits.
     const PREPARATION: &'static str = "";
     /// Whether the job needs [`Host::allow_programs`]. Workers without that are given none of its tasks.
+    // Keeps the job's tasks from workers that would refuse them; there is no measured gain. It is
+    // off so that every worker can help. Set it in a job that starts programs. See
+    // journal/bug-one-worker-refuses-stream-jobs.md.
     const RUNS_PROGRAMS: bool = false;
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
@@ -74,6 +77,8 @@ pub struct Host {
     /// root.
     pub private: Vec<PathBuf>,
     /// Whether the job may start other programs.
+    // Off by default on a worker: see --allow-stream in crates/worker/src/config.rs, and
+    // journal/confining-stream-programs.md.
     pub allow_programs: bool,
     /// On a worker, what it has for all of its tasks. Such programs are held to shares of that.
     pub budget: Option<HostBudget>,
@@ -147,6 +152,9 @@ pub trait Job: Send + Sync {
     }
 
     /// Whether [`Job::combine`] is worth calling.
+    // Sends less through the switch; the gain was not measured by itself. It is off since the
+    // engine cannot know how values merge. Turn it on whenever you write `combine`, which is not
+    // called otherwise. See journal/typed-jobs.md.
     fn combines(&self) -> bool {
         false
     }
@@ -158,6 +166,9 @@ pub trait Job: Send + Sync {
 
     /// Makes a combined value smaller before it is written. A job whose values are costly to add up
     /// can leave that to this method, which is called once, and not at all for a reducer's input.
+    // For unsorted reads in splits of 2 MB, a flush of `variants` left 8.16 MB in place of 10.47.
+    // It does nothing by default, since only the job knows its values. Write it if `combine` only
+    // appends. See journal/unsorted-reads.md.
     fn compact(&self, _key: &[u8], _value: &mut Vec<u8>) -> Result<()> {
         Ok(())
     }
@@ -170,22 +181,36 @@ pub trait Job: Send + Sync {
 
     /// For a job in which one group can make far more output than others, and can be shared among
     /// reducers.
+    // With this and a better sample, `nightly` took 1.028 to 1.047 times its bound in place of
+    // 1.054 to 1.095 (three seeds, 8 cores). It is off since only the job can divide its records.
+    // Provide one if a single group can hold up a reducer. See journal/hot-sites.md.
     fn skew_splitter(&self) -> Option<&dyn SkewSplitter> {
         None
     }
 
     /// For a job that can make the same parts while sending less, in several exchanges.
+    // For `variants` on the shape `genomes` of `bench plans`, two stages took 8.1 s and one 14.9 s
+    // (one run each, 16 workers). It is off since the job must write its own stages. Provide them
+    // if reducers use little of what they are sent. See journal/sites-first.md and
+    // journal/changing-the-plan.md.
     fn staged(&self) -> Option<&dyn Staged> {
         None
     }
 
     /// For a job whose runs workers should keep, so that later jobs need not map the same files.
+    // With this and a base, a night of `variants` with 2% new samples took 2.75 s after one of
+    // 27.19 s (medians of three, in the lab). It is off since a job that does not name all that its
+    // map depends on gets wrong answers. Provide it if the same files are mapped again and again.
+    // See journal/kept-runs.md and journal/what-the-fixes-cost.md.
     fn reusable(&self) -> Option<&dyn crate::Reusable> {
         None
     }
 
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell
     /// beforehand.
+    // Stands in for keys that were not sampled; the gain was not measured by itself. It is off
+    // since few jobs know their keys beforehand. Give hints if yours does. See
+    // journal/uneven-keys.md.
     fn bound_hints(&self) -> Vec<Vec<u8>> {
         Vec::new()
     }
@@ -197,6 +222,9 @@ pub trait Job: Send + Sync {
 
     /// What the options ask for that takes all of the job's labels or files to judge. Runs at the
     /// client. The engine then fails the job, or commits it with warnings.
+    // Catches options that match nothing; there is no measured gain. There are none by default,
+    // since only the job knows what its options mean. Give them if those name labels or files.
+    // journal/bug-sheet-line-for-a-missing-group.md has such a warning.
     fn cautions(&self) -> Cautions {
         Cautions::default()
     }
@@ -204,6 +232,10 @@ pub trait Job: Send + Sync {
     /// Large files that workers usually have already. Runs at the client, and must leave each file
     /// in [`Host::cache`]. A task that lacks one calls [`Host::ask_for`], and is run again once
     /// [`Host::received`] has it.
+    // Sends a large file only to workers that lack it. With a 1 Gb genome and three such workers on
+    // loopback, the first job moved three copies of 292 MB and the second none. It is off since
+    // only the job knows its files, and the client must stay to upload them. Name files such as a
+    // reference. See journal/human-reference.md.
     fn on_demand(&self) -> Vec<ContentHash> {
         Vec::new()
     }

@@ -43,6 +43,10 @@ pub trait Staged: Sync {
     ///
     /// Each record of such a job must belong to one label, and some split of the record's file must
     /// [give](crate::Emit::label) that label.
+    // On a base, a second night of `variants` shuffled 261 kB in place of 63,591 kB (100 workers,
+    // 1.5 GB, one run each). It is off since the job must keep the rule above, and read its own
+    // earlier parts. Give one if most of the input is the same as in the last job. See
+    // journal/building-on-last-night.md.
     fn series(&self) -> Option<ContentHash> {
         None
     }

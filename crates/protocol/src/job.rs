@@ -190,6 +190,10 @@ pub struct Staging {
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so
     /// falsely may get a wrong answer after a fault.
+    // In the simulated `lab-congested`, a late loss then took 1.00 to 1.07 times the undisturbed
+    // time in place of 1.09 to 1.18 (six seeds). It is off unless claimed, since the leader cannot
+    // check it. Claim it only if a split always gives the same records. See
+    // journal/recomputation.md.
     #[serde(with = "since::OptionalField::<4>")]
     pub is_deterministic: bool,
 }

@@ -225,6 +225,9 @@ pub struct AdoptOptions {
     /// so nothing can be left out, and it does not matter which other workers are down.
     pub only: Arc<BTreeSet<String>>,
     /// Go ahead although workers are down, and leave out the files that only they have.
+    // This and the next two are off by default, and are explained at --allow-absent, --trust-copies
+    // and --lazy in crates/sluice/src/data.rs. See journal/editing-data-sets.md,
+    // journal/identity-of-data.md and journal/first-night.md, in that order.
     pub allow_absent: bool,
     /// Do not hash whole files. Files of one name are then taken for copies if their lengths and
     /// their first and last bytes agree.

@@ -30,6 +30,9 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// Where to serve the dashboard, the metrics, the health checks and the HTTP API [default:
     /// nowhere]
+    // Gains monitoring and the HTTP API; the gain was not measured. It is off since it opens one
+    // more port, at which every caller is an operator if the cluster has no credentials. Turn it on
+    // to monitor a cluster, as the shipped settings do. See journal/dashboard.md.
     #[arg(long, value_name = "ADDRESS:PORT")]
     pub http: Option<SocketAddr>,
     /// How many full-rate transfers the switch carries at once
@@ -39,9 +42,16 @@ pub struct Config {
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub port_rate: u64,
     /// How many workers to plan for, counting those that have yet to start
+    // Lets a job start with the first worker and leave shares for those to come, and lets a lazy
+    // adoption tell when it has all files. Its gain was not measured by itself. It is off since
+    // only the operator knows the number. Set it if workers start one after another, or for a lazy
+    // adoption without a list of files. See journal/shares.md and journal/first-night.md.
     #[arg(long, value_name = "N")]
     pub expect_workers: Option<u32>,
     /// How far apart the expected workers start, such as 2s
+    // Tells the planner when the absent workers will come. Its gain was not measured by itself. It
+    // is off since only the operator knows how they are started. Set it with --expect-workers if
+    // they start one after another. See journal/shares.md.
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub stagger: Option<Duration>,
     /// How many jobs run at once
@@ -54,14 +64,24 @@ pub struct Config {
     #[arg(long, alias = "input-patience", value_name = "TIME", value_parser = parse_duration)]
     pub input_timeout: Option<Duration>,
     /// How long a job's output is kept, such as 7d
+    // Frees the room of old outputs; how much was not measured. It is off since it deletes
+    // committed outputs, also one that a later job could build on. Set it if nobody removes them by
+    // hand. See journal/bug-one-wrong-clock-deletes-outputs.md.
     #[arg(long, value_name = "TIME", value_parser = sluice_protocol::units::parse_lifetime)]
     pub keep_outputs: Option<Duration>,
     /// Start without hearing from these schedulers. It is for a scheduler with its own folder. If
     /// that was rolled back, commits can be lost
+    // Ends a starting scheduler's wait for a peer that is gone; the gain was not measured. It is
+    // off since that wait is what keeps a rolled-back disk from losing commits. Give it for one
+    // start, if the peer cannot be replaced yet and this disk is exactly as it was left. See
+    // journal/rolled-back-disks.md and journal/bug-two-quorums-after-presume-lost.md.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     pub presume_lost: Vec<MemberId>,
     /// If the schedulers' folders are empty, carry on from this file of `sluice admin backup`
     /// instead of founding a new cluster. Give it to all of them
+    // Brings back the catalog, without which the workers' blobs are of no use; the gain was not
+    // measured. It is off since it needs a backup, and what came after that is undone. Give it when
+    // the schedulers have lost too many disks to elect a leader. See journal/backup.md.
     #[arg(long, value_name = "FILE")]
     pub restore: Option<PathBuf>,
     /// How connections are secured.

@@ -24,6 +24,9 @@ pub struct Overheads {
     pub leader_message: Duration,
 }
 
+// The costs besides the round trip are off by default; no reason is recorded. With them and other
+// additions, simulated means came within 6% of real runs; their own part was not measured. Set
+// them, as named.rs does, wherever times are to be believed. See journal/simulator.md.
 impl Default for Overheads {
     fn default() -> Overheads {
         let (round_trip, free) = (Duration::from_micros(200), Duration::ZERO);

@@ -65,6 +65,9 @@ pub enum Command {
         /// A holder as `list` shows it, or one credential's FILE.pem
         holder: String,
         /// Spare the holder's latest credential, as after a renewal
+        // Retires old credentials without shutting their holder out; there is no measured gain. It
+        // is off so that a revocation covers all that the holder was issued. Give it after a
+        // renewal. journal/credentials.md treats renewal and revocation, but not this flag.
         #[arg(long)]
         keep_newest: bool,
     },

@@ -32,9 +32,14 @@ pub enum Command {
         #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes)]
         block_size: Option<u64>,
         /// How many machines hold each block. Three copies survive the loss of two machines at once
+        // A third copy is off by default: `JobArgs::copies` in job_args.rs says what it gains and
+        // when to ask for it. See journal/backup.md.
         #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES, value_parser = copies())]
         copies: u8,
         /// Uploads with one token are one upload, so a retry is safe [default: a new one]
+        // Makes it safe to repeat the command, here and in the commands below; there is no measured
+        // gain. It is off since only the caller knows that two commands are one. Give it in a
+        // script that retries. See journal/identity-of-data.md and journal/editing-data-sets.md.
         #[arg(long)]
         token: Option<String>,
     },
@@ -56,6 +61,10 @@ pub enum Command {
         checks: AdoptArgs,
         /// Return at once. The data set gains its files as the workers come, jobs can count them
         /// meanwhile, and the copies are compared later
+        // Lets jobs begin before every copy is hashed; `FirstNightArgs::adopt` in job_args.rs has
+        // the figures. It is off since a plain adoption promises that a data set whose copies
+        // differ never exists. Turn it on for new files, up to 50,000, that are to be counted while
+        // the workers start. See journal/first-night.md.
         #[arg(long, conflicts_with = "trust_copies")]
         lazy: bool,
         /// Requests with one token are one request, so a retry is safe [default: a new one]
@@ -77,9 +86,15 @@ pub enum Command {
         #[command(flatten)]
         files: FileArgs,
         /// Upload nothing, but adopt the files from this folder on the workers
+        // Saves the upload; the gain was not measured. It is off since adopted files are neither
+        // replicated nor repaired. Give it for files that already lie on the workers. See
+        // journal/editing-data-sets.md.
         #[arg(long, value_name = "FOLDER", required_unless_present_any = ["files", "input_list"])]
         adopt: Option<String>,
         /// Let a file take the place of one that has its name and other content
+        // Swaps a file in one step; there is no measured gain. It is off so that a clash of names
+        // cannot take a file out unnoticed. Turn it on for a file that was redone or mended.
+        // journal/editing-data-sets.md treats edits, but not this flag.
         #[arg(long)]
         replace: bool,
         /// Take this file out in the same step
@@ -148,11 +163,19 @@ pub struct FileArgs {
 #[derive(clap::Args)]
 pub struct AdoptArgs {
     /// Do without the workers that are down, and the files that only they have
+    // Saves the wait for workers that are down; the gain was not measured. It is off since nobody
+    // can know which files are then left out. Turn it on if you can do without those, and cannot
+    // name the files that you want. See journal/editing-data-sets.md and
+    // journal/bug-allow-absent-omits-without-warning.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     allow_absent: bool,
     /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
     /// RISK: if files of one name differ elsewhere, or one is later changed but keeps its
     /// length and time of writing, jobs read a mixture and give wrong answers without an error
+    // Saves hashing every copy, which took 55 s for the lab's `second-night` (10 GB, two copies,
+    // 100 workers with limited disks). It is off since this very comparison once gave a wrong
+    // answer with status 0. Turn it on only for copies that are known to be equal and never change,
+    // as in the benchmarks. See journal/identity-of-data.md and journal/second-night.md.
     #[arg(long)]
     trust_copies: bool,
 }

@@ -22,6 +22,9 @@ pub struct Global {
     #[arg(long, global = true, env = "SLUICE_CREDENTIAL", value_name = "FILE.pem")]
     credential: Option<PathBuf>,
     /// Without a credential, allow unencrypted connections beyond loopback
+    // Reaches a cluster that has no credentials; the gain for a client was not measured. It is off
+    // since nothing is then encrypted or authenticated. Turn it on only if the nodes run with
+    // --plaintext. See journal/cost-of-tls.md.
     #[arg(long, global = true, env = "SLUICE_PLAINTEXT", value_parser = FalseyValueParser::new())]
     plaintext: bool,
     /// Print one JSON object instead of text, also for an error
@@ -87,6 +90,10 @@ impl Global {
     pub fn start_logging(&self, level: &str) {
         // The Raft library reports every call to a scheduler that is down; the scheduler says it
         // once.
+        // SLUICE_LOG can turn on the level `debug`, with the spans of transfers and the times of
+        // tasks, and the Raft library's log. Neither gain nor cost was measured. They are off since
+        // they log every transfer, task and failed call. Set it to trace a slow job, as with
+        // `sluice_worker=debug`. See journal/end-of-a-job.md.
         let default = || EnvFilter::new(format!("{level},openraft=off"));
         let log = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_from_env("SLUICE_LOG").unwrap_or_else(|_| default()))

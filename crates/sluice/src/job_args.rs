@@ -24,33 +24,59 @@ pub struct JobArgs {
     input_list: Vec<PathBuf>,
     /// What to take from earlier jobs. With none, all input is read again, and replaces the
     /// pileups that were kept of it
+    // `none` gains a check on all that was kept, and `pileups` spreads the output over new workers;
+    // neither gain was measured. They are off since reuse is far quicker: `second-night` took 2.75
+    // s after a night of 27.19 s (medians of three). Give `none` if a file may have changed unseen,
+    // and `pileups` once after adding many workers. See journal/what-the-fixes-cost.md and
+    // journal/bug-reuse-none-does-not-retire-bases.md.
     #[arg(long, value_name = "WHAT", default_value = "all", value_parser = reuse())]
     reuse: Reuse,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
     /// Divide a partition once it has more to shuffle than this [default: the planner's choice]
+    // Forces divisions; no gain over the planner's choice was measured. It is off since a division
+    // sends the partition again, so the planner divides only if the job would end sooner. Give it
+    // to test divisions, or to limit partitions in any case. See journal/dividing-partitions.md.
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     partition_size: Option<u64>,
     /// How many workers reduce, in each wave [default: the planner's choice]
+    // Fixes the number of reducers; no gain over the planner's choice is recorded. It is off since
+    // it rules out divisions and a base: one skewed job took 21.5 s with `--reducers 8` and 10.7 s
+    // without (one run each, busy machine). Give it for tests and comparisons. See
+    // journal/dividing-partitions.md.
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..), help_heading = "Scheduling")]
     reducers: Option<u32>,
     /// 1 to send all map output in one shuffle, 2 to use the job's own stages whatever they
     /// cost [default: the planner's choice, which it may change for each wave]
+    // Gains only where the planner chooses wrongly, and in 55 runs of `bench plans` its choice took
+    // over 1.10 times the better plan's time twice. It is off since forcing the wrong plan can cost
+    // more: in one run, amplicons took 19.9 s in two stages and 7.2 s in one. Give it to compare
+    // plans, or if you have timed both on your data. See journal/changing-the-plan.md.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     stages: Option<u32>,
     /// Begin with the job's own stages, and finish its keys in so many waves [default: the
     /// planner's choice]
+    // Fixes the number of waves; no gain over the planner's choice is recorded. It is off since the
+    // best number depends on the cluster and the data, which the planner models. Give it for tests
+    // and comparisons. See journal/layout.md.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     waves: Option<u32>,
     /// How many machines hold the output. Three copies survive the loss of two machines at once
+    // A third copy survives two machines that are lost before a repair; two lost 4 s apart once
+    // took data with them. Neither gain nor cost was measured. It is off since it takes more room
+    // and transfers, and the job waits for a third machine. Give 3 where two may be lost together.
+    // See journal/backup.md.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES)]
     #[arg(value_parser = copies(), help_heading = "Scheduling")]
     copies: u8,
     /// Among your own jobs, higher goes first
+    // Moves a job ahead of its owner's others; the gain was not measured. It is 0 since only she
+    // knows which is urgent. Raise it for such a job. journal/trying-the-operators-commands.md
+    // tells why it has no say between analysts.
     #[arg(
         long,
         value_name = "N",
@@ -60,6 +86,9 @@ pub struct JobArgs {
     )]
     priority: i32,
     /// Submissions with one token are one job, so a retry is safe [default: a new one]
+    // Makes it safe to repeat the command; there is no measured gain. It is off since only the
+    // caller knows that two commands are one. Give it in a script that retries. See
+    // journal/identity-of-data.md.
     #[arg(long, help_heading = "Scheduling")]
     token: Option<String>,
 }
@@ -70,13 +99,24 @@ pub struct JobArgs {
 pub struct FirstNightArgs {
     /// Make the input data:NAME from this folder on the workers, and count it as they come. Their
     /// files are hashed as they are mapped, and the other copies are compared later
+    // Saves waiting for `data adopt`, which once took 20.4 s before a job of 10.0 s. But the commit
+    // now waits until the copies are compared, so `first-night` takes 55.79 s where it took 29.35
+    // (medians of three), and what gain is left was not measured. It is off since it makes a new
+    // data set. Give it for files that the cluster has never seen, while the workers start. See
+    // journal/first-night.md and journal/what-the-fixes-cost.md.
     #[arg(long, value_name = "FOLDER", help_heading = "Files on the workers")]
     adopt: Option<String>,
     /// A text file that names the files below that folder, one on each line. The job waits for each
     /// [default: all that the expected workers have]
+    // Saves waiting for workers that have none of the files; the gain was not measured. It is off
+    // since only the user has such a list. Give it if you do, or if the schedulers lack
+    // --expect-workers. See journal/first-night.md.
     #[arg(long, value_name = "FILE", requires = "adopt", help_heading = "Files on the workers")]
     adopt_list: Option<PathBuf>,
     /// Do without the workers that do not come, and the files that only they have
+    // Saves the wait for workers that do not come; the gain was not measured. It is off since files
+    // are then left out of the answer. Turn it on if you can do without those, and have no list.
+    // See journal/bug-allow-absent-omits-without-warning.md.
     #[arg(long, requires = "adopt", conflicts_with = "adopt_list")]
     #[arg(help_heading = "Files on the workers")]
     allow_absent: bool,
@@ -88,9 +128,17 @@ pub struct OutputArgs {
     #[arg(short, long, value_name = "DIR")]
     output: Option<PathBuf>,
     /// Replace an earlier output there. A folder with any other file, or with input, is refused
+    // Lets one folder serve night after night. There is no measured gain. It is off since it
+    // deletes, and reads the old output four times to be safe; the README's known issues say what
+    // it can still lose. Turn it on for an earlier output that nobody edits or reads as input. See
+    // journal/what-deletes-files.md.
     #[arg(long, requires = "output")]
     overwrite: bool,
     /// Move the output through this machine, even if the workers could write it themselves
+    // Keeps the workers from writing to the destination; no gain was measured. It is off since all
+    // output then passes one port and one machine: for 111 MB of VCF the client used 1.24 s of CPU
+    // in place of 0.022 s (single runs, busy machine). Turn it on to test downloads; a client falls
+    // back to them by itself. See journal/delivery.md.
     #[arg(long, requires = "output")]
     download: bool,
 }
@@ -122,9 +170,13 @@ impl OutputArgs {
 pub struct PieceArgs {
     /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM, or in
     /// those of a BED file
+    // This and --samples move only a piece: 1,000 positions and two samples of 111 MB took 0.24 s,
+    // and were 41 kB (one run, busy machine). They are off since they leave the rest out. Give them
+    // when a piece is all that you need. See journal/delivery.md.
     #[arg(long, value_name = "REGIONS|BED")]
     pub regions: Vec<String>,
     /// Only the columns of these samples, in this order, with commas
+    // Off by default: see --regions above, and journal/delivery.md.
     #[arg(long)]
     pub samples: Vec<String>,
 }

@@ -29,6 +29,7 @@ pub struct Init {
     schedulers: Vec<String>,
     /// A folder or s3://BUCKET/PREFIX where jobs may read and output may be delivered; give it
     /// once for each
+    // Off by default: see --root in crates/worker/src/config.rs, and journal/delivery.md.
     #[arg(long, value_name = "DIR")]
     root: Vec<String>,
     /// The memory that each worker stays within
@@ -53,6 +54,9 @@ pub struct Installer {
     #[arg(value_parser = host)]
     machine: String,
     /// Make it only a scheduler
+    // Keeps jobs and their data off a scheduler's machine; the gain was not measured. It is off
+    // since schedulers carry no bulk data, and may share a machine with a worker. Give it for a
+    // machine that is not to do any job's work. No journal entry treats it.
     #[arg(long)]
     no_worker: bool,
 }

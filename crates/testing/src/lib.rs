@@ -41,6 +41,9 @@ pub fn printed_by(command: &mut Command) -> String {
 /// Says that a test did not run, past the harness's capture. In CI that is a failure.
 #[track_caller]
 pub fn skip(why: &str) {
+    // CI=true keeps a skipped test from passing for a run one; there is no measured gain. It is off
+    // so that a machine that lacks a tool or a right can run the rest. `.ci/run` sets it, and the
+    // test scripts heed it too. See journal/checking-the-promises.md.
     assert!(std::env::var("CI").as_deref() != Ok("true"), "this test cannot run: {why}");
     let test = std::thread::current();
     _ = writeln!(std::io::stderr(), "SKIPPED {}: {why}", test.name().unwrap_or("a test"));

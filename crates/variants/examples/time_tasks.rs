@@ -30,6 +30,9 @@ struct Cluster {
     #[arg(long, default_value_t = 5)]
     repeats: usize,
     /// Also time a second night, on which so many of the last files are new
+    // Gives the costs of a second night for the simulator; there is no measured gain. It is off
+    // since only work on reuse needs them. Set it after a change there. See
+    // journal/second-night.md.
     #[arg(long, default_value_t = 0)]
     new_files: usize,
     files: Vec<PathBuf>,

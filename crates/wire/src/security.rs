@@ -32,9 +32,16 @@ const BACKLOG: u32 = 4096;
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SecurityArgs {
     /// The credential to use TLS with, made by `sluice credentials`
+    // Gains encryption, and proof of who calls. It gains no speed: see `plaintext` for its cost. It
+    // is off since the file must be issued first; without either flag a node keeps to loopback.
+    // Give it to every node of a real cluster. See journal/credentials.md.
     #[arg(long, env = "SLUICE_CREDENTIAL", value_name = "FILE.pem")]
     pub credential: Option<PathBuf>,
     /// Without a credential, allow unencrypted and unauthenticated connections beyond loopback
+    // Saves the credentials and a little time: `nightly` took 53.4 to 54.7 s against 54.7 to 56.4 s
+    // with TLS (three runs each on 8 cores, before the data port left TLS for Noise). It is off
+    // since nothing is then encrypted or authenticated. Turn it on only where all who can reach the
+    // network are trusted. See journal/cost-of-tls.md.
     #[arg(long, env = "SLUICE_PLAINTEXT", value_parser = clap::builder::FalseyValueParser::new())]
     pub plaintext: bool,
 }

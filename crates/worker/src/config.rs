@@ -51,15 +51,31 @@ pub struct Config {
     pub keep_limit: Option<u64>,
     /// A folder or s3://BUCKET/PREFIX where jobs may read and output may be delivered; give it
     /// once for each
+    // Lets jobs read files where they lie, and workers write the output themselves. For 111 MB of
+    // VCF the client then used 0.022 s of CPU in place of 1.24 s (single runs, busy machine). There
+    // is none by default, since a root opens the machine's files to jobs. Give one for each place
+    // that has input or takes output. See journal/delivery.md.
     #[arg(long = "root", value_name = "DIR")]
     pub roots: Vec<PathBuf>,
     /// A folder under a root that jobs may not read, besides --dir and --credential
+    // Hides a folder from jobs; there is no measured gain. It is empty since the worker knows of no
+    // secrets but its own, which it always hides. Give it if others lie under a root, as
+    // deploy/slurm/sluice.sbatch does. No journal entry treats it.
     #[arg(long, value_name = "DIR")]
     pub private: Vec<PathBuf>,
     /// Shared storage and S3 are reached through the switch, so reads and writes take slots
+    // Keeps the workers' reads and writes of storage within the slots. The gain was not measured:
+    // the lab does not slow those bytes. It is off since storage is taken to have a network of its
+    // own, and it costs a connection for each request to S3 and a durable write for each 256 kB in
+    // place of each 4 MB. Turn it on if storage is reached through the switch. See
+    // journal/bug-storage-reads-outlive-their-slot.md.
     #[arg(long)]
     pub storage_behind_switch: bool,
     /// Let `stream` jobs run their own programs here, as this user
+    // Lets analysts use any executable as a job; the gain was not measured. It is off since their
+    // programs then run as this user, in a sandbox that needs user namespaces. Turn it on where
+    // they need that, with bubblewrap installed and a user that is neither root nor the
+    // schedulers'. See journal/confining-stream-programs.md.
     #[arg(long)]
     pub allow_stream: bool,
     /// How connections are protected.

@@ -35,6 +35,9 @@ pub struct Stream {
     #[arg(long, value_name = "COMMAND")]
     mapper: String,
     /// A shell command that reads one mapper's lines, sorted, and prints fewer
+    // Sends less through the switch; the gain was not measured. It is off since only the job's
+    // author knows how its records may be merged. Give one if a split repeats its keys, and merging
+    // them early leaves the answer as it is. See journal/confining-stream-programs.md.
     #[arg(long, value_name = "COMMAND")]
     combiner: Option<String>,
     /// A shell command that reads sorted lines and prints output [default: the lines are the

@@ -129,24 +129,42 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     pub(super) seed: u64,
     /// Who may send when.
+    // The rivals show what planning gains. On `nightly` the shipped policy took 53.5 to 54.9 s, and
+    // `pull` 84.7 to 87.8 s with equal shares but 53.9 to 54.7 s with the planner's (three seeds,
+    // at an early commit). They are off since they do not ship. Choose one for such a comparison.
+    // See journal/policies.md.
     #[arg(long, default_value = "planned")]
     pub(super) policy: Policy,
     /// How the input is shared out [default: as the policy would, but equal for exchange].
+    // Off by default: see --policy above, and journal/policies.md.
     #[arg(long, value_parser = crate::rivals::strategy())]
     pub(super) strategy: Option<&'static str>,
     /// The depth of the switch's queues.
+    // Deep buffers help the rivals: on `exchange`, `pull` took 196 to 249 s with them, while
+    // `planned` took about as long with either (three seeds, at an early commit). No reason for the
+    // shallow default is recorded. Choose `deep` to model such a switch. See journal/policies.md.
     #[arg(long, default_value = "shallow")]
     pub(super) buffers: Buffers,
     /// Have the workers take slots for what they read from shared storage and write to it.
+    // Shows what taking those slots costs: one run of `congested` took 26.9 s, against 26.2 s
+    // without (docs/performance.md). It is off as it is on a worker. Turn it on to model such a
+    // site, though the lab does not slow those bytes. See journal/delivery.md.
     #[arg(long)]
     pub(super) storage_behind_switch: bool,
     /// Have the messages to and from the schedulers share the switch with the data.
+    // Shows what sharing the switch costs: one run of `congested` took 27.0 s, against 26.2 s
+    // without (docs/performance.md). It is off since these messages do not scale down with the
+    // lab's slow ports. Turn it on to test sessions under congestion. See
+    // journal/control-traffic.md and journal/lab-switch.md.
     #[arg(long)]
     pub(super) control_through_switch: bool,
     /// Encrypt control and data [default].
     #[arg(long, conflicts_with = "plaintext")]
     pub(super) tls: bool,
     /// Do not encrypt.
+    // `nightly` took 53.4 to 54.7 s with this, and 54.7 to 56.4 s with TLS (three runs each, before
+    // the data port left TLS for Noise). It is off so that benchmarks measure what ships. Turn it
+    // on to measure the cost of encryption. See journal/cost-of-tls.md.
     #[arg(long)]
     pub(super) plaintext: bool,
     /// Print the figures as one JSON object.
@@ -157,16 +175,26 @@ pub struct Options {
     pub(super) sluice: Option<PathBuf>,
     /// Lift the switch's limits at the commit, which saves the wait for the output to pass one
     /// port. There is then no `delivered_s`.
+    // Shortens a run; by how much was not measured. It is off since our figures run until the
+    // delivery. Turn it on to compare commits alone, as journal/one-stage-or-two.md does.
     #[arg(long)]
     pub(super) skip_delivery: bool,
     /// Keep the nodes' logs, the meter's transfers and the job's report and trace in this folder.
+    // Keeps what explains a run; there is no measured gain. It is off so that a run leaves no
+    // files. Give it to look into a slow or failed one. No journal entry treats it.
     #[arg(long, value_name = "DIR")]
     pub(super) logs: Option<PathBuf>,
     /// Keep cohorts in this folder, and use them again. It must be on the file system of `TMPDIR`.
+    // Saves generating the data again, which took 34 s on 32 busy cores for 10 GB. It is off since
+    // the data then stays on the disk. Give it for repeated runs of one seed. That figure is from
+    // journal/synthetic-cohort.md; no entry treats the flag.
     #[arg(long, value_name = "DIR", env = "SLUICE_LAB_COHORTS")]
     pub(super) cohorts: Option<PathBuf>,
     /// Go on though this host cannot carry the switch's rate: for checking answers and peaks, not
     /// times. `spark` then also does without CPU shares.
+    // Lets a slow or busy host run the benchmark; there is no measured gain. It is off since the
+    // times would be the host's and not the switch's. Turn it on to check answers and peaks alone.
+    // journal/lab-switch.md explains the check that it skips.
     #[arg(long)]
     pub(super) untimed: bool,
     /// Give up on a job after this long.
@@ -177,6 +205,9 @@ pub struct Options {
     pub(super) dir: Option<PathBuf>,
     /// This box and then others for the workers, each running `sluice-lab join` with the same
     /// --dir.
+    // Gains the cores of other hosts: five of 8 cores ran 1,000 workers. The gain over one host was
+    // not measured. It is off since it needs root, and a network that is yours alone. Give it if
+    // one host cannot carry the workers. See journal/separate-machines.md.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', value_parser = crate::cli::resolve)]
     #[arg(requires = "dir")]
     pub(super) boxes: Vec<Ipv4Addr>,
@@ -209,15 +240,21 @@ pub struct Options {
     #[arg(long, help_heading = "Shape", value_parser = parse_duration)]
     pub(super) stagger: Option<Duration>,
     /// How many stages, if not the planner's choice.
+    // This, --waves, --reuse and --reducers are off so that the defaults that ship are measured.
+    // Give them to compare plans. Their gains and costs are at the same flags in
+    // crates/sluice/src/job_args.rs. See journal/changing-the-plan.md.
     #[arg(long)]
     pub(super) stages: Option<u32>,
     /// How many waves, if not the planner's choice.
+    // Off by default: see --stages above, and journal/layout.md.
     #[arg(long)]
     pub(super) waves: Option<u32>,
     /// What a second night may take from the first, as for `sluice run`.
+    // Off by default: see --stages above, and journal/building-on-last-night.md.
     #[arg(long, value_parser = ["all", "pileups", "none"])]
     pub(super) reuse: Option<String>,
     /// How many reducers, if not the planner's choice.
+    // Off by default: see --stages above, and journal/dividing-partitions.md.
     #[arg(long, help_heading = "Shape")]
     pub(super) reducers: Option<u32>,
     /// Which uneven keys `skew` has.
@@ -230,6 +267,9 @@ pub struct Options {
     #[arg(long = "pair", help_heading = "Shape", value_name = "NAME,...", value_delimiter = ',')]
     pub(super) pairs: Vec<Pair>,
     /// Have the workers of `plans` stall and slow down at random, as on a busy host.
+    // Tests the planner's choice under stalls, and once showed regrets of 1.53 and 1.32, whose
+    // cause was mended. It is off since it makes the times vary. Turn it on after a change to how
+    // plans are chosen. See journal/changing-the-plan.md.
     #[arg(long, help_heading = "Shape")]
     pub(super) noisy: bool,
     /// How many small jobs `night` has.
@@ -238,10 +278,14 @@ pub struct Options {
     pub(super) small_jobs: u32,
     /// What the job sends, from an earlier run: spares `nightly-tight` and `nightly-loss` their
     /// rehearsal.
+    // This and --undisturbed save one whole run; the time was not measured. They are off since the
+    // figure must be that of this build and shape. Give them when you repeat a run.
+    // journal/benchmark-method.md explains the rehearsal.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) sends: Option<u64>,
     /// The undisturbed job's `delivered_s`, from an earlier run: spares the variations of `congested` their
     /// rehearsal.
+    // Off by default: see --sends above, and journal/benchmark-method.md.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration, value_name = "TIME")]
     pub(super) undisturbed: Option<Duration>,
     /// The largest split [default: the planner's choice, but for `--policy dynamic` a block].

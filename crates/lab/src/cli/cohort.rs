@@ -24,6 +24,10 @@ pub struct Generate {
     #[command(flatten)]
     variation: Variation,
     /// Sequence sparsely on a reference of human size, which decides the size of the files.
+    // Shows the cost of a large reference, which small genomes hid: a panel took 9.95 s of CPU
+    // before that was mended, and now 0.20 s once the reference is packed (single runs, busy
+    // machine). It is off since the reference has 3.1 Gb. Turn it on after a change to how
+    // references are read. See journal/human-reference.md.
     #[arg(long, value_name = "ASSAY")]
     #[arg(conflicts_with_all = ["size", "Variation"])]
     human: Option<Assay>,
@@ -39,28 +43,46 @@ pub struct Generate {
 #[derive(Clone, Debug, clap::Args)]
 pub struct Variation {
     /// Cut each sample by region into files of about this size.
+    // Gives many small files, as `nightly` has. It gains a test case, and nothing measured. It is
+    // off unless the benchmark has it, since files that are cut by region flatter the engine. Give
+    // it to model such input. See journal/congested-benchmarks.md.
     #[arg(long, help_heading = "Cohort", value_parser = parse_bytes, value_name = "SIZE")]
     file_size: Option<u64>,
     /// The share of the samples that come in 2 to 4 lanes, each in its own file.
+    // This and --unsorted give input as a sequencer delivers it. They gain test cases, and nothing
+    // measured. They are off unless the benchmark has them, as `congested` does. Give them to try
+    // the slower paths. See journal/unsorted-reads.md; no entry treats lanes by themselves.
     #[arg(long, help_heading = "Cohort", value_parser = parse_share, value_name = "SHARE")]
     laned: Option<f64>,
     /// The share of the files that are unsorted, and say so.
+    // Off by default: see --laned above, and journal/unsorted-reads.md.
     #[arg(long, help_heading = "Cohort", value_parser = parse_share, value_name = "SHARE")]
     unsorted: Option<f64>,
     /// How many files are unsorted under a header that says they are sorted.
+    // Tests that a false claim of order changes no answer; there is no measured gain. It is off
+    // since such files are faulty. Give it after a change to waves. No journal entry treats the
+    // flag; journal/plain-model.md has a like check.
     #[arg(long, help_heading = "Cohort", value_name = "N")]
     mislabeled: Option<usize>,
     /// How many samples are replaced by new ones a night later. The new files and that night's
     /// answer go into the folder `next-night`.
+    // Gives the input and the answer for a test of reuse; there is no measured gain. It is off
+    // since only a second night needs them. Give it for one. See journal/second-night.md.
     #[arg(long, help_heading = "Cohort", value_name = "N")]
     replaced: Option<usize>,
     /// How the samples differ from the reference.
+    // Off by default: see --exome below, and journal/one-stage-or-two.md.
     #[arg(long, help_heading = "Cohort")]
     population: Option<Population>,
     /// Sequence short targets at 100×, and the rest of a longer genome thinly.
+    // This, --population and --platform give other shapes of data, on which the planner may choose
+    // otherwise. They gain test cases, and nothing measured. They are off so that each benchmark
+    // keeps its own cohort. Give them after a change to the planner. See
+    // journal/one-stage-or-two.md and journal/changing-the-plan.md.
     #[arg(long, help_heading = "Cohort")]
     exome: bool,
     /// What kind of reads there are.
+    // Off by default: see --exome above, and journal/looking-up-pileups.md.
     #[arg(long, help_heading = "Cohort")]
     platform: Option<Platform>,
     /// The job's option of this name, which the expected answer must follow [default: 3].

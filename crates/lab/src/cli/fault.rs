@@ -22,6 +22,9 @@ pub enum Request {
         /// The nodes that they cannot reach [default: all the rest]
         other: Option<String>,
         /// Drop only what SIDE sends
+        // Tests a link that fails in one direction; there is no measured gain. It is off since a
+        // partition usually means both. Turn it on for a node that hears but is not heard. No
+        // journal entry treats it.
         #[arg(long)]
         one_way: bool,
     },

@@ -58,9 +58,13 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
         /// Also write the packets' headers to this file
+        // Lets anyone count the transfers again; there is no measured gain. It is off since the
+        // file can reach 2 GiB. Give it to check the meter. See journal/lab-meter.md.
         #[arg(long, value_name = "FILE")]
         pcap: Option<PathBuf>,
         /// Afterwards, start counting afresh
+        // Gives the next job a reading of its own; there is no measured gain. It is off so that a
+        // look at the meter loses nothing. Turn it on between jobs. No journal entry treats it.
         #[arg(long)]
         reset: bool,
         /// Print one JSON object, with the timeline

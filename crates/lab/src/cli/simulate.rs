@@ -19,19 +19,31 @@ pub struct Simulate {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How the input is shared out
+    // The other strategies show what Sluice's own gains, and are off since they do not ship. Choose
+    // one for that comparison. journal/policies.md has the lab's figures for equal shares; no gain
+    // over the default is recorded.
     #[arg(long, default_value = "installments", value_parser = crate::rivals::strategy())]
     strategy: &'static str,
     /// Give every split keys from all over, so that every mapper sends to every reducer
+    // Shows the planner's hard case, in which no wave can end early. It gains a test case, and
+    // nothing measured. It is off so that each scenario keeps its own input. Turn it on after a
+    // change to waves. See journal/unsorted-reads.md.
     #[arg(long)]
     unsorted: bool,
     /// 1 for one shuffle, 2 for the job's own stages [default: the planner's choice]
+    // This and --waves are off so that the planner that ships is simulated. Give them to compare
+    // layouts; journal/layout.md has such runs, and records no gain over the planner's choice.
     #[arg(long)]
     stages: Option<u32>,
     /// In how many waves a job with several stages finishes its keys [default: the planner's
     /// choice]
+    // Off by default: see --stages above, and journal/layout.md.
     #[arg(long)]
     waves: Option<u32>,
     /// Lose the fastest reducer when this share of the input is mapped, such as 0.98
+    // Shows what a loss costs: at 98%, `lab-congested` took 1.01 to 1.08 times as long (six seeds).
+    // It is off so that a scenario gives the undisturbed time. Give it after a change to recovery.
+    // See journal/recomputation.md.
     #[arg(long, value_name = "SHARE")]
     lose_at: Option<f64>,
     /// How many times faster than it maps input a core reduces a byte, in a plan of one stage

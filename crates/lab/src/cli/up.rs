@@ -27,6 +27,8 @@ pub struct Up {
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     port_rate: u64,
     /// Start the workers this far apart, such as 100ms, and return after the first
+    // Models workers that start one after another; there is no measured gain. It is off so that
+    // `up` returns with a whole cluster. Set it to try the shares. See journal/shares.md.
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "0")]
     stagger: Duration,
     /// How many schedulers
@@ -36,6 +38,8 @@ pub struct Up {
     #[arg(long, value_name = "N", default_value_t = 8)]
     clients: usize,
     /// Leave the nodes' folders and logs when the lab ends
+    // Keeps what explains a failure; there is no measured gain. It is off so that a lab leaves
+    // nothing behind. Turn it on to read the logs afterwards. No journal entry treats it.
     #[arg(long)]
     keep_files: bool,
     /// Print one JSON object
@@ -44,19 +48,30 @@ pub struct Up {
 
     /// Read speeds, dealt to the workers in turn: multiples of --read-rate (1,2,4) or rates
     /// (2MB/s,8MB/s)
+    // This and --read-rate model mixed, slow disks; there is no measured gain. They are off, so
+    // workers read as fast as the host. Give them for times that are not to depend on the host. See
+    // journal/lab-slow-disks.md.
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     #[arg(value_parser = parse_speeds)]
     speeds: Vec<Speeds>,
     /// The read speed that 1 stands for [default with --speeds: 4MB/s; without: no limit]
+    // Off by default: see --speeds above, and journal/lab-slow-disks.md.
     #[arg(long, help_heading = "Workers", value_name = "RATE", value_parser = parse_rate)]
     read_rate: Option<u64>,
     /// Read blobs at no cost, as if they were still in the page cache
+    // Models the page cache: one job on slow disks took 58 s with it and 157 s without. It is off
+    // since it would hide the engine's own waits for blobs. Turn it on where a test's limit assumes
+    // a cache. See journal/bug-slow-disks-miss-their-limit.md.
     #[arg(long, help_heading = "Workers")]
     cache_blobs: bool,
     /// Cores for each worker, dealt in turn, such as 0.5,1 (needs a writable cgroup)
+    // Models workers that their cores limit; there is no measured gain. It is off since it needs a
+    // writable cgroup. Give it to compare engines on equal cores, as journal/spark-rival.md does.
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     cpu_shares: Vec<f64>,
     /// Port rates that differ from --port-rate, dealt in turn
+    // Models mixed ports; there is no measured gain. It is off since a slot stands for one port's
+    // rate. Give it to try slow ports from the start. No journal entry treats it.
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     #[arg(value_parser = parse_rate)]
     port_rates: Vec<u64>,
@@ -81,9 +96,15 @@ pub struct Up {
     #[arg(long, help_heading = "Switch", value_name = "LIST", value_delimiter = ',')]
     control_ports: Option<Vec<u16>>,
     /// Send their packets through the shapers after all
+    // Tests sessions under congestion; the same flag in bench/options.rs has its cost. It is off
+    // since these messages do not scale down with the lab's slow ports. Turn it on to model a site
+    // with one network. See journal/control-traffic.md and journal/lab-switch.md.
     #[arg(long, help_heading = "Switch")]
     control_through_switch: bool,
     /// This box and then the others, which run `sluice-lab join` and take the workers (needs root)
+    // Gains the cores of other hosts; the gain over one host was not measured. It is off since it
+    // needs root, and a network that is yours alone. Give it if one host cannot carry the workers.
+    // See journal/lab-switch.md and journal/separate-machines.md.
     #[arg(long, help_heading = "Switch", value_name = "HOSTS", value_delimiter = ',')]
     #[arg(value_parser = super::resolve)]
     boxes: Vec<Ipv4Addr>,
@@ -93,13 +114,20 @@ pub struct Up {
     trunk_port: u16,
 
     /// Run the engine without TLS
+    // Saves a little time; the same flag in bench/options.rs has the figures. It is off so that the
+    // lab runs what ships. Turn it on to measure the cost of encryption. See
+    // journal/cost-of-tls.md.
     #[arg(long, help_heading = "Engine")]
     plaintext: bool,
     /// Start no engine: bare nodes, for `exec --node`
+    // Frees the switch for another system; there is no measured gain. It is off since the lab is
+    // for Sluice. Turn it on to run Spark or plain TCP there. No journal entry treats the flag.
     #[arg(long, help_heading = "Engine")]
     no_engine: bool,
     /// Run the lab's scheduler under this policy. It gives a job the strategy that its token names,
     /// as in --token equal:7
+    // Shows what planning gains; the same flag in bench/options.rs has the figures. It is off so
+    // that the shipped scheduler runs. Give it to compare with a rival. See journal/policies.md.
     #[arg(long, help_heading = "Engine")]
     policy: Option<Policy>,
     /// One more word for each scheduler's command line, such as --slots=96. May be repeated

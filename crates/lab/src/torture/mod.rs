@@ -66,13 +66,21 @@ pub struct Options {
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..))]
     analysts: u16,
     /// Further clients, which edit data sets while their jobs read them
+    // Checks edits under faults; one recorded run had 230, and no violation. No reason why it is
+    // off is recorded. Give it after a change to data sets. See journal/independent-check.md.
     #[arg(long, default_value_t = 0)]
     curators: u16,
     /// Further clients, which count a changing cohort night after night. Only their jobs reuse
     /// what others have left
+    // Checks reuse and first nights under faults, and found two bugs in the latter. It is off, and
+    // other jobs reuse nothing, so that faults meet real maps. Give it after a change to reuse or
+    // adoption. See journal/second-night.md.
     #[arg(long, default_value_t = 0)]
     nightly: u16,
     /// Deal mostly stalling disks and crawling links, in place of the usual faults
+    // Checks the promises on slow disks and links; there is no measured gain. It is off since it
+    // displaces most of the usual faults. Turn it on after a change to leases or timeouts. See
+    // journal/bug-crawling-port-outlasts-the-margin.md.
     #[arg(long)]
     slowness: bool,
     /// The room that each worker has for the pileups of earlier jobs
@@ -82,12 +90,17 @@ pub struct Options {
     #[arg(long, default_value = "1MB", value_parser = parse_bytes)]
     size: u64,
     /// Do without TLS
+    // Tests the unencrypted paths; no gain was measured. It is off so that what ships is tested.
+    // Turn it on after a change to those paths. journal/torture.md records one such run.
     #[arg(long)]
     plaintext: bool,
     /// How long one command may take, and each step of the recovery once the faults are over
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
     timeout: Duration,
     /// Keep the history and the nodes' logs in this folder
+    // Keeps what explains a violation; there is no measured gain. It is off so that a run leaves no
+    // files. Give it to look into one, since a seed does not fix the timing. No journal entry
+    // treats it.
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
     /// Print one JSON object

@@ -115,6 +115,8 @@ fn a_leader_is_elected_although_each_sync_outlasts_every_timeout() {
     scenario.ok("admin slots 2 --timeout 100s");
 }
 
+// It shows that a change of leader under this load repeats no map; there is no measured gain. It is
+// off for its size. Run it with `--ignored` after a change to failover. See journal/torture.md.
 #[test]
 #[ignore = "three labs of 180 workers at once, for three minutes"]
 fn a_leader_is_lost_with_twenty_thousand_transfers_waiting() {

@@ -94,6 +94,8 @@ pub trait MapReduce: Sized + Send + Sync + 'static {
 
     /// Merges two values of one key, so that less crosses the network. It must be associative and
     /// commutative. A job that has it is given each key's values already merged into one.
+    // The gain was not measured by itself. It is off since the engine cannot know how values merge.
+    // Set it if keys repeat and their values can be merged in any order. See journal/typed-jobs.md.
     const COMBINE: Option<Combiner<Self::Value>> = None;
 
     /// Writes the output for one key. Keys come in ascending order, and so do a key's values.

@@ -67,6 +67,9 @@ fn every_supported_version_is_encoded_as_its_golden_file_says() {
             (released, "it is released, so put the change in a new version: see docs/versions.md")
         } else {
             assert_eq!(version, newest, "golden/released/{name} is missing");
+            // This saves writing the samples by hand; there is no measured gain. It is off since
+            // the test would then accept any change. Set it, by `make golden`, after you have
+            // changed a message on purpose. See journal/versioned-encoding.md.
             if env::var_os("UPDATE_GOLDEN").is_some() {
                 fs::write(folder.join(&name), now.join("\n") + "\n").unwrap();
             }

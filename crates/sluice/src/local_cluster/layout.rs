@@ -38,6 +38,9 @@ pub struct Shape {
     #[arg(long, value_name = "RATE", default_value = "1Gbit", value_parser = parse_rate)]
     pub port_rate: u64,
     /// Let `stream` jobs run their programs
+    // Lets any executable be a job; the gain was not measured. It is off since those programs run
+    // as the workers' user, in a sandbox that needs bubblewrap and user namespaces. Turn it on to
+    // run `stream` on this cluster. See journal/confining-stream-programs.md.
     #[arg(long)]
     pub allow_stream: bool,
 }

@@ -74,6 +74,9 @@ fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Ta
     if !sandbox::has_tool("samtools --version") {
         return tally;
     }
+    // MINUTES tries new seeds: one long run compared 3,344 cases in 11 minutes on 4 cores, and
+    // found nothing. It is off so that the suite is short and always has the same cases. Set it
+    // after any change to how reads are counted. See journal/plain-model.md.
     let deadline = setting("MINUTES").map(|it| Instant::now() + Duration::from_secs(60 * it));
     let seeds = Mutex::new(match setting("SEED") {
         Some(seed) => seed..seed + 1,

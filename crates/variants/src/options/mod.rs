@@ -32,40 +32,66 @@ pub struct Variants {
 
     /// Name the samples by a table (TSV or CSV) with the columns "sample", and "file" or
     /// "read_group" or both
+    // Names samples without rewriting the files' headers; there is no measured gain. It is off
+    // since the headers name them. Give it if those names are wrong or missing.
+    // journal/bug-sheet-line-for-a-missing-group.md tells how it is applied.
     #[arg(long, value_name = "FILE", conflicts_with = "pooled")]
     sample_sheet: Option<PathBuf>,
 
     /// Report only alleles whose POS lies in these regions: a BED file, or a list such as
     /// chr7:55000000-55300000,chrX. May be repeated. A BAM file's index saves reading the rest
+    // Saves reading: one region of 295 MB of BAM took 2 s of CPU the first time, to prove the
+    // index, and 0.05 s after that (one run each, busy machine). It is off since all other rows are
+    // left out. Give it if you need only those regions. See journal/bug-index-of-other-reads.md.
     #[arg(long, value_name = "BED|REGIONS")]
     regions: Vec<PathBuf>,
 
     /// Report these alleles too, whatever their counts
+    // Gives counts at known alleles that would get no row; the gain was not measured. It is off
+    // since it needs your list. Give it to count or genotype such a list, with its indels shifted
+    // left. See journal/bug-unshifted-site-is-called-reference.md, and journal/attachments.md for
+    // the cost of a long one.
     #[arg(long, value_name = "VCF")]
     sites: Option<PathBuf>,
 
     /// Report no alleles but those of --sites
+    // Makes the sites the regions, so less is read and written; the gain was not measured. It is
+    // off since no new allele is then found. Turn it on if only the list matters. No journal entry
+    // treats it, apart from checks of other fixes.
     #[arg(long, requires = "sites")]
     pub(crate) only_sites: bool,
 
     /// Also call a genotype from each sample's counts: GT, GQ and PL
+    // Lets plink2, sgkit and `bcftools call` use the output. On simulated reads of three bacterial
+    // genomes (30×, 150 bases), 93.5 to 98.3% of indel genotypes were right, against bcftools' 96.7
+    // to 99.0%. It is off since the job's answer is counts, and bcftools calls better. Turn it on
+    // for those tools. See journal/genotypes.md and journal/options-for-the-next-tool.md.
     #[arg(long)]
     pub(crate) genotypes: bool,
 
     /// Where samples are not diploid, by a table of `bcftools call`
+    // This, --ploidy-file and --sexes give the right genotypes where a sample is not diploid; the
+    // gain was not measured. They are off since the job is not otherwise told the species or the
+    // sexes. Give them for bacteria, or for X, Y and the mitochondrion, but not if `bcftools call`
+    // is to call again. See journal/genotypes.md.
     #[arg(long, value_name = "NAME", requires = "genotypes")]
     ploidy: Option<PloidyPreset>,
 
     /// The same from a file, with lines of CHROM FROM TO SEX PLOIDY
+    // Off by default: see --ploidy above, and journal/genotypes.md.
     #[arg(long, value_name = "FILE", requires = "genotypes", conflicts_with = "ploidy")]
     ploidy_file: Option<PathBuf>,
 
     /// Lines of a sample and its sex (M or F) or its ploidy (0, 1 or 2), or a PED file. Other
     /// samples are F
+    // Off by default: see --ploidy above, and journal/genotypes.md.
     #[arg(long, value_name = "FILE", requires = "genotypes")]
     sexes: Option<PathBuf>,
 
     /// Where all of a sample's reads support the reference, write only its depth and any genotype
+    // On 400 generated samples with mostly rare alleles, the text was 3.6 times smaller and the
+    // file 2.1 times. It is off since such cells lose their strands, GQ and PL. Turn it on for a
+    // large cohort whose file does not go to `bcftools call`. See journal/genotypes.md.
     #[arg(long)]
     #[serde(default)]
     pub(crate) terse: bool,

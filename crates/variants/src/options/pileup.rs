@@ -25,6 +25,10 @@ const FLAG_NAMES: [&str; 12] = [
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct PileupOptions {
     /// Put all reads in one sample, named "pooled"
+    // Finds alleles that no single sample has enough reads for: 1,230 rows in place of 594, on 100
+    // generated samples at 1×. It is off since the samples lose their columns;
+    // --min-cohort-alt-reads gives those rows and keeps them. Turn it on if only the cohort's sums
+    // matter. See journal/options-for-the-next-tool.md.
     #[arg(long)]
     pub pooled: bool,
 
@@ -34,6 +38,9 @@ pub struct PileupOptions {
     pub exclude_flags: u16,
 
     /// Skip reads whose mapping quality is lower
+    // Drops reads that may lie in the wrong copy of a repeat; the gain was not measured. It is 0,
+    // as in `samtools mpileup`, whose numbers the job gives. Raise it against wrong calls in
+    // repeats. No journal entry treats it; docs/counting.md does.
     #[arg(long, value_name = "Q", default_value_t = 0)]
     pub min_mapq: u8,
 
@@ -42,10 +49,18 @@ pub struct PileupOptions {
     pub min_baseq: u8,
 
     /// Where the mates of a proper pair overlap, count each only in its own half of the fragment
+    // Corrects the depth of short fragments: with 150-base reads of 230-base fragments its sum fell
+    // from 38,046 to 29,088, where samtools has 29,092 (before mates were paired by name). It is
+    // off since it is slow: a record for each pair is shuffled, two stages save nothing, and there
+    // is no base. Turn it on if mates often overlap. See journal/options-for-the-next-tool.md and
+    // journal/bug-mates-that-do-not-overlap-lose-bases.md.
     #[arg(long)]
     pub count_mates_once: bool,
 
     /// Leave the positions that a read skips (N in its CIGAR) out of the depth, as RNA needs
+    // Gives an intron only the depth of the reads in it; the gain was not measured. It is off so
+    // that the depth is that of `samtools mpileup`. Turn it on for RNA.
+    // journal/options-for-the-next-tool.md names the problem.
     #[arg(long)]
     pub exclude_spliced: bool,
 }

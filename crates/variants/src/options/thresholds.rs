@@ -12,14 +12,23 @@ pub struct Thresholds {
     min_alt_reads: u64,
 
     /// ...and if they are this fraction of that sample's depth
+    // Drops rows that errors alone earn at great depth; the gain was not measured. It is 0, so that
+    // no allele is dropped for being rare in its sample; no other reason is recorded. Raise it for
+    // deep data. journal/hot-sites.md describes such rows, and journal/plain-model.md the test.
     #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = parse_fraction)]
     pub min_alt_fraction: f64,
 
     /// An allele also gets a row if all samples together have this many reads for it
+    // On 100 generated samples at 1×, with 1,995 true alleles, 3 gave 1,230 rows (1,227 true) in
+    // place of 594. It is off since errors add up over the cohort too, and such a job has no base.
+    // Set it at low coverage. See journal/options-for-the-next-tool.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub min_cohort_alt_reads: Option<u64>,
 
     /// ...and if they are this fraction of all samples' depth
+    // Keeps out rows that the cohort's errors add up to; the gain was not measured. It is 0 since
+    // it only narrows the option above, which is off. Set it if errors could reach that count. See
+    // journal/options-for-the-next-tool.md.
     #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = parse_fraction)]
     #[arg(requires = "min_cohort_alt_reads")]
     min_cohort_alt_fraction: f64,

@@ -297,6 +297,8 @@ fn calls_on_reads_aligned_by_bwa_agree_with_the_truth_and_their_quality_is_hones
     assert!(ours.iter().all(|score| score.wrong_though_sure <= 1.0), "{ours:?}");
 }
 
+// This measures the genotypes at more depths and read lengths. It is off since it takes minutes.
+// Run it with `--ignored` after a change to the model. See journal/genotypes.md.
 #[test]
 #[ignore = "prints the figures of docs/counting.md, and takes minutes"]
 fn agreement_at_several_depths_and_read_lengths() {

@@ -20,6 +20,10 @@ record Settings(
     require(
         !schedulers.isEmpty() && schedulers.stream().allMatch(address -> address.matches(".+:\\d{1,5}")),
         "set spark.sluice.schedulers to the schedulers' addresses, as HOST:PORT,HOST:PORT,...");
+    // spark.sluice.plaintext saves issuing a credential; its gain for Spark was not measured. It is off since the
+    // session with the schedulers is then neither encrypted nor authenticated. Turn it on only for a cluster without
+    // credentials. No journal entry treats this setting; journal/cost-of-tls.md has the cost of TLS for Sluice's own
+    // nodes.
     String credential = conf.get("spark.sluice.credential", "");
     require(
         credential.isEmpty() == conf.getBoolean("spark.sluice.plaintext", false),
@@ -27,6 +31,9 @@ record Settings(
     require(
         !conf.getBoolean("spark.shuffle.push.enabled", false),
         "pushed blocks would cross the switch without a slot: unset spark.shuffle.push.enabled");
+    // spark.sluice.machines keeps a fetch and a native transfer out of one port; the gain was not measured. It is empty
+    // since only the operator knows the names. Set it where Spark's name for a host is not Sluice's. No journal entry
+    // treats it; docs/spark.md does.
     Map<String, String> machines = new HashMap<>();
     for (String entry : list(conf, "spark.sluice.machines")) {
       String[] names = entry.split("=");
