@@ -17,8 +17,7 @@ worker that it has refused for its name until that one is let in or has been sil
 copied again. A retired worker holds adoptions up again if the other copies of a file that it had are deleted while the catalog still lists
 that file. The refusal names the worker and says what to do.
 
-**Left.** A drained worker that is down is not named, even if new files were put on it. `known-issues/adoption-leaves-out-a-drained-worker-that-is-down` shows that, and is expected to fail.
-The leader sees the same as when that machine is gone for good, so it could refuse only by never retiring a worker. To name all retired workers in each adoption was not tried.
+**Left.** A drained worker that was down was not named, even if new files were put on it. [It now is](bug-adoption-does-not-name-a-retired-worker.md).
 A rollback that has undone its `undrain` [is now noticed](bug-restore-retires-a-worker-again.md), if a worker that heard of it comes back.
 `sluice nodes` shows it as drained. A namesake that has yet to call the present leader is a worker that nobody has told it of.
 

@@ -167,6 +167,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An adopted file that gives its length as 0 was counted as empty](bug-file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
 - [An adoption discarded the copies of an uploaded file](bug-adopt-discards-uploaded-copies.md)
+- [An adoption did not name a retired worker](bug-adoption-does-not-name-a-retired-worker.md)
 - [An adoption left out a worker that was only draining](bug-adoption-skips-a-draining-worker.md)
 - [An adoption missed a linked disk that was mounted during its walk](bug-linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)

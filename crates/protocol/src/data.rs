@@ -91,7 +91,7 @@ impl FileId {
 /// The workers that an adoption did without. Files that only they have are not in its data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Absent {
-    /// Those that did not answer.
+    /// Those that did not answer. Any that are absent [because of a drain](Absent::DRAINED) are marked.
     pub down: BTreeSet<String>,
     /// Those that answered, but on which the folder or a part of it is not mounted.
     pub unmounted: BTreeSet<String>,
@@ -100,6 +100,17 @@ pub struct Absent {
 }
 
 impl Absent {
+    /// Ends the entry of a worker that an adoption may do without, although its user has not allowed that.
+    pub const DRAINED: &str = " (drained)";
+
+    /// Whether drains account for all who were absent, if any were.
+    pub fn is_only_for_drains(&self) -> bool {
+        let Absent { down, unmounted, never_joined } = self;
+        down.iter().all(|it| it.ends_with(Self::DRAINED))
+            && unmounted.is_empty()
+            && *never_joined == 0
+    }
+
     /// Whether nobody was absent.
     pub fn is_empty(&self) -> bool {
         *self == Absent::default()

@@ -4,7 +4,7 @@
 //! folder again, and succeeds only if it finds what the first one adopted.
 //!
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
-//! on some worker, or else every worker must answer.
+//! on some worker, or else every worker must answer. One that is retired need not, but it is named.
 //!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
@@ -238,10 +238,13 @@ impl Adoption {
         if !self.options.only.is_empty() {
             return Ok(Absences::new());
         }
-        let silent = absent(cluster, |cluster, worker| self.has_answered(cluster, worker));
-        let absent = Absent { unmounted: self.unmounted.keys().cloned().collect(), ..silent };
-        match (self.unmounted.first_key_value(), name_absent(absent.clone())) {
-            (_, None) if self.dataset.edit.is_none() => Ok(Absences::new()),
+        let has_answered = |cluster: &Cluster, worker: &str| self.has_answered(cluster, worker);
+        let unmounted = self.unmounted.keys().cloned().collect();
+        let mut absent = Absent { unmounted, ..absent(cluster, has_answered) };
+        let awaited = name_absent(absent.clone());
+        absent.down.extend(retired(cluster, has_answered));
+        match (self.unmounted.first_key_value(), awaited) {
+            _ if absent.is_empty() && self.dataset.edit.is_none() => Ok(Absences::new()),
             (Some((_, why)), Some(who)) if !self.options.allow_absent => {
                 Err(Refusal::failed(format!(
                     "files would be left out on {who}: {why}; mount the folder, name the files \
@@ -329,7 +332,8 @@ impl Adoption {
             return self.has_found_only(made).then_some(()).ok_or(earlier.edit_conflict());
         }
         let is_whole_folder = self.options.only.is_empty() && !self.options.allow_absent;
-        let has_left_out = earlier.absences.get(&self.folder).is_some_and(|it| !it.is_empty());
+        let has_left_out =
+            earlier.absences.get(&self.folder).is_some_and(|it| !it.is_only_for_drains());
         if is_whole_folder && has_left_out && self.dataset.edit.is_none() {
             return Err(earlier.token_conflict());
         }
@@ -507,6 +511,18 @@ pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> b
     let down = names.into_iter().filter(|name| !is_present(cluster, name)).cloned();
     let down = down.chain(cluster.namesakes()).collect();
     Absent { down, never_joined, unmounted: BTreeSet::new() }
+}
+
+/// Names the retired workers that are not present. Nothing waits for them, but the leader cannot tell a
+/// machine that is gone for good from one that has been given files since its drain.
+pub(super) fn retired(
+    cluster: &Cluster,
+    is_present: impl Fn(&Cluster, &str) -> bool,
+) -> Vec<String> {
+    let workers = cluster.workers().iter();
+    let retired =
+        workers.filter(|(id, it)| !is_present(cluster, &it.name) && cluster.is_retired(*id));
+    retired.map(|(_, it)| format!("{}{}", it.name, Absent::DRAINED)).collect()
 }
 
 /// Says who is absent, if anyone is.

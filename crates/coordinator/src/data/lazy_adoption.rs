@@ -4,7 +4,7 @@
 //! can be missing: every file that the request names is found, or else every expected worker has
 //! answered. It also has the workers hash their unproved copies. A new leader just asks again.
 
-use super::adoption::{absent, known_folders, list, name_absent};
+use super::adoption::{absent, known_folders, list, name_absent, retired};
 use crate::cluster::Cluster;
 use crate::meta::access::Caller;
 use crate::meta::limits::shorten;
@@ -291,6 +291,7 @@ fn next_step(
     is_overdue: bool,
 ) -> Option<AdoptionStep> {
     let (dataset, LazyAdoption { folder, options, .. }) = (entry.identity, adoption);
+    let has_answered = |_: &Cluster, worker: &str| adoption.answered.contains(worker);
     let all_have_answered = silent_workers(cluster, adoption).is_none();
     if !entry.is_growing() {
         return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
@@ -305,9 +306,11 @@ fn next_step(
         }
         None if all_have_answered => {
             let recorded = Absent { unmounted: BTreeSet::new(), ..entry.absent_for(None) };
-            match absent(cluster, |_, worker| adoption.answered.contains(worker)) {
-                absent if absent == recorded => AdoptionStep::Seal(dataset),
-                absent => AdoptionStep::Without((dataset, absent)),
+            let mut absent = absent(cluster, has_answered);
+            absent.down.extend(retired(cluster, has_answered));
+            match absent == recorded {
+                true => AdoptionStep::Seal(dataset),
+                false => AdoptionStep::Without((dataset, absent)),
             }
         }
         _ if is_overdue => {

@@ -151,7 +151,40 @@ fn a_worker_that_is_down_is_not_retired_while_it_is_only_draining() {
     until_it_waits(&sandbox, 1, "worker-3");
     assert_eq!(sandbox.ok("data adopt some reads --allow-absent")["absent"]["down"][0], "worker-3");
     sandbox.ok("data drop old b");
-    assert_eq!(sandbox.ok("data adopt rest reads --allow-absent")["absent"]["down"], json!([]));
+    let rest = sandbox.ok("data adopt rest reads --allow-absent");
+    assert_eq!(rest["absent"]["down"], json!(["worker-3 (drained)"]));
+}
+
+/// Restarts the schedulers of a cluster whose workers are all up, after `sed` has edited their settings.
+fn reconfigure_schedulers(sandbox: &Sandbox, edit: &str) {
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell(&format!("sed -i '{edit}' cluster/scheduler-*.toml"));
+    sandbox.restart();
+}
+
+#[test]
+fn a_retired_worker_is_not_waited_for_but_is_named() {
+    let sandbox = cluster_without(&[]);
+    reconfigure_schedulers(&sandbox, "s/^expect-workers = 3/expect-workers = 2/");
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.ok("admin drain worker-3");
+    sandbox.signal("worker-3", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 2);
+    lay(&sandbox, &[3], "b", "b");
+    let retired = json!(["worker-3 (drained)"]);
+    // Each is also repeated with its token.
+    for _ in 0..2 {
+        assert_eq!(sandbox.ok("data adopt eager reads --token e")["absent"]["down"], retired);
+        let first = sandbox.ok(&format!("{COUNT} --adopt reads --token l"));
+        assert_eq!(first["report"]["absent"]["down"], retired);
+    }
+    assert!(sandbox.shell("sluice run wordcount data:eager").contains("down: worker-3 (drained)"));
+    assert_eq!(sandbox.ok("data adopt named reads a")["absent"]["down"], json!([]));
+    sandbox.restart();
+    until("it is back", || sandbox.workers_up() == 3);
+    assert_eq!(sandbox.ok("data add reads --adopt reads")["absent"]["down"], json!([]));
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
 }
 
 #[test]
