@@ -5,13 +5,21 @@ first night. The job committed without the replacement's file, with status 0, an
 
 **Cause.** [The first fix](bug-lazy-adoption-counts-retired-workers.md) takes a drained worker out of the count only once it is down.
 
-**Fix.** One was built and undone. It left out of the count every worker that had answered and had been told to drain. With real processes the job
+**A first fix** was built and undone. It left out of the count every worker that had answered and had been told to drain. With real processes the job
 then waited for the replacement, and counted its file. But it also held up sound jobs, in 6 of the first 300 seeds of the simulator's first nights.
 There an operator drains a worker that keeps running and gets no replacement. Every first night would have waited, and then failed, from the start of
 any drain, although all workers had answered, until the schedulers were restarted with a lower `--expect-workers`.
 
-**Test.** `known-issues/drained-worker-stands-in-for-its-replacement` is expected to fail. It passed with the fix that was undone.
+**Fix.** Such a worker is again left out of the count, and its replacement is an absent worker. `data adopt` of a whole folder is refused, as it would be once
+the drained worker is switched off. A first night waits, and its status says for whom. But if it lacks only such replacements, it does not fail. Two minutes after its last
+listing, or after `--input-timeout` if that is less, it goes on, and the data set and its jobs name the replacement in a warning. The simulator is unchanged.
+It gives a job ten minutes once the faults have ended, which rules out a wait for the default `--input-timeout` of half an hour.
 
-**Left.** The leader has never heard of the replacement, so it sees the same in both situations: three workers that are expected, three that have
-answered, and one of them drained. Any rule treats both alike. Only the operator knows that a fourth machine is coming, and can say so by stopping the
+**Test.** `a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement` and `a_first_night_names_a_replacement_that_never_comes_and_does_not_fail`.
+
+**Cost.** During a drain that leaves fewer than `--expect-workers`, `data adopt` needs the names of its files or `--allow-absent`, and a first night cannot commit in its first two minutes.
+
+**Left.** A first night does without a replacement that comes later, although it says so. `known-issues/drained-worker-stands-in-for-its-replacement` now shows that, and is expected to fail.
+The leader has never heard of the replacement, so it sees the same whether or not one is coming: three workers that are expected, three that have
+answered, and one of them drained. To wait to the end is the fix that was undone. Only the operator knows that a fourth machine is coming, and can say so by stopping the
 drained worker, by starting the replacement once beforehand, or by raising `--expect-workers`.

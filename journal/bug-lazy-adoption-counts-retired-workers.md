@@ -10,6 +10,6 @@
 
 **Attacked.** An independent check drained and stopped a worker and changed the leader. `data adopt` and `data add --adopt` were refused for the
 worker that had never joined, and `--allow-absent` counted it. But a drained worker that **still ran** was taken for an expected one, and its
-replacement's file was left out. That [is still so](bug-drained-worker-stands-in-for-its-replacement.md).
+replacement's file was left out. That has [a page of its own](bug-drained-worker-stands-in-for-its-replacement.md).
 
 **Cost.** Whoever retires a worker for good must lower `--expect-workers`.

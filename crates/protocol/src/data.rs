@@ -100,7 +100,8 @@ pub struct Absent {
 }
 
 impl Absent {
-    /// Ends the entry of a worker that an adoption may do without, although its user has not allowed that.
+    /// Ends the entry of a retired worker, or of the replacement of one that is being drained. An adoption
+    /// may do without those, although its user has not allowed that.
     pub const DRAINED: &str = " (drained)";
 
     /// Whether drains account for all who were absent, if any were.

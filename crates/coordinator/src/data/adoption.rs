@@ -500,7 +500,8 @@ fn is_up(cluster: &Cluster, worker: &str) -> bool {
 /// The workers that are not present, of those that have ever joined or are expected. One that is
 /// drained and down is retired, and so is not among the expected ones either. One that is only
 /// draining is not, nor one that has not been drained again since a restore. A worker that is refused
-/// for having another's name has files too.
+/// for having another's name has files too. One that has been told to drain does not stand in for its
+/// replacement, though it still runs.
 pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Absent {
     let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
     let mut names: BTreeSet<_> =
@@ -508,8 +509,14 @@ pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> b
     let is_retired = |id| cluster.is_retired(id);
     names.retain(|name| is_present(cluster, name) || !workers.find(name).is_some_and(is_retired));
     let never_joined = settings.expect_workers.saturating_sub(names.len() as u32);
-    let down = names.into_iter().filter(|name| !is_present(cluster, name)).cloned();
-    let down = down.chain(cluster.namesakes()).collect();
+    let (present, down): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|it| is_present(cluster, it));
+    let leaving = Vec::from_iter(present.iter().filter(|name| meta.draining.contains(**name)));
+    let is_short = present.len() + down.len() - leaving.len() < settings.expect_workers as usize;
+    let replacement =
+        |name| format!("one of --expect-workers in place of {name}{}", Absent::DRAINED);
+    let replacements = leaving.into_iter().filter(|_| is_short).map(replacement);
+    let down = down.into_iter().cloned().chain(cluster.namesakes()).chain(replacements).collect();
     Absent { down, never_joined, unmounted: BTreeSet::new() }
 }
 

@@ -225,8 +225,7 @@ impl Search {
         let (Some((entry, adoption)), now) = (open, cluster.now()) else { return };
         if self.listings.is_empty() && now >= self.judge_at {
             self.judge_at = now + JUDGE_ADOPTION_EVERY.max(pause(cluster));
-            let is_overdue = now - self.last_news > cluster.settings().input_timeout;
-            let step = next_step(cluster, entry, adoption, is_overdue);
+            let step = next_step(cluster, entry, adoption, now - self.last_news);
             step.into_iter().for_each(|step| propose(cluster, step));
         } else if !self.listings.is_empty() && now >= self.propose_at {
             self.propose_at = now + pause(cluster);
@@ -288,11 +287,17 @@ fn next_step(
     cluster: &Cluster,
     entry: &Entry,
     adoption: &LazyAdoption,
-    is_overdue: bool,
+    without_news: Duration,
 ) -> Option<AdoptionStep> {
     let (dataset, LazyAdoption { folder, options, .. }) = (entry.identity, adoption);
     let has_answered = |_: &Cluster, worker: &str| adoption.answered.contains(worker);
-    let all_have_answered = silent_workers(cluster, adoption).is_none();
+    let is_overdue = without_news > cluster.settings().input_timeout;
+    // Only the operator knows whether a replacement is coming. In the end it is named instead.
+    let does_without_replacements = (is_overdue || without_news > AWAIT_REPLACEMENT)
+        && cluster.settings().expect_workers > 0
+        && absent(cluster, has_answered).is_only_for_drains();
+    let all_have_answered =
+        does_without_replacements || silent_workers(cluster, adoption).is_none();
     if !entry.is_growing() {
         return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
     }

@@ -188,6 +188,39 @@ fn a_retired_worker_is_not_waited_for_but_is_named() {
 }
 
 #[test]
+fn a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.write("root-4/reads/b", "b");
+    sandbox.ok("admin drain worker-3");
+    sandbox.exits(3, "data adopt eager reads --timeout 1s", "in place of worker-3");
+    sandbox.ok("data adopt named reads a");
+    let running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    until_it_waits(&sandbox, 1, "in place of worker-3");
+    sandbox.ok("credentials issue cluster/credentials --worker worker-4");
+    sandbox.shell(
+        "sed 's/worker-3/worker-4/; s/root-3/root-4/; /^listen/s/:[0-9]*/:0/' cluster/worker-3.toml \
+         >cluster/fourth.toml",
+    );
+    let _replacement = sandbox.start("worker --config cluster/fourth.toml");
+    assert_eq!(running.ends_with(0)["report"]["absent"]["down"], json!([]));
+    assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
+}
+
+#[test]
+fn a_first_night_names_a_replacement_that_never_comes_and_does_not_fail() {
+    let sandbox = cluster_without(&[]);
+    reconfigure_schedulers(&sandbox, "1i input-timeout = \"20s\"");
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.ok("admin drain worker-3");
+    let replacement = json!(["one of --expect-workers in place of worker-3 (drained)"]);
+    for _ in 0..2 {
+        let first = sandbox.ok(&format!("{COUNT} --adopt reads --token t"));
+        assert_eq!(first["report"]["absent"]["down"], replacement);
+    }
+}
+
+#[test]
 fn the_data_set_and_its_jobs_name_the_workers_that_did_not_answer() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a");
