@@ -12,7 +12,7 @@ whole content, as if the write had come before the listing.
 
 **Attacked.** An independent check rewrote copies in place while they were mapped. With both of two copies rewritten the job failed, and with one it
 counted the other. The only copy, rewritten with its length and time kept, failed the job, also across a change of leader. **It did not if its worker
-was restarted meanwhile.** The job then counted the new content, unmixed, with status 0. That [is still
-so](bug-copy-rewritten-while-its-worker-restarts.md).
+was restarted meanwhile.** The job then counted the new content, unmixed, with status 0. That [has since been
+fixed](bug-copy-rewritten-while-its-worker-restarts.md).
 
 **Cost.** Restoring the only copy of a file from a backup, before it is hashed, now fails the job.

@@ -21,7 +21,7 @@ Paths are below `crates/`.
 | `store/src/folder.rs` | nothing | It refuses an unmarked folder with content under a worker's names, and no longer truncates `lock`. |
 | `store/src/store.rs` | blobs and unfinished blobs | They lie in a marked folder's `blobs`. The leader says which go. An intact copy of other content is moved to `mismatched`. |
 | `store/src/damaged.rs` | copies that have failed a read | They are moved to `damaged` and back, and go only once a good copy has replaced them or their blob is deleted. |
-| `worker/src/chunk_hashes.rs` | drafts, and hashes unused for 90 days | They lie in a marked folder's `chunk-hashes`, under names of its own, and can be made again. |
+| `worker/src/chunk_hashes.rs` | drafts, and hashes and logs of reads unused for 90 days | They lie in a marked folder's `chunk-hashes`, under names of its own, and can be made again. |
 | `worker/src/withdrawals.rs` | `withdrawals` and `withdrawals.new` | A folder that has these before a worker has marked it is refused. |
 | `worker/src/context.rs` | what is left in `scratch` | The folder is marked, and the name is one that a worker gives. |
 | `worker/src/kept.rs` | kept runs, also those of format 1 | Likewise. |

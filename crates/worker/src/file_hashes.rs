@@ -7,7 +7,7 @@
 //! anyway. A pass reads only the chunks that are still missing. The
 //! [hashes of the chunks](crate::chunk_hashes) are kept.
 
-use crate::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder};
+use crate::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder, ReadLog};
 use crate::lock;
 use crate::plain::unreadable;
 use sluice_mapreduce::Result;
@@ -197,11 +197,15 @@ impl FileHashes {
         }
         all.insert(listed.clone(), stamp);
         drop(all);
-        ReadHasher(self.tree(stamp))
+        ReadHasher(self.tree(stamp), self.folder.read_log(listed))
     }
 
     /// Whether tasks have read a chunk of a copy that the content with this hash does not have.
+    /// They may have done so before the worker last started.
     pub fn has_read_other_bytes(&self, listed: &PlainFile, hash: ContentHash) -> bool {
+        if self.folder.has_logged_other_bytes(listed, hash) {
+            return true;
+        }
         let stamp = lock(&self.listed).get(listed).copied();
         let Some(tree) = stamp.and_then(|it| lock(&self.trees).get(&it).cloned()) else {
             return false;
@@ -281,7 +285,7 @@ impl Tree {
 }
 
 /// Hashes whatever tasks read of a file, so that the file need not be read for its hash.
-pub struct ReadHasher(Arc<Mutex<Tree>>);
+pub struct ReadHasher(Arc<Mutex<Tree>>, ReadLog);
 
 impl ReadHasher {
     /// Takes in a chunk that was read at this offset. Returns false if it was read otherwise before.
@@ -291,7 +295,12 @@ impl ReadHasher {
         if known.is_none() {
             tree.add(offset, hash);
         }
-        known.is_none_or(|known| known == hash)
+        drop(tree);
+        let is_sound = known.is_none_or(|known| known == hash);
+        if is_sound {
+            self.1.note(offset, &hash);
+        }
+        is_sound
     }
 
     /// The file's hash, once all of it has been read. It holds only if the file is then found

@@ -21,7 +21,8 @@ pub fn is_workers_path(path: &str) -> bool {
         "kept" => crate::kept::is_own_name(name),
         "kept/in-use" => is_hex(name, 32),
         "chunk-hashes" => {
-            is_hash(name) || name.strip_prefix("draft-").is_some_and(|rest| is_hex(rest, 32))
+            is_hash(name.strip_prefix("read-").unwrap_or(name))
+                || name.strip_prefix("draft-").is_some_and(|rest| is_hex(rest, 32))
         }
         "cache" | "small-cache" => {
             is_hash(name.trim_end_matches(".note"))

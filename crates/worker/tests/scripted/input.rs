@@ -231,6 +231,30 @@ async fn a_copy_that_was_rewritten_is_told_from_one_that_was_only_touched() {
 }
 
 #[tokio::test]
+async fn a_rewritten_copy_is_told_from_a_touched_one_after_a_restart() {
+    let mut rig = Rig::start().await;
+    let mut leader = rig.session().await;
+    // The chunks before this split are never read.
+    let split = Split { file: 0, range: 1_000_000..1_001_000 };
+    for (attempt, byte) in [(1, b"f"), (2, b"x")] {
+        let (task, listed) = unproved(&rig, attempt, &"fig\n".repeat(500_000));
+        leader.map(MapTask { split: split.clone(), ..task }).await.unwrap();
+        rig.restart().await;
+        leader = rig.session().await;
+        let file = fs::File::options().write(true).open(&listed.path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(byte, 1_000_004).and_then(|()| file.set_modified(modified)).unwrap();
+        leader.send(FromLeader::HashNow(vec![listed]));
+        let copy = loop {
+            if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
+                break copy;
+            }
+        };
+        assert_eq!(copy.has_other_bytes, byte == b"x");
+    }
+}
+
+#[tokio::test]
 async fn a_copy_on_which_a_drain_relies_is_read_and_so_its_rot_is_found() {
     let rig = Rig::start().await;
     let (mut leader, hash) = (rig.session().await, Some(ContentHash::of(b"fig\n")));
