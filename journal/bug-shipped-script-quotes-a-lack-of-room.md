@@ -9,6 +9,6 @@ No release had this bug.
 
 **Test.** `a_shipped_script_may_quote_a_lack_of_room_from_its_own_text`.
 
-**Cost.** A job that ships such a script does without this guard.
+**Cost.** A job that ships such a script did without this guard, until [reports were told from quotations](bug-stream-refusal-passes-for-a-quotation.md).
 
 **Left.** Programs that are installed on the workers are not searched.

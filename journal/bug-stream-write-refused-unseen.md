@@ -43,7 +43,7 @@ has another listener. It tried no old kernel. It found that these two fixes have
   `a_program_may_quote_a_lack_of_room_from_its_input_or_its_command`. It costs a search of the input, and the job of a program that prints those words for a reason of its own or copes with a lasting quota,
   which must then keep them off its standard error.
 
-**Left after that** is a program that neither heeds the refusal nor reports it, or whose input, command or shipped script has those words (`known-issues/stream-refusal-passes-for-a-quotation`). The script of the known issue passed with this fix, and
+**Left after that** is a program that neither heeds the refusal nor reports it, or whose input, command or shipped script has those words, which [has since been narrowed](bug-stream-refusal-passes-for-a-quotation.md). The script of the known issue passed with this fix, and
 now discards its mapper's standard error to show the rest. Only a file system for each command would end it, which takes root or a FUSE server.
 
 **An independent attempt** to break that fix found that it [refused a shipped script which quotes those words](bug-shipped-script-quotes-a-lack-of-room.md). A program that copes with a

@@ -134,6 +134,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A sparse CRAM was decoded with the wrong reference](bug-sparse-cram-other-reference.md)
 - [A split was raced only once](bug-two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](bug-remote-read-across-a-cut-for-ever.md)
+- [A report of a refused write passed for a quotation](bug-stream-refusal-passes-for-a-quotation.md)
 - [A stream program could fill its disk unseen](bug-stream-write-refused-unseen.md)
 - [A stream program filled the disks](bug-stream-fills-the-disks.md)
 - [A stream program filled the table of processes](bug-stream-fills-the-process-table.md)

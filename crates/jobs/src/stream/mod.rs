@@ -9,12 +9,14 @@ mod allocations;
 mod limits;
 mod machine;
 mod memory;
+mod refusals;
 mod sandbox;
 mod script;
 mod shipped;
 mod watch;
 
 use limits::Shares;
+use refusals::Quotable;
 use script::Launcher;
 use serde::{Deserialize, Serialize};
 use shipped::Shipped;
@@ -75,9 +77,11 @@ impl JobFactory for Stream {
                     .into(),
             ));
         }
+        let mut quotable = Quotable::default();
+        self.shipped.texts().for_each(|text| quotable.add(&text));
         let launcher = Launcher {
             shipped: self.shipped.unpack(&host.folder)?,
-            ships_words_of_refusal: self.shipped.texts().any(|it| script::tells_of_refusal(&it)),
+            quotable,
             // A root may lie among the system's programs, such as in /opt.
             secrets: (host.private.iter())
                 .chain(host.roots.iter().filter(|root| root.parent().is_some()))

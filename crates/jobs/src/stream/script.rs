@@ -2,6 +2,7 @@
 //! hang. Afterwards the command is killed with everything that it started.
 
 use super::limits::{Room, Shares};
+use super::refusals::Quotable;
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use super::watch::Verdict;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -14,13 +15,12 @@ use std::time::{Duration, Instant};
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
-/// How programs report a write for which there was no room. Some begin with a capital, and some do not.
-const REFUSALS: [&str; 2] = ["o space left on device", "isk quota exceeded"];
 
 /// What all of a job's commands share.
 pub struct Launcher {
     pub shipped: TempFolder,
-    pub ships_words_of_refusal: bool,
+    /// From the shipped scripts.
+    pub quotable: Quotable,
     pub secrets: Vec<PathBuf>,
     pub shares: Shares,
     pub timeout: Duration,
@@ -58,13 +58,15 @@ impl Launcher {
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
+        let mut quotable = self.quotable.clone();
+        quotable.add(command.as_bytes());
         Ok(Script {
             who,
             sandbox,
             timeout: self.timeout,
             stderr_tail: Vec::new(),
             has_told_of_refusal: false,
-            may_be_quoting: self.ships_words_of_refusal || tells_of_refusal(command.as_bytes()),
+            quotable,
             room,
             folder,
         })
@@ -80,8 +82,7 @@ pub struct Script {
     /// The watch misses a disk that is full only between two looks, and a quota. But a script that goes
     /// on after an error seldom keeps its programs from reporting it.
     has_told_of_refusal: bool,
-    /// The same words are in the command, in a shipped script, or in its input, which may be a log.
-    may_be_quoting: bool,
+    quotable: Quotable,
     room: Room,
     folder: TempFolder,
 }
@@ -103,7 +104,7 @@ impl Script {
             (Some(Verdict::Doubt(why)), _) | (Some(Verdict::Trouble(why)), Ok(0)) => {
                 return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
-            (None, Ok(0)) if self.has_told_of_refusal && !self.may_be_quoting => {
+            (None, Ok(0)) if self.has_told_of_refusal => {
                 let why = "said on standard error that it had no room for a write, and went on";
                 return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
@@ -159,7 +160,7 @@ impl Script {
                 while more_input && input.len() < CHUNK_BYTES {
                     more_input = feed(&mut input).map_err(io::Error::other)?;
                 }
-                self.may_be_quoting = self.may_be_quoting || tells_of_refusal(&input);
+                self.quotable.add(&input);
                 stdin.take_if(|_| input.is_empty());
             }
 
@@ -197,8 +198,10 @@ impl Script {
                 out.write_all(read_or_close(stdout, &mut chunk)?).map_err(failed)?;
             }
             if has_stderr {
+                let seen_bytes = self.stderr_tail.len();
                 self.stderr_tail.extend_from_slice(read_or_close(stderr, &mut chunk)?);
-                self.has_told_of_refusal |= tells_of_refusal(&self.stderr_tail);
+                self.has_told_of_refusal |=
+                    self.quotable.is_reported_in(&self.stderr_tail, seen_bytes);
                 self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
             }
             if is_over {
@@ -206,10 +209,6 @@ impl Script {
             }
         }
     }
-}
-
-pub fn tells_of_refusal(text: &[u8]) -> bool {
-    REFUSALS.iter().any(|words| memchr::memmem::find(text, words.as_bytes()).is_some())
 }
 
 /// Which of the descriptors are ready, after at most `timeout`.

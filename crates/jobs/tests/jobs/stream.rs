@@ -96,6 +96,25 @@ fn a_program_may_quote_a_lack_of_room_from_its_input_or_its_command() {
 }
 
 #[test]
+fn a_reported_lack_of_room_is_heeded_beside_words_that_could_be_quoted() {
+    let fixture = with_one_line();
+    let is_refused = |mapper: &str| {
+        let outcome = fixture.run(&["stream", "--mapper", mapper], &["input"], WHOLE);
+        matches!(outcome, Err(Failure::Damaged(_)))
+    };
+    assert!(is_refused("grep -cv 'No space left on device' >/dev/full; echo short"));
+    let line = |at| format!("{at}\tlog{}: No space left on device\n", at % 7);
+    fixture.write("input", String::from_iter((0..20_000).map(line)));
+    assert!(is_refused("cat >/dev/full; echo short"));
+    assert!(is_refused("perl -MPOSIX -e '$! = ENOSPC; warn qq([Errno 28] $!)'; echo short"));
+    for quote in ["cat", "sed 's/^/skipped: /'", "cut -f2 | tr A-Z a-z", "cut -d: -f2"] {
+        assert_eq!(printed(&fixture, &format!("{quote} >&2; echo whole")), "whole\n");
+    }
+    fixture.write("input", "No space left on device\n");
+    assert_eq!(printed(&fixture, "sed 's/^/skipped: /' >&2; echo whole"), "whole\n");
+}
+
+#[test]
 fn a_shipped_script_may_quote_a_lack_of_room_from_its_own_text() {
     let fixture = with_one_line();
     let run = |script: &str, mapper| {
