@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result, at};
 use crate::input::text;
+use crate::s3_output::half_published;
 use sluice_protocol::{ContentHash, DataFile, Location, PlainFile};
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
@@ -32,6 +33,12 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
         let mut found = object.list(MAX_OBJECTS + 1)?;
         if found.len() > MAX_OBJECTS {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
+        }
+        let is_read = |folder: &&str| folder.strip_prefix(&prefix).is_none_or(is_data);
+        if let Some(folder) = half_published(&found).find(is_read) {
+            return Err(Error::Local(format!(
+                "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite"
+            )));
         }
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));
         let folders: HashSet<_> = listed.iter().flat_map(|it| it.ancestors().skip(1)).collect();

@@ -494,6 +494,18 @@ fn is_scratch(name: &str) -> bool {
     name.strip_prefix(STAGING_PREFIX).is_some_and(crate::is_token)
 }
 
+/// The prefixes in a listing at which a delivery has begun to change the objects, and has not ended.
+/// Its vouchers are there from before the first change until after `_SUCCESS`.
+pub(crate) fn half_published(listed: &[ObjectInfo]) -> impl Iterator<Item = &str> {
+    let names = listed.iter().filter_map(|it| it.url.rsplit_once('/'));
+    let whole = BTreeSet::from_iter(names.clone().filter(|it| it.1 == SUCCESS).map(|it| it.0));
+    let scratches = names.filter(|it| it.1.starts_with(VOUCHERS_PREFIX)).map(|it| it.0);
+    scratches
+        .filter_map(|it| it.rsplit_once('/'))
+        .filter(move |(prefix, name)| is_scratch(name) && !whole.contains(prefix))
+        .map(|(prefix, _)| prefix)
+}
+
 impl Drop for S3Output {
     fn drop(&mut self) {
         // If S3 cannot be reached, the first failure ends this, and the records stay for the next

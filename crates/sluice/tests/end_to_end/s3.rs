@@ -687,6 +687,25 @@ fn without_a_success_only_objects_that_sluice_has_written_are_replaced() {
 }
 
 #[test]
+fn an_output_whose_delivery_was_cut_short_is_no_input() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    let run = "run wordcount text --overwrite -o s3://lab/nights/out";
+    let (killed, _never_done) = held_at(&mut sandbox, &server, run, ["POST", "_SUCCESS?uploadId"]);
+    drop(killed);
+    for prefix in ["nights/out", "nights/"] {
+        let next = format!("run wordcount s3://lab/{prefix} -o next");
+        sandbox.fails(&next, "s3://lab/nights/out holds an output whose delivery has not ended");
+    }
+    s3(&sandbox, "s3 /nights/out/_PUBLISHING -X DELETE");
+    sandbox.ok(run);
+    // Whoever removes this from a whole output may still read it.
+    s3(&sandbox, "s3 /nights/out/_SUCCESS -X DELETE");
+    sandbox.ok("run wordcount s3://lab/nights/out -o next");
+}
+
+#[test]
 fn what_killed_deliveries_leave_is_replaced_unless_it_is_edited() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
