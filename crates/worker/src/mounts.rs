@@ -138,7 +138,11 @@ impl Mounts {
         let write = || -> io::Result<()> {
             let mut draft = tempfile::NamedTempFile::new_in(self.store.scratch())?;
             draft.write_all(&postcard::to_extend(memory, Vec::new()).map_err(io::Error::other)?)?;
-            Ok(draft.persist(memory_path(&self.store)).map(drop)?)
+            // Mounts go missing at a boot, and so this must outlive a power cut.
+            draft.as_file().sync_all()?;
+            let path = memory_path(&self.store);
+            draft.persist(&path)?;
+            path.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
         };
         if let Err(error) = write() {
             tracing::warn!(%error, "cannot store the list of mount points");
@@ -304,13 +308,15 @@ fn memory_path(store: &Store) -> PathBuf {
     store.scratch().with_file_name("sluice-mounts")
 }
 
-/// The mount points in a table such as `/etc/fstab`, without those that are mounted only on demand.
+/// The mount points in a table such as `/etc/fstab`, without those that are mounted only on demand, or
+/// on themselves.
 fn points(table: &Path) -> BTreeSet<PathBuf> {
     let point = |line: &str| {
         let fields = Vec::from_iter(line.split_whitespace());
         let [source, point, _, options, ..] = fields[..] else { return None };
         let is_wanted = !source.starts_with('#') && options.split(',').all(|it| it != "noauto");
-        (is_wanted && point.starts_with('/')).then(|| point.replace("\\040", " ").into())
+        (is_wanted && point.starts_with('/') && Path::new(source) != Path::new(point))
+            .then(|| unescape(point))
     };
     String::from_utf8_lossy(&fs::read(table).unwrap_or_default())
         .lines()
@@ -318,8 +324,47 @@ fn points(table: &Path) -> BTreeSet<PathBuf> {
         .collect()
 }
 
+fn unescape(path: &str) -> PathBuf {
+    path.replace("\\040", " ").into()
+}
+
+/// A line of `/proc/self/mountinfo`.
+struct Mount<'a> {
+    parent: &'a str,
+    /// Its device, and its type, source and options.
+    file_system: (&'a str, &'a str),
+    /// The folder of that file system which it shows.
+    shown: PathBuf,
+    point: PathBuf,
+}
+
+impl Mount<'_> {
+    /// The mount with its id.
+    fn parse(line: &str) -> Option<(&str, Mount<'_>)> {
+        let (own, shared) = line.split_once(" - ")?;
+        let fields = Vec::from_iter(own.split(' '));
+        let [id, parent, device, shown, point, ..] = fields[..] else { return None };
+        let (shown, point) = (unescape(shown), unescape(point));
+        Some((id, Mount { parent, file_system: (device, shared), shown, point }))
+    }
+
+    fn shows_what_it_covers(&self, parent: &Mount) -> bool {
+        let covered = self.point.strip_prefix(&parent.point).map(|it| parent.shown.join(it));
+        self.file_system == parent.file_system && covered.is_ok_and(|it| it == self.shown)
+    }
+}
+
+/// Where something is mounted. A folder that is bound to itself does not count: systemd does that to
+/// make it read-only or writable, even if it is a bare mount point.
 pub fn mounted() -> BTreeSet<PathBuf> {
-    points(Path::new("/proc/self/mounts"))
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
+    let mounts = BTreeMap::from_iter(table.lines().filter_map(Mount::parse));
+    let is_real = |(id, mount): &(&&str, &Mount)| {
+        let parent = mounts.get(mount.parent).filter(|_| mount.parent != **id);
+        !parent.is_some_and(|parent| mount.shows_what_it_covers(parent))
+    };
+    mounts.iter().filter(is_real).map(|(_, mount)| mount.point.clone()).collect()
 }
 
 /// A point above or below one of these places that has been mounted or unmounted since `before`.
@@ -351,8 +396,10 @@ fn wanted_points(etc: &Path) -> BTreeSet<PathBuf> {
     };
     let enabled = inside(etc.join("systemd/system")).filter(|it| is(it, ["wants", "requires"]));
     let units = enabled.flat_map(inside).filter(|it| is(it, ["mount", "automount"]));
-    let place =
-        |unit: String| unit.lines().find_map(|it| Some(it.trim().strip_prefix("Where=")?.into()));
+    let place = |unit: String| {
+        let path = |key| unit.lines().find_map(|it| it.trim().strip_prefix(key)).map(PathBuf::from);
+        path("Where=").filter(|point| path("What=").as_ref() != Some(point))
+    };
     units.flat_map(fs::read_to_string).filter_map(place).chain(points(&etc.join("fstab"))).collect()
 }
 
@@ -418,7 +465,8 @@ mod tests {
         let wanted = format!(
             "/dev/a {at}/bare\\040one xfs nofail 0 2\n/dev/b {at}/mounted/ xfs defaults\n\
              /dev/c {at}/spare xfs ro,noauto\n#/dev/d {at}/retired xfs defaults\n\
-             /dev/e {at}/in-use xfs defaults\n/dev/f none swap sw\n"
+             /dev/e {at}/in-use xfs defaults\n/dev/f none swap sw\n\
+             {at}/retired {at}/retired none bind\n"
         );
         fs::write(top.join("fstab"), wanted).unwrap();
         let bare = || bare_mount_points(wanted_points(&top).iter(), &[top.join("mounted")].into());

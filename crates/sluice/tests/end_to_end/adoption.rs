@@ -460,6 +460,46 @@ fn a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed
 }
 
 #[test]
+fn the_memory_of_mounts_is_synced_before_it_replaces_the_old_one() {
+    if !crate::sandbox::has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    let trace = sandbox.shell(
+        r#"trap 'kill $(jobs -p)' EXIT; cd cluster
+        strace -D -f -y -e trace=fsync,/^rename -o ../trace \
+            sluice worker --config worker-3.toml >../traced.log 2>&1 &
+        until grep -qs 'in session' ../traced.log; do sleep 0.05; done
+        cat ../trace"#,
+    );
+    let (before, after) = trace.split_once("sluice-mounts").expect(&trace);
+    let (before, rename) = before.rsplit_once('\n').unwrap_or(("", before));
+    let draft = rename.split('"').nth(1).and_then(|it| it.rsplit('/').next()).expect(&trace);
+    assert!(before.contains(&format!("{draft}>")), "{trace}");
+    assert!(after.lines().any(|it| it.contains("fsync(") && it.contains("/worker-3>")), "{trace}");
+}
+
+#[test]
+fn a_bare_mount_point_that_is_bound_to_itself_does_not_pass_for_mounted() {
+    if !crate::sandbox::has_tool("bwrap --dev-bind / / --bind /etc/fstab /etc/fstab true") {
+        return;
+    }
+    let sandbox = cluster_without(&[3]);
+    lay(&sandbox, &[1], "a", "a");
+    // This is what `ProtectHome=read-only` does to /home.
+    let said = sandbox.shell(
+        r#"trap 'kill $(jobs -p)' EXIT; echo "/dev/disk $PWD/root-3 xfs nofail 0 0" >fstab
+        bwrap --die-with-parent --dev-bind / / --bind fstab /etc/fstab --chdir "$PWD/cluster" \
+            --ro-bind "$PWD/root-3" "$PWD/root-3" \
+            sluice worker --config worker-3.toml >mounted.log 2>&1 &
+        until grep -qs 'in session' mounted.log; do sleep 0.05; done
+        sluice data adopt reads reads 2>&1 && exit 1
+        : >fstab; sluice data adopt reads reads >&2"#,
+    );
+    assert!(said.contains("is to be mounted at boot"), "{said}");
+}
+
+#[test]
 fn a_first_night_compares_the_copies_of_living_workers_before_it_commits() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1, 2], "text", "aaa ".repeat(100_000));

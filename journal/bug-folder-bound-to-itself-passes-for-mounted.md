@@ -1,0 +1,13 @@
+# Under the shipped unit, an unmounted `/home` passed for mounted
+
+**How it showed.** An independent tester of the operator's tools gave workers the root `/home`, which `/etc/fstab` named, and left it unmounted on one.
+With the mounts that `ProtectHome=read-only` makes, an adoption left out that worker's files, and the job's counts were short. systemd itself was not run.
+
+**Cause.** systemd binds a folder to itself to make it read-only or writable. The worker believed every line of `/proc/self/mounts`.
+
+**Fix.** It reads `/proc/self/mountinfo`, and passes over a mount that shows the very folder that it covers. A line of `/etc/fstab`
+or a unit that binds a folder to itself is passed over too.
+
+**Test.** `a_bare_mount_point_that_is_bound_to_itself_does_not_pass_for_mounted`.
+
+**Cost.** None.
