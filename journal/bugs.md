@@ -54,6 +54,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
 - [A job can stand still for minutes after disks have stalled](bug-job-stands-still-after-slow-disks.md)
+- [A job counted a half-published output on S3 as its input](bug-half-published-output-as-input.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
 - [A job did without a slow worker, though the only other had a stale mount](bug-silent-worker-avoided-beside-a-stale-mount.md)
@@ -96,6 +97,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused client spoiled another's output on S3](bug-s3-paused-client-spoils-published-output.md)
 - [A paused sender made one late write](bug-late-write-after-a-pause.md)
 - [A plan could invent workers](bug-plan-invents-workers.md)
+- [A power cut emptied a worker's memory of mounts](bug-memory-of-mounts-is-not-synced.md)
 - [A quotation mark in a sample sheet swallowed the next line](bug-quotation-mark-swallows-a-line.md)
 - [A reduce that hung was waited for, though others could have done it](bug-hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](bug-reference-whose-copies-are-lost-is-not-sent-again.md)
@@ -107,6 +109,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A repeated upload was confirmed though its blocks were lost](bug-repeated-upload-after-restore-stores-nothing.md)
 - [A repeated upload was refused after one of its files was dropped](bug-repeated-upload-after-a-drop-is-refused.md)
 - [A replaced scheduler voted again](bug-replaced-scheduler-votes-again.md)
+- [A report of a refused write passed for a quotation](bug-stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](bug-heavy-request-ends-its-session.md)
 - [A restore deleted the options of a newer output](bug-restore-deletes-options-of-newer-output.md)
 - [A restore gave back adopted files that an operator had taken away](bug-removed-adoption-returns-with-a-restore.md)
@@ -134,7 +137,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A sparse CRAM was decoded with the wrong reference](bug-sparse-cram-other-reference.md)
 - [A split was raced only once](bug-two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](bug-remote-read-across-a-cut-for-ever.md)
-- [A report of a refused write passed for a quotation](bug-stream-refusal-passes-for-a-quotation.md)
 - [A stream program could fill its disk unseen](bug-stream-write-refused-unseen.md)
 - [A stream program filled the disks](bug-stream-fills-the-disks.md)
 - [A stream program filled the table of processes](bug-stream-fills-the-process-table.md)
@@ -151,6 +153,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A token ignored `--reuse none`](bug-token-ignores-reuse-none.md)
 - [A transfer could start over for ever](bug-transfer-starts-over-for-ever.md)
 - [A wait on another machine failed a sound job](bug-wait-elsewhere-fails-the-job.md)
+- [A wait through the dashboard's link failed after two seconds](bug-dashboard-link-cannot-wait.md)
 - [A worker replaced a user's file named `withdrawals`](bug-worker-replaces-a-file-named-withdrawals.md)
 - [A worker that had missed a revocation ended the wait for the rights](bug-stale-worker-ends-the-wait-for-rights.md)
 - [A worker that kept restarting was given its lost work again](bug-crash-looping-worker.md)
@@ -167,8 +170,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A wrong path was waited for, if the job had several files](bug-wrong-path-of-several-files-waits.md)
 - [An adopted file that gives its length as 0 was counted as empty](bug-file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
-- [An adoption discarded the copies of an uploaded file](bug-adopt-discards-uploaded-copies.md)
 - [An adoption did not name a retired worker](bug-adoption-does-not-name-a-retired-worker.md)
+- [An adoption discarded the copies of an uploaded file](bug-adopt-discards-uploaded-copies.md)
 - [An adoption left out a worker that was only draining](bug-adoption-skips-a-draining-worker.md)
 - [An adoption missed a linked disk that was mounted during its walk](bug-linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)
@@ -239,6 +242,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Packet sizes could confirm a guess at another user's names](bug-compression-leaks-names.md)
 - [Proofs of indexes that a clock ended changed a command's repeat](bug-proofs-by-the-clock-change-a-repeat.md)
 - [Python did not say that workers' files were left out](bug-python-hides-absent-workers.md)
+- [Python took Sluice's own mark for a part of an output](bug-python-takes-a-mark-for-a-part.md)
 - [Quick resets hid a transfer's progress](bug-quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](bug-storage-reads-outlive-their-slot.md)
 - [Reads without names were all each other's mates](bug-nameless-reads-lose-bases.md)
@@ -286,6 +290,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two quorums confirmed changes after `--presume-lost`](bug-two-quorums-after-presume-lost.md)
 - [Two short outages counted as one long one](bug-two-short-outages-count-as-one-long.md)
 - [Two short outages during one long split counted as one](bug-two-outages-during-one-long-split.md)
+- [Under the shipped unit, an unmounted `/home` passed for mounted](bug-folder-bound-to-itself-passes-for-mounted.md)
 - [Waiting loans wedged the leader](bug-waiting-loans-wedge-the-leader.md)
 - [With both ends paused, a slow link outlasted the margin](bug-both-ends-paused-on-a-slow-link.md)
 - [Without `_SUCCESS`, an edited object passed for Sluice's own](bug-s3-edited-leftover-is-overwritten.md)
@@ -307,5 +312,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`cluster up` advised deleting the data](bug-cluster-up-advises-deleting-the-data.md)
 - [`init` overwrote credentials that were in use](bug-init-overwrites-credentials-in-use.md)
 - [`run --help` gave every job the same description](bug-run-help-misdescribes-jobs.md)
+- [`run` refused an `--adopt-list` from a pipe](bug-adopt-list-is-read-twice.md)
+- [`wait --overwrite` gave up in an outage](bug-wait-with-overwrite-gives-up.md)
 - [`wait` and `fetch` with `--overwrite` deleted the job's input](bug-overwrite-by-wait-deletes-input.md)
 - [htsjdk's CRAM shortened reads without `SEQ`](bug-htsjdk-shortens-reads-without-seq.md)

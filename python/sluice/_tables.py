@@ -22,7 +22,8 @@ def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
     folder = Path(folder)
     if (folder / "variants.parquet").exists():
         return pq.read_table(folder / "variants.parquet")
-    files = sorted(folder.iterdir())
+    # Hidden files, such as Sluice's own marks, are no parts.
+    files = sorted(file for file in folder.iterdir() if not file.name.startswith("."))
     if any(file.suffix != ".tsv" for file in files):
         advice = 'submit it with format="parquet"' if kind == "variants" else "fetch it, and read its files"
         raise SluiceError(f"this output of {kind} is neither Parquet nor tab-separated; {advice}")

@@ -161,6 +161,13 @@ class Client(unittest.TestCase):
         self.assertEqual((seen[-1].state, seen[-1].mapped), ("committed", 1))
         self.assertEqual(self.cluster.submit("wordcount", "text", token="once"), job)
 
+    def test_hidden_files_are_not_parts_of_an_output(self):
+        self.cluster.submit("wordcount", "text").fetch("marked")
+        # Sluice leaves this on a file system without extended attributes.
+        Path("marked/.delivered-by-sluice").touch()
+        table = sluice.read_output("marked", "wordcount")
+        self.assertEqual(rows(table), [("be", 2), ("not", 1), ("or", 1), ("to", 2)])
+
     def test_failures_say_what_is_wrong(self):
         with self.assertRaises(sluice.NotFound) as caught:
             self.cluster.job(999_999).status()

@@ -15,20 +15,39 @@ use sluice_wire::{Identity, Security};
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 
 /// After this long without a leader the page is told so. It goes on asking.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How often a job is looked at while someone waits for its end.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
 struct Proxy(Mutex<Client>);
 
-impl Backend for Proxy {
-    async fn ask(&self, _: &Identity, request: Request) -> Result<Reply, Refusal> {
+impl Proxy {
+    async fn pass_on(&self, request: Request) -> Result<Reply, Refusal> {
         self.0.lock().await.ask(request).await.map_err(|error| match error {
             Error::Refused(refusal) => refusal,
             error => Refusal::unavailable(error.to_string(), TIMEOUT),
         })
+    }
+}
+
+impl Backend for Proxy {
+    async fn ask(&self, _: &Identity, request: Request) -> Result<Reply, Refusal> {
+        let Request::Status { job, timeout } = request else { return self.pass_on(request).await };
+        // A wait at the leader would outlast `TIMEOUT`, and keep the client from all other requests.
+        let started = Instant::now();
+        loop {
+            match self.pass_on(Request::Status { job, timeout: Duration::ZERO }).await? {
+                Reply::Job(status) if !status.state.is_final() && started.elapsed() < timeout => {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+                reply => return Ok(reply),
+            }
+        }
     }
 
     fn health(&self) -> Option<SchedulerHealth> {

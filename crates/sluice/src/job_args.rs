@@ -11,7 +11,9 @@ use sluice_protocol::{
     AdoptOptions, DEFAULT_COPIES, DataFile, Input, JobSpec, Location, MAX_COPIES, NewAdoption,
     OnDemand, Program, Reuse,
 };
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 #[derive(Args)]
 pub struct JobArgs {
@@ -199,6 +201,8 @@ pub struct Submission {
     pub program: Program,
     pub args: JobArgs,
     pub inputs: Vec<Input>,
+    /// The names in `--adopt-list`. It is read only once, since it may be a pipe.
+    adopt_list: Arc<BTreeSet<String>>,
     matches: ArgMatches,
 }
 
@@ -218,7 +222,10 @@ impl Submission {
         });
         let prepare = || registry.prepare(kind, matches, &Vec::from_iter(files));
         let program = progress::preparing(registry.preparation(kind)?, prepare)?;
-        Ok(Submission { program, args, inputs, matches: matches.clone() })
+        let list = matches.try_get_one::<PathBuf>("adopt_list").ok().flatten();
+        let listed = list.map(|path| input_args::read_list(path)).transpose()?;
+        let adopt_list = data::names(listed.unwrap_or_default());
+        Ok(Submission { program, args, inputs, adopt_list, matches: matches.clone() })
     }
 
     /// The adoption that `run` or `submit` asks for, if any.
@@ -232,8 +239,7 @@ impl Submission {
         let (Some(name), None) = (names.next(), names.next()) else {
             bail!("--adopt needs exactly one data:NAME among the inputs, to name the new data set");
         };
-        let listed = args.adopt_list.as_deref().map(input_args::read_list).transpose()?;
-        let (only, allow_absent) = (data::names(listed.unwrap_or_default()), args.allow_absent);
+        let (only, allow_absent) = (self.adopt_list.clone(), args.allow_absent);
         let options = AdoptOptions { only, allow_absent, trust_copies: false, is_lazy: true };
         Ok(Some(NewAdoption { name, folder, options }))
     }

@@ -223,7 +223,10 @@ pub async fn wait(
 ) -> Result<Outcome> {
     let (mut client, destination) = (global.client()?, output.destination().await?);
     if let Some(destination) = &destination {
+        // This is part of the wait, which outlasts any outage.
+        let timeout = std::mem::replace(&mut client.timeout, Duration::MAX);
         client.spare_inputs(Some(job), destination).await?;
+        client.timeout = timeout;
     }
     follow(&mut client, job, destination, None, registry).await
 }

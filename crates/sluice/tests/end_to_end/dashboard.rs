@@ -92,6 +92,26 @@ impl Drop for Browser {
 }
 
 #[test]
+fn the_link_waits_for_a_job_for_longer_than_it_waits_for_a_leader() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    sandbox.write("text", "to be");
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.ok("submit wordcount text");
+    let mut dashboard = sandbox.start("dashboard");
+    dashboard.until_it_says("Ctrl-C");
+    let said = dashboard.said();
+    let link = said.lines().find(|line| line.starts_with("http://")).unwrap();
+    // On a busy machine the leader may at times be too slow for the link.
+    let state = |wait_s: u64| {
+        let answer = curl(&[&format!("{link}api/v1/jobs/1?wait_s={wait_s}")]);
+        serde_json::from_str::<Value>(&answer).unwrap()["state"].clone()
+    };
+    until("a wait ends with the job's status", || state(3).is_string());
+    sandbox.signal("worker", Signal::CONT);
+    until("a wait ends with the job", || state(60) == "committed");
+}
+
+#[test]
 fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone() {
     let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
     let words: String = (0..400_000).map(|number| format!("word{number}\n")).collect();

@@ -128,6 +128,15 @@ fn a_named_file_is_waited_for_and_one_that_is_nowhere_fails_the_job() {
 }
 
 #[test]
+fn the_list_of_files_can_come_from_a_pipe() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[2], "unwanted", "x");
+    sandbox.shell(&format!("sluice {COUNT} --adopt reads --adopt-list <(echo a)"));
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+}
+
+#[test]
 fn copies_that_turn_out_to_differ_are_reported_with_the_job_that_read_one() {
     let sandbox = cluster_without(&[3]);
     let text = |middle: &str| ["a ".repeat(100_000), middle.into(), " a".repeat(100_000)].concat();

@@ -134,6 +134,18 @@ fn without_a_quorum_a_submission_is_refused_and_a_run_waits() {
 }
 
 #[test]
+fn a_wait_that_overwrites_outlasts_an_outage() {
+    let sandbox = cluster_with_text();
+    sandbox.ok("run wordcount -o out text");
+    sandbox.signal("scheduler", Signal::KILL);
+    let wait = sandbox.start("wait 1 --timeout 1s -o out --overwrite");
+    sandbox.start("status 1 --timeout 5s").ends_with(3);
+    sandbox.restart();
+    wait.ends_with(0);
+    assert_eq!(sandbox.parts("out"), COUNTS);
+}
+
+#[test]
 fn an_upload_and_a_download_outlast_a_change_of_leader() {
     let sandbox = cluster_with_text();
     let content: Vec<u8> = (0..5_000_000).map(|_| rand::random()).collect();
