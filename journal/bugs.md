@@ -31,6 +31,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A damaged index crashed the client](bug-damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](bug-damaged-log-silently-forgets-last-commit.md)
 - [A data set's own `_SUCCESS` was emptied on S3](bug-s3-data-set-file-named-success.md)
+- [A delivered file had zeros in place of one worker's parts](bug-delivery-with-a-hole.md)
 - [A delivery could not be stopped](bug-delivery-cannot-be-stopped.md)
 - [A disk that died under a flush was waited for](bug-disk-dies-under-a-flush.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](bug-download-waits-for-a-dead-disk.md)

@@ -3,15 +3,17 @@
 //! The workers that hold an output's parts write them straight to the destination, side by side.
 //! Unless the parts are the user's files as they are, the holders first render them, so that each
 //! one's length and place are known.
-//! The client makes the empty files in between, and afterwards adds the index and publishes.
+//! The client makes the empty files in between, and afterwards checks them, adds the index and publishes.
 
+use crate::destination::LOST_WRITE;
 use crate::download::below;
 use crate::error::{Error, Result, at};
 use crate::export::{Output, blocking};
 use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    Dataset, ExportStep, Exported, JobId, Program, Rendering, Selection, Target, Written,
+    ContentHash, DataFile, Dataset, ExportStep, Exported, JobId, Program, Rendering, Selection,
+    Target, Written,
 };
 use sluice_storage::{Renderings, UploadPlan, rendered_differently};
 use std::collections::BTreeMap;
@@ -38,17 +40,21 @@ impl Client {
             self.download(&dataset, &paths.collect::<Result<Vec<_>>>()?).await?;
             return self.publish(name, staging, |_| Ok(())).await;
         };
-        match self.deliver(&dataset, &program, destination, registry).await {
+        let why = match self.deliver(&dataset, &program, destination, registry).await {
+            delivered if destination.through_client => return delivered,
             // A part's place was chosen by one machine's rendering, and no other can repeat it.
-            Err(error) if is_rendered_differently(&error) && !destination.through_client => {
-                let why = "the workers render the output differently, so this machine does it all";
-                (self.observer)(Notice::Detour(why.into()));
-                let mut destination = destination.clone();
-                destination.through_client = true;
-                self.deliver(&dataset, &program, &destination, registry).await
+            Err(Error::Local(why)) if why == rendered_differently().to_string() => {
+                "the workers render the output differently"
             }
-            delivered => delivered,
-        }
+            Err(Error::Local(why)) if why == LOST_WRITE => {
+                "some of what the workers wrote has not reached the output's folder"
+            }
+            delivered => return delivered,
+        };
+        (self.observer)(Notice::Detour(format!("{why}, so this machine does it all")));
+        let mut destination = destination.clone();
+        destination.through_client = true;
+        self.deliver(&dataset, &program, &destination, registry).await
     }
 
     /// Refuses a destination whose replacement would delete an adopted file, the input of this job,
@@ -282,19 +288,20 @@ impl Delivery {
             true => client.context(output, ExportStep::ReadHeader).await?,
             false => Vec::new(),
         };
-        let renderings = match output.format.is_verbatim() {
-            true => Vec::new(),
+        let is_verbatim = output.format.is_verbatim();
+        let renderings = match is_verbatim {
+            true => output.dataset.files[first..].iter().map(verbatim).collect::<Result<_>>()?,
             false => client.render(output, &header, parts.clone()).await?,
         };
-        self.lengths.extend(parts.clone().map(|part| {
-            renderings.get(part - first).map_or(output.dataset.files[part].bytes, |it| it.bytes)
-        }));
+        let trailer = output.format.layout().trailer();
+        let trailer = Rendering { bytes: trailer.len() as u64, hash: ContentHash::of(trailer) };
+        self.lengths.extend(renderings.iter().map(|it| it.bytes));
         self.pieces.resize(parts.end, Vec::new());
         let (places, targets) = self.place(first, more_parts)?;
 
         let steps = places.iter().zip(&targets).enumerate().map(|(at, (place, target))| {
             let (Placement { offset, ends_file, .. }, target) = (place.clone(), target.clone());
-            let expected = renderings.get(at).copied();
+            let expected = (!is_verbatim).then_some(renderings[at]);
             ((first + at) as u32, ExportStep::Write { target, offset, ends_file, expected })
         });
         let results = client.export(&self.output, header, steps.collect()).await?;
@@ -317,11 +324,13 @@ impl Delivery {
                 steps.push((part as u32, step));
             }
             self.pieces[part] = written.index;
-            self.staging.record(name, written.bytes, written.chunks);
+            let pieces: &[_] =
+                if ends_file { &[renderings[at], trailer] } else { &[renderings[at]] };
+            self.staging.record(name, pieces, written.chunks);
         }
         let results = client.export(&self.output, Vec::new(), steps).await?;
         for (name, result) in names.into_iter().zip(results) {
-            self.staging.record(name, 0, written(result)?.chunks);
+            self.staging.record(name, &[], written(result)?.chunks);
         }
         Ok(())
     }
@@ -372,8 +381,11 @@ fn job_of(name: &str) -> Option<JobId> {
     name.strip_prefix("job-")?.parse().ok().map(JobId)
 }
 
-fn is_rendered_differently(error: &Error) -> bool {
-    matches!(error, Error::Local(why) if *why == rendered_differently().to_string())
+/// What the user gets of a part that is delivered as it is.
+fn verbatim(part: &DataFile) -> Result<Rendering> {
+    let hash =
+        part.hash.ok_or_else(|| Error::InvalidReply(format!("{} has no hash", part.name)))?;
+    Ok(Rendering { bytes: part.bytes, hash })
 }
 
 fn written(result: Exported) -> Result<Written> {

@@ -9,23 +9,28 @@
 //! Workers run as another user than the analyst, and yet must fill her files. So the hidden folder
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
 //! open to everyone until they are published, but only the workers are told where they are.
+//! What they have written is read back and checked against its hashes before it is published.
 
 use crate::error::{Error, Result, at};
 use crate::export::blocking;
 use crate::marks::{self, not_ours};
+use crate::read_back::consists_of;
 use crate::s3_output::S3Output;
 use crate::{LocalFile, adoption_notes};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{FileStamp, STAGING_PREFIX, Secret, Target, UploadAs};
+use sluice_protocol::{FileStamp, Rendering, STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+
+/// The error of an output whose files, as this machine sees them, differ from its parts.
+pub(crate) const LOST_WRITE: &str = "the output's files do not hold what was written to them";
 
 /// Where output is to appear: a folder, or `s3://bucket/prefix`.
 #[derive(Clone, Debug)]
@@ -231,7 +236,7 @@ impl Destination {
             secret: root.join(crate::new_token()),
             root,
             opened: BTreeMap::new(),
-            lengths: BTreeMap::new(),
+            expected: BTreeMap::new(),
             s3,
             is_kept: false,
         };
@@ -260,8 +265,8 @@ pub struct StagingFolder {
     secret: PathBuf,
     /// What has been opened to the workers, and the permissions to restore.
     opened: BTreeMap<PathBuf, Permissions>,
-    /// How much has been written to each file that was made for the workers.
-    lengths: BTreeMap<String, u64>,
+    /// What each file that was made for the workers must consist of.
+    expected: BTreeMap<String, Vec<Rendering>>,
     s3: Option<S3Output>,
     /// Whether it holds files of the user's that could not be put back.
     is_kept: bool,
@@ -332,11 +337,11 @@ impl StagingFolder {
         }
     }
 
-    /// Notes that some bytes of a file have been written, and on S3 as which chunks.
-    pub(crate) fn record(&mut self, name: &str, bytes: u64, chunks: Vec<(u32, String)>) {
+    /// Notes that the next pieces of a file have been written, and on S3 as which chunks.
+    pub(crate) fn record(&mut self, name: &str, pieces: &[Rendering], chunks: Vec<(u32, String)>) {
         match &mut self.s3 {
             Some(s3) => s3.record(name, chunks),
-            None => *self.lengths.entry(name.into()).or_default() += bytes,
+            None => self.expected.entry(name.into()).or_default().extend(pieces),
         }
     }
 
@@ -357,19 +362,16 @@ impl StagingFolder {
         last_check: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
-        let (lengths, is_local) = (std::mem::take(&mut self.lengths), self.s3.is_none());
+        let (expected, is_local) = (std::mem::take(&mut self.expected), self.s3.is_none());
         let destination = self.destination.clone();
         let filled = blocking(move || {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
             }
-            for (name, bytes) in lengths {
-                // Opening the file makes an NFS client ask the server for its length.
-                let found = File::open(folder.join(&name)).and_then(|file| file.metadata());
-                if found.map_err(at(&folder))?.len() != bytes {
-                    return Err(Error::Local(format!("{name} is not as the workers wrote it")));
-                }
-            }
+            expected.par_iter().try_for_each(|(name, pieces)| {
+                let is_intact = consists_of(&folder.join(name), pieces).map_err(at(&folder))?;
+                is_intact.then_some(()).ok_or_else(|| Error::Local(LOST_WRITE.into()))
+            })?;
             fill(&folder)?;
             let mut paths = walk(&folder).map_err(at(&folder))?;
             if is_local {

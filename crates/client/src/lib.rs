@@ -36,6 +36,7 @@ mod marks;
 mod open_files;
 mod originals;
 mod permissions;
+mod read_back;
 mod requests;
 mod s3_claim;
 mod s3_deletion;

@@ -86,6 +86,49 @@ fn the_client_does_what_the_workers_cannot() {
     assert!(sandbox.vcf("out") == expected && sandbox.moved(Purpose::Download) > 0);
 }
 
+/// Loaded into the workers, this loses each write to the start of a file of an output, and says that it
+/// has succeeded. While the file `ZEROS` exists, the right number of zeros is written.
+const LOSE_WRITES: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (offset || readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/output/"))
+        return syscall(SYS_pwrite64, file, bytes, count, offset);
+    return access(ZEROS, F_OK) ? count : syscall(SYS_pwrite64, file, calloc(count, 1), count, 0);
+}"#;
+
+#[test]
+fn the_client_takes_over_if_what_the_workers_wrote_is_not_in_its_files() {
+    if !has_tool("cc --version") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.cohort(6_000_000);
+    sandbox.write("lose.c", LOSE_WRITES);
+    sandbox.shell(
+        r#"cc -shared -fPIC -DZEROS="\"$PWD/zeros\"" -o lose.so lose.c; seq 100000 >numbers
+        LD_PRELOAD=$PWD/lose.so sluice cluster up --dir cluster --schedulers 1 --threads 1"#,
+    );
+    let vcf = format!("{VARIANTS} cohort/*.bam");
+    for (job, words) in (1..).zip([&vcf, &format!("{vcf} --format parquet"), "wordcount numbers"]) {
+        sandbox.ok(&format!("run {words} --reducers 3"));
+        sandbox.ok(&format!("fetch {job} --download -o right-{job}"));
+        for fault in ["touch zeros", "rm zeros"] {
+            let fetch = format!("sluice fetch {job} -o out --overwrite 2>&1");
+            let said = sandbox.shell(&format!("{fault}; {fetch}; diff -r right-{job} out"));
+            assert!(said.contains("has not reached the output's folder"), "{words}: {said}");
+        }
+    }
+    assert_eq!(hidden_names(&sandbox), [""; 0]);
+}
+
 #[test]
 fn the_output_belongs_to_its_analyst_and_no_other_can_replace_it() {
     if !has_tool("setpriv --reuid 4001 true") {
