@@ -27,6 +27,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A crawling copy kept the port that its replacement needed](bug-job-waits-for-a-crawling-disk.md)
 - [A crawling port emptied its queue after the margin](bug-crawling-port-outlasts-the-margin.md)
 - [A cut that leaves a valid file: no fix is possible](bug-cuts-that-leave-a-valid-file.md)
+- [A damaged copy of a reference on S3 gave false variants](bug-damaged-copy-of-an-s3-object.md)
 - [A damaged copy that a check of the input met was never repaired](bug-dropped-copy-is-never-repaired.md)
 - [A damaged index crashed the client](bug-damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](bug-damaged-log-silently-forgets-last-commit.md)

@@ -2,8 +2,9 @@
 
 use crate::error::{Error, Result, at};
 use crate::input::text;
+use crate::read_back::consists_of;
 use crate::s3_output::half_published;
-use sluice_protocol::{ContentHash, DataFile, Location, PlainFile};
+use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile, Rendering};
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
 use std::fs;
@@ -93,7 +94,8 @@ pub fn copy_objects(inputs: &[PathBuf], folder: &Path) -> Result<Vec<(Option<Str
     files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
 }
 
-/// A copy of an object in the user's cache, which is downloaded only if it is not there yet.
+/// A copy of an object in the user's cache, which is downloaded only if it is not there yet, or is
+/// damaged.
 pub fn cached_copy(url: &str) -> Result<PathBuf> {
     let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
     let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
@@ -101,19 +103,27 @@ pub fn cached_copy(url: &str) -> Result<PathBuf> {
     copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"))
 }
 
-/// Each version of an object gets a folder of its own, so that the copy can keep its name.
+/// Each version of an object gets a folder of its own, so that the copy can keep its name. Beside that
+/// folder lies the hash of what was downloaded, without which no copy is used again.
 fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
     let folder = folder.join(ContentHash::of(format!("{object:?}").as_bytes()).to_string());
     let path = folder.join(object.url.rsplit('/').next().unwrap_or_default());
-    if path.metadata().is_ok_and(|found| found.len() == object.bytes) {
+    let hash_path = folder.with_extension("hash");
+    let hash = fs::read(&hash_path).ok().and_then(|it| it.try_into().ok()).map(ContentHash);
+    let expected = hash.map(|hash| Rendering { bytes: object.bytes, hash });
+    if expected.is_some_and(|it| consists_of(&path, &[it]).unwrap_or(false)) {
         return Ok(path);
     }
     let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
     let (mut file, source) = (made.map_err(at(&folder))?, Object::parse(&object.url)?);
+    let mut hasher = ContentHasher::default();
     for start in (0..object.bytes).step_by(STEP_BYTES as usize) {
         let range = start..object.bytes.min(start + STEP_BYTES);
-        file.write_all(&source.read(Some(range), object.etag.clone())?).map_err(at(&path))?;
+        let content = source.read(Some(range), object.etag.clone())?;
+        hasher.update(&content);
+        file.write_all(&content).map_err(at(&path))?;
     }
+    fs::write(&hash_path, hasher.finish().0).map_err(at(&hash_path))?;
     let kept = file.as_file().sync_all().and_then(|()| Ok(file.persist(&path)?));
     kept.map_err(at(&path))?;
     Ok(path)

@@ -949,6 +949,30 @@ fn a_later_delivery_spares_each_of_many_input_prefixes() {
 }
 
 #[test]
+fn a_damaged_copy_of_an_object_is_downloaded_again_and_a_sound_one_is_not() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.write("ref.fa", ">c\nAAAAAAAAAA\n");
+    let read = "r\t0\tc\t1\t60\t10M\t*\t0\t0\tAAAAAAAAAG\t*\n";
+    sandbox.write("reads.sam", format!("@SQ\tSN:c\tLN:10\n{}", read.repeat(3)));
+    s3(&sandbox, "s3 /ref.fa -T ref.fa");
+    let count = || {
+        sandbox.ok("run variants --reference s3://lab/ref.fa -o out --overwrite reads.sam");
+        assert_eq!(sandbox.shell("zgrep -v '^#' out/*.gz | cut -f 2,4,5"), "10\tA\tG\n");
+        sandbox.shell("stat -c %i cache/sluice/s3/*/ref.fa")
+    };
+    assert_eq!(count(), count());
+    let damage = "printf C | dd of=$(echo cache/sluice/s3/*/ref.fa) bs=1 seek=5 conv=notrunc";
+    for also in ["true", "rm cache/sluice/s3/*.hash"] {
+        sandbox.shell(&format!("{damage}; {also}"));
+        count();
+    }
+}
+
+#[test]
 fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     if !has_tool(&format!("{WEED} version")) {
         return;
