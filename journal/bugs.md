@@ -317,4 +317,5 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`run` refused an `--adopt-list` from a pipe](bug-adopt-list-is-read-twice.md)
 - [`wait --overwrite` gave up in an outage](bug-wait-with-overwrite-gives-up.md)
 - [`wait` and `fetch` with `--overwrite` deleted the job's input](bug-overwrite-by-wait-deletes-input.md)
+- [`wait` with `--overwrite` deleted the job's reference on S3](bug-overwrite-deletes-an-options-object.md)
 - [htsjdk's CRAM shortened reads without `SEQ`](bug-htsjdk-shortens-reads-without-seq.md)

@@ -204,10 +204,16 @@ pub struct Submission {
     /// The names in `--adopt-list`. It is read only once, since it may be a pipe.
     adopt_list: Arc<BTreeSet<String>>,
     matches: ArgMatches,
+    /// The objects on S3 that options named. In `matches`, their copies have taken their places.
+    copied_urls: Vec<PathBuf>,
 }
 
 impl Submission {
-    pub fn new(all: &ArgMatches, registry: &Registry) -> Result<Submission> {
+    pub fn new(
+        all: &ArgMatches,
+        copied_urls: Vec<PathBuf>,
+        registry: &Registry,
+    ) -> Result<Submission> {
         let (kind, matches) =
             all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
         let mut args = JobArgs::from_arg_matches(matches)?;
@@ -225,7 +231,7 @@ impl Submission {
         let list = matches.try_get_one::<PathBuf>("adopt_list").ok().flatten();
         let listed = list.map(|path| input_args::read_list(path)).transpose()?;
         let adopt_list = data::names(listed.unwrap_or_default());
-        Ok(Submission { program, args, inputs, adopt_list, matches: matches.clone() })
+        Ok(Submission { program, args, inputs, adopt_list, matches: matches.clone(), copied_urls })
     }
 
     /// The adoption that `run` or `submit` asks for, if any.
@@ -250,6 +256,7 @@ impl Submission {
         ids.filter_map(|id| self.matches.try_get_many::<PathBuf>(id.as_str()).ok()?)
             .flatten()
             .chain(&self.args.inputs)
+            .chain(&self.copied_urls)
     }
 
     /// The further options of `run`, and its checked destination.

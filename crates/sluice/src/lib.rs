@@ -39,6 +39,7 @@ use interrupt::Interrupts;
 use job_args::Submission;
 use outcome::Outcome;
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 /// Runs the command that this process was started with, knowing the jobs in `registry`.
@@ -65,7 +66,8 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
     if !serves {
         sluice_client::wait_out_outages(s3_outage::goes_on);
     }
-    if s3_options::localize(&mut arguments, &matches)? {
+    let copied_urls = s3_options::localize(&mut arguments, &matches)?;
+    if !copied_urls.is_empty() {
         matches = grammar.try_get_matches_from(arguments)?;
     }
     let cli = Cli::from_arg_matches(&matches)?;
@@ -83,7 +85,7 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
                 .worker_threads(2)
                 .enable_all()
                 .build()?;
-            let command = interrupt::until_hangup(run(cli, &matches, registry));
+            let command = interrupt::until_hangup(run(cli, &matches, &copied_urls, registry));
             let outcome = runtime.block_on(s3_outage::heeding_signals(command));
             // After Ctrl-C, threads may still be mapping. Their output is not needed.
             runtime.shutdown_background();
@@ -95,13 +97,14 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
 async fn run(
     Cli { global, command }: Cli,
     matches: &ArgMatches,
+    copied_urls: &[PathBuf],
     registry: &Registry,
 ) -> Result<Outcome> {
     let interrupts = &mut Interrupts::catch()?;
     // Packing a reference or proving an index can take minutes, in which Ctrl-C must be heard.
     let submission = async || {
-        let (matches, registry) = (matches.clone(), registry.clone());
-        tokio::task::spawn_blocking(move || Submission::new(&matches, &registry)).await?
+        let (matches, urls, registry) = (matches.clone(), copied_urls.to_vec(), registry.clone());
+        tokio::task::spawn_blocking(move || Submission::new(&matches, urls, &registry)).await?
     };
     match command {
         // These have more to do after Ctrl-C than to drop their work.

@@ -10,10 +10,12 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 /// Replaces each such URL among the `arguments`, of which `matches` were made, with its copy.
-/// Returns whether there was any.
-pub fn localize(arguments: &mut [OsString], matches: &ArgMatches) -> Result<bool> {
-    let Some(("run" | "submit" | "plan", verb)) = matches.subcommand() else { return Ok(false) };
-    let Some((_, job)) = verb.subcommand() else { return Ok(false) };
+/// Returns those URLs.
+pub fn localize(arguments: &mut [OsString], matches: &ArgMatches) -> Result<Vec<PathBuf>> {
+    let Some(("run" | "submit" | "plan", verb)) = matches.subcommand() else {
+        return Ok(Vec::new());
+    };
+    let Some((_, job)) = verb.subcommand() else { return Ok(Vec::new()) };
     let paths = |id: &str| job.try_get_many::<PathBuf>(id).ok().flatten().into_iter().flatten();
     let options = job.ids().filter(|id| *id != "inputs" && *id != "output");
     let urls = Vec::from_iter(options.flat_map(|id| paths(id.as_str())).filter(|it| is_s3(it)));
@@ -29,5 +31,5 @@ pub fn localize(arguments: &mut [OsString], matches: &ArgMatches) -> Result<bool
             }
         }
     }
-    Ok(!urls.is_empty())
+    Ok(urls.into_iter().cloned().collect())
 }

@@ -949,6 +949,24 @@ fn a_later_delivery_spares_each_of_many_input_prefixes() {
 }
 
 #[test]
+fn a_later_delivery_spares_an_object_that_an_option_of_the_job_names() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1 --allow-stream");
+    sandbox.ok("submit stream --file s3://lab/out/part-00000.tsv --mapper cat new");
+    for verb in ["wait", "fetch"] {
+        sandbox.fails(&format!("{verb} 1 -o s3://lab/out --overwrite"), "which is input");
+        sandbox.ok("wait 1");
+    }
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "old\t1\n");
+}
+
+#[test]
 fn a_damaged_copy_of_an_object_is_downloaded_again_and_a_sound_one_is_not() {
     if !has_tool(&format!("{WEED} version")) {
         return;
