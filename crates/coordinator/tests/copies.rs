@@ -501,6 +501,98 @@ fn an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it() {
 }
 
 /// Its workers' joins take no time, and all fall short.
+/// A data set `reads` has the file `a` on two workers, and `b`. An operator begins to add `a` again.
+fn adding_again(before: &[Change]) -> (Rig, BlobId) {
+    let (mut rig, hash) = (Rig::new(None), ContentHash::default());
+    let [a, b] = [1, 2].map(|it| BlobId((1 << 40) + 1000 + it));
+    let file = |(name, blob): (&str, BlobId)| {
+        let block = Block { blob, hash, range: 0..9, holders: vec![] };
+        DataFile::new(name.into(), 9, Some(hash), Location::Blocks(vec![block]))
+    };
+    let files = [("a", a), ("b", b)].map(file).into();
+    let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+    let (owner, token, absences) = Default::default();
+    rig.meta.apply(&Change::Add { dataset, owner, token, absences });
+    before.iter().for_each(|change| rig.meta.apply(change));
+    rig.blobs.extend([a, b]);
+    rig.elect(Duration::ZERO);
+    rig.join(OTHER, rig.blobs.clone());
+    rig.wait(30, Duration::from_secs(1));
+    let file =
+        UploadFile { name: "a".into(), bytes: 9, hash, block_hashes: vec![hash], source: None };
+    let (name, token, files) = ("reads".into(), "again".into(), vec![file]);
+    let edit = Some(Edit::default());
+    rig.ask_as_operator(Request::Put { name, token, files, block_bytes: 9, copies: 2, edit });
+    (rig, a)
+}
+
+impl Rig {
+    /// What the workers say if all the copies that they were asked to read are sound.
+    fn proofs(&mut self) -> Vec<Event> {
+        let answer = |(worker, order)| {
+            let FromLeader::ReadBlobs((number, blobs)) = order else { return None };
+            let sound = blobs.into_iter().map(|it| it.0).collect();
+            Some(Event::Received(worker, ToLeader::BlobsRead((number, sound))))
+        };
+        self.sent.drain(..).filter_map(answer).collect()
+    }
+
+    fn reply(&self, to: u64) -> Option<Result<Reply, Refusal>> {
+        self.sent.iter().find_map(|(_, message)| match message {
+            FromLeader::Reply(number, reply) if *number == to => Some(reply.clone()),
+            _ => None,
+        })
+    }
+}
+
+fn drop_a() -> Event {
+    let (name, token, files) = ("reads".into(), "drop".into(), vec!["a".into()]);
+    Event::Received(SessionId(9), ToLeader::Request(2, Request::RemoveFiles { name, token, files }))
+}
+
+#[test]
+fn a_file_that_is_added_again_beside_a_job_keeps_its_blobs_until_it_is_dropped() {
+    let input = vec![Input::Dataset("reads".into())];
+    let spec = JobSpec::new("reader", Program::new("sort", ""), input).into();
+    let (mut rig, blob) = adding_again(&[Change::Submit { spec, unix_ms: 0 }]);
+    rig.wait(2, Duration::from_secs(1));
+    assert_eq!(rig.reply(1), None, "its copies have not been read");
+    rig.proofs().into_iter().for_each(|proof| rig.happen(proof));
+    rig.wait(1, Duration::from_secs(1));
+    assert_eq!(rig.reply(1), Some(Ok(Reply::Done)));
+
+    let ask = |number, request| Event::Received(SessionId(9), ToLeader::Request(number, request));
+    rig.happen(ask(3, Request::Fetch(vec![blob])));
+    assert_eq!(rig.reply(3), None, "the download is refused");
+    rig.happen(ask(4, Request::Cancel(JobId(2))));
+    rig.wait(2, Duration::from_secs(1));
+    assert!(matches!(rig.reply(4), Some(Ok(_))) && !rig.has_deleted());
+    rig.happen(drop_a());
+    rig.wait(2, Duration::from_secs(1));
+    assert_eq!(rig.deleted(), [blob, blob]);
+}
+
+#[test]
+fn an_upload_does_not_rely_on_stored_blocks_that_a_drop_is_about_to_delete() {
+    let (mut rig, _) = adding_again(&[]);
+    let mut proposed = Vec::new();
+    for event in [drop_a()].into_iter().chain(rig.proofs()).chain([Event::Tick]) {
+        rig.leader.handle(rig.now, event);
+        let commands = std::iter::from_fn(|| rig.leader.poll());
+        proposed.extend(commands.filter_map(|it| match it {
+            Command::Propose(change) => Some(change),
+            _ => None,
+        }));
+    }
+    for change in proposed {
+        rig.meta.apply(&change);
+        rig.happen(Event::Applied(change));
+    }
+    rig.wait(2, Duration::from_secs(1));
+    assert_eq!(rig.reply(2), Some(Ok(Reply::Done)));
+    assert!(rig.reply(1).unwrap().unwrap_err().retry_after.is_some());
+}
+
 #[test]
 fn a_join_follows_the_last_without_a_pause() {
     let mut rig = Rig::new(None);

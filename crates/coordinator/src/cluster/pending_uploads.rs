@@ -14,8 +14,8 @@ struct Tracked {
     upload: PendingUpload,
     /// When a client was last working on it. `None` once its end is proposed.
     last_active: Option<Time>,
-    /// The command that last worked on it, if this leader knows it, and when that took it over.
-    command: Option<(Asker, Option<Time>)>,
+    /// The command that last worked on it, if this leader knows it, and what [`Cluster::take_upload`] said.
+    command: Option<(Asker, (Time, bool))>,
 }
 
 impl PendingUploads {
@@ -61,16 +61,17 @@ impl Cluster {
         (upload, false)
     }
 
-    /// Notes which command works on an upload. Returns when it took that over, unless it is known to have
+    /// Notes which command works on an upload. Returns when it came to that, and whether another may have
     /// begun it. A command that merely calls again keeps its time, and so what has been proved for it.
-    pub fn take_upload(&mut self, first: BlobId, by: RequestId, is_resumed: bool) -> Option<Time> {
-        let (asker, tracked) = (self.tries.get(&by), self.uploads.0.get_mut(&first)?);
-        let since = match &tracked.command {
-            Some((earlier, since)) if Some(earlier) == asker => *since,
-            _ => is_resumed.then_some(self.now),
+    pub fn take_upload(&mut self, first: BlobId, by: RequestId, is_resumed: bool) -> (Time, bool) {
+        let (asker, anew) = (self.tries.get(&by), (self.now, is_resumed));
+        let Some(tracked) = self.uploads.0.get_mut(&first) else { return anew };
+        let taken = match &tracked.command {
+            Some((earlier, taken)) if Some(earlier) == asker => *taken,
+            _ => anew,
         };
-        tracked.command = asker.map(|it| (it.clone(), since));
-        since
+        tracked.command = asker.map(|it| (it.clone(), taken));
+        taken
     }
 
     /// Notes that a client is working on an upload. Returns false if its end has been proposed, after

@@ -50,6 +50,11 @@ impl Cluster {
         self.workers.machines(proved) >= copies.into()
     }
 
+    /// Whether a blob of a data set has a copy that could be proved, and has not been since then.
+    pub fn awaits_proof(&self, blob: BlobId, since: Time) -> bool {
+        self.replicas.catalog_item(blob).is_some() && self.readers_of(blob, since).any(|it| !it.1)
+    }
+
     /// Has the first copies of these blobs read that have not been since their times. Call it until all
     /// are proved.
     pub fn prove(&mut self, user: Option<String>, blobs: impl IntoIterator<Item = (BlobId, Time)>) {

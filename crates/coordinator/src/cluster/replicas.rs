@@ -230,8 +230,15 @@ impl Replicas {
         let had = blocks(before.into_iter().flat_map(Entry::kept_files));
         let (mut gone, mut gained) = (FxHashSet::from_iter(had.map(|it| it.1.blob)), Vec::new());
         if let Some(entry) = after {
+            // A file that was added again has the same blobs in several versions.
+            let mut retired =
+                FxHashSet::from_iter(blocks(entry.retired_files()).map(|it| it.1.blob));
+            blocks(&entry.dataset.files).for_each(|(_, block)| _ = retired.remove(&block.blob));
+            let mut unseen = retired.clone();
+            let kept = blocks(&entry.dataset.files)
+                .chain(blocks(entry.retired_files()).filter(|it| unseen.remove(&it.1.blob)));
             let name = Arc::<str>::from(entry.dataset.name.as_str());
-            for (file, block) in blocks(entry.kept_files()).filter(|it| !gone.remove(&it.1.blob)) {
+            for (file, block) in kept.filter(|it| !gone.remove(&it.1.blob)) {
                 for name in &block.holders {
                     let holder = workers.named(name);
                     if !workers[holder].up {
@@ -246,8 +253,8 @@ impl Replicas {
                 gained.push(block.blob);
             }
             // They are still kept and repaired, but no client may fetch them.
-            for (_, block) in blocks(entry.retired_files()) {
-                self.blobs.entry(block.blob).or_default().dataset = None;
+            for blob in retired {
+                self.blobs.entry(blob).or_default().dataset = None;
             }
         }
         for id in gone {

@@ -15,7 +15,8 @@ use crate::cluster::{Cluster, RequestId};
 use crate::meta::duplicates::check_distinct;
 use crate::meta::limits::size_of;
 use crate::meta::{
-    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, identity, stamps,
+    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, blocks, identity,
+    stamps,
 };
 use crate::network::NodeId;
 use crate::tuning::*;
@@ -48,6 +49,8 @@ pub(crate) struct Adoption {
     is_repeat: bool,
     /// It repeats a lazy adoption, and now has the files hashed that were touched since.
     is_rehashing: bool,
+    /// Since when it has had the uploads read that it would leave as they are, and the blobs that remain.
+    proving: Option<(Time, Vec<BlobId>)>,
     /// How far each worker has come, and when the client was last told.
     progress: BTreeMap<NodeId, HashProgress>,
     reported: Time,
@@ -68,6 +71,7 @@ impl Adoption {
             unmounted: BTreeMap::new(),
             is_repeat: false,
             is_rehashing: false,
+            proving: None,
             progress: BTreeMap::new(),
             reported: Time(0),
         }
@@ -194,6 +198,9 @@ impl Adoption {
         if self.number.is_none() || !self.awaited.is_empty() {
             return None;
         }
+        if self.error.is_none() && earlier.is_none() && !self.has_read_uploads(cluster) {
+            return None;
+        }
         cluster.audit_listing(&cluster.caller(request_id), &self.folder, self.error.is_none());
         Some(match (&self.error, earlier) {
             (Some(error), _) => Err(Refusal::failed(error)),
@@ -231,6 +238,24 @@ impl Adoption {
         }
         let names_bytes = size_of(&self.options) * workers.len() as u64;
         cluster.charge(request_id.0, cost_of_bytes(names_bytes));
+    }
+
+    /// Has the copies read of the uploads that equal the files found. The edit leaves those as they
+    /// are, so it must know if they are lost.
+    fn has_read_uploads(&mut self, cluster: &mut Cluster) -> bool {
+        let (since, left) = self.proving.get_or_insert((cluster.now(), Vec::new()));
+        while left.pop_if(|blob| !cluster.awaits_proof(*blob, *since)).is_some() {}
+        if left.is_empty() && self.dataset.edit.is_some() {
+            let present = cluster.meta().datasets.get(&self.dataset.name).into_iter();
+            let equal = present.flat_map(|entry| &entry.dataset.files).filter(|file| {
+                self.found.get(&file.name).is_some_and(|all| Some(all[0].1.hash) == file.hash)
+            });
+            let blobs = blocks(equal).map(|(_, block)| block.blob);
+            left.extend(blobs.filter(|blob| cluster.awaits_proof(*blob, *since)));
+        }
+        let next = left.iter().rev().take(PROOF_WINDOW).map(|blob| (*blob, *since));
+        cluster.prove(Some(self.dataset.owner.clone()), next);
+        left.is_empty()
     }
 
     /// The workers whose files may be missing. It refuses to do without any, unless that is allowed.

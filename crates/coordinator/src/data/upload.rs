@@ -1,11 +1,14 @@
 //! Uploads. A data set is proposed only when all of its blocks have all their copies at once.
+//!
+//! A file that its data set has stored already keeps those blocks, since backups know it by their blobs.
+//! Their copies are [proved](Cluster::prove), and the client sends only those that are lacking.
 
 use super::operation::{ClientReachability, OperationResult, Success, Target};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{PendingUpload, hash_of};
+use crate::meta::{Change, MetaState, PendingUpload, hash_of};
 use crate::tuning::*;
 use sluice_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The most blocks that all uploads together may have, which bounds the leader's memory.
@@ -17,10 +20,14 @@ pub(crate) struct Upload {
     pub pending: PendingUpload,
     /// An earlier session began it, so workers may hold blocks that this one has not sent.
     is_resumed: bool,
-    /// When its command took it over from what may have been another. Copies then count only once they
-    /// have been read, since they may have been lost before this command began.
-    taken_over: Option<Time>,
+    /// When its command came to it. Copies that may be older count only once they have been read, since
+    /// they may have been lost before then.
+    since: Time,
+    /// Whether another command may have begun it.
+    is_taken_over: bool,
     files: Vec<UploadFile>,
+    /// The indexes of the files that keep the blocks which the data set has, each with its first blob.
+    stored: BTreeMap<u32, BlobId>,
     blocks: Vec<(u32, Block)>,
     /// The indexes of the blocks that are not yet known to have all their copies.
     under_replicated: BTreeSet<usize>,
@@ -56,29 +63,41 @@ impl Upload {
                  bytes"
             )));
         }
-        if blocks_under_way + count > MAX_BLOCKS_UNDER_WAY {
+        let stored = stored_blocks(cluster.meta(), &dataset, &files);
+        let tracked = |(index, file)| stored.get(&index).map_or(hashes(file), |it| it.len() as u64);
+        if blocks_under_way + (0..).zip(&files).map(tracked).sum::<u64>() > MAX_BLOCKS_UNDER_WAY {
             let reason = "too many large uploads are under way; wait for one to end";
             return Err(Refusal::overloaded(reason, Duration::from_secs(10)));
         }
+        let mut blocks = Vec::new();
+        for (index, all) in &stored {
+            blocks.extend(all.iter().map(|block| (*index, block.clone())));
+        }
+        let stored = first_blobs(stored);
         let Target { name, token, copies, edit, .. } = &dataset;
         // An upload may be resumed from another copy of its files.
         let contents = files.iter().map(|it| (&it.name, it.bytes, it.hash, &it.block_hashes));
         let request = hash_of(&(name, token, Vec::from_iter(contents), block_bytes, copies, edit));
         let (pending, is_resumed) = cluster.begin_upload(&dataset.owner, request, count);
-        let taken_over = cluster.take_upload(pending.first, request_id, is_resumed);
-        let mut blocks = Vec::new();
+        let (since, is_taken_over) = cluster.take_upload(pending.first, request_id, is_resumed);
+        // Every block has its id, needed or not, since another try may find other files stored.
+        let mut blobs = pending.blobs();
         for (index, file) in (0..).zip(&files) {
-            for (range, &hash) in block_ranges(file.bytes, block_bytes).zip(&file.block_hashes) {
-                let blob = BlobId(pending.first.0 + blocks.len() as u64);
-                blocks.push((index, Block { blob, hash, range, holders: Vec::new() }));
+            let cut = block_ranges(file.bytes, block_bytes).zip(&file.block_hashes);
+            for ((range, &hash), blob) in cut.zip(&mut blobs) {
+                if !stored.contains_key(&index) {
+                    blocks.push((index, Block { blob, hash, range, holders: Vec::new() }));
+                }
             }
         }
         Ok(Upload {
             dataset,
             pending,
             is_resumed,
-            taken_over,
+            since,
+            is_taken_over,
             files,
+            stored,
             blocks,
             under_replicated: BTreeSet::new(),
             sending: BTreeSet::new(),
@@ -89,6 +108,28 @@ impl Upload {
 
     pub(super) fn blocks(&self) -> u64 {
         self.blocks.len() as u64
+    }
+
+    /// Whether the block with this index is one that the data set has already.
+    fn is_stored(&self, index: usize) -> bool {
+        self.stored.contains_key(&self.blocks[index].0)
+    }
+
+    fn needs_proof(&self, index: usize) -> bool {
+        self.is_taken_over || self.is_stored(index)
+    }
+
+    fn is_safe(&self, cluster: &Cluster, index: usize) -> bool {
+        let (blob, copies) = (self.blocks[index].1.blob, self.dataset.copies);
+        match self.needs_proof(index) {
+            true => cluster.has_proved_copies(blob, copies, self.since),
+            false => cluster.replicas().has_copies(blob, copies, cluster.workers()),
+        }
+    }
+
+    /// The blocks that are being worked on.
+    fn window(&self) -> Vec<usize> {
+        self.under_replicated.iter().take(UPLOAD_WINDOW).copied().collect()
     }
 
     /// A block's transfer from the client has succeeded or failed.
@@ -106,41 +147,34 @@ impl Upload {
             let reason = "the upload had been given up, and has to start again";
             return Some(Err(Refusal::unavailable(reason, Duration::from_millis(100))));
         }
-        if self.is_resumed && !cluster.is_settled() {
+        if (self.is_resumed || !self.stored.is_empty()) && !cluster.is_settled() {
             return None;
         }
-        let is_safe = |cluster: &Cluster, index: usize| {
-            let (blob, copies) = (self.blocks[index].1.blob, self.dataset.copies);
-            match self.taken_over {
-                Some(since) => cluster.has_proved_copies(blob, copies, since),
-                None => cluster.replicas().has_copies(blob, copies, cluster.workers()),
+        for index in self.window() {
+            if self.is_safe(cluster, index) {
+                self.under_replicated.remove(&index);
             }
-        };
-        let window = |blocks: &BTreeSet<usize>| {
-            blocks.iter().take(UPLOAD_WINDOW).copied().collect::<Vec<_>>()
-        };
-        for index in
-            window(&self.under_replicated).into_iter().filter(|index| is_safe(cluster, *index))
-        {
-            self.under_replicated.remove(&index);
         }
         if self.under_replicated.is_empty() {
             // A holder of an early block may have been lost since.
-            self.under_replicated
-                .extend((0..self.blocks.len()).filter(|index| !is_safe(cluster, *index)));
+            self.under_replicated =
+                (0..self.blocks.len()).filter(|index| !self.is_safe(cluster, *index)).collect();
         }
         if self.under_replicated.is_empty() {
-            return Some(Ok(Success::Change(self.dataset.change(self.listing(cluster)))));
+            return self.finish(cluster);
         }
-        for index in window(&self.under_replicated) {
+        for index in self.window() {
+            let blob = self.blocks[index].1.blob;
+            if self.is_stored(index) && cluster.replicas().catalog_item(blob).is_none() {
+                return Some(Err(self.overtaken()));
+            }
             if self.push(cluster, request_id, index) {
                 self.last_progress = cluster.now();
             }
         }
-        if let Some(since) = self.taken_over {
-            let blobs = window(&self.under_replicated).into_iter().map(|it| self.blocks[it].1.blob);
-            cluster.prove(Some(self.dataset.owner.clone()), blobs.map(|blob| (blob, since)));
-        }
+        let unproved = self.window().into_iter().filter(|index| self.needs_proof(*index));
+        let blobs = unproved.map(|index| (self.blocks[index].1.blob, self.since));
+        cluster.prove(Some(self.dataset.owner.clone()), blobs);
         if cluster.now() - self.last_progress <= SPACE_TIMEOUT {
             return None;
         }
@@ -150,6 +184,33 @@ impl Upload {
             self.dataset.copies
         );
         Some(Err(Refusal::unavailable(reason, SPACE_TIMEOUT)))
+    }
+
+    /// The change to propose, now that all blocks are safe. An edit waits for the changes to its data
+    /// set that come before it in the log, since those may store an equal file or let one go.
+    fn finish(&self, cluster: &mut Cluster) -> Option<OperationResult> {
+        let is_in_the_way = |change: &Change| match change {
+            Change::Edit(edit) => edit.added.name == self.dataset.name,
+            Change::Remove(name) | Change::SetAside(name) => *name == self.dataset.name,
+            _ => false,
+        };
+        if self.dataset.edit.is_some() && cluster.proposed().any(is_in_the_way) {
+            return None;
+        }
+        if first_blobs(stored_blocks(cluster.meta(), &self.dataset, &self.files)) != self.stored {
+            return Some(Err(self.overtaken()));
+        }
+        if self.stored.len() == self.files.len() {
+            // The edit names none of the upload's own blobs, and so would not end it.
+            cluster.end_upload(self.pending.first);
+        }
+        Some(Ok(Success::Change(self.dataset.change(self.listing(cluster)))))
+    }
+
+    /// The next try finds out anew which files are stored, and keeps what has been sent.
+    fn overtaken(&self) -> Refusal {
+        let reason = format!("{} has changed during the upload", self.dataset.name);
+        Refusal::unavailable(reason, Duration::from_millis(100))
     }
 
     /// Starts a block's next transfer if need be. Returns false if no worker can take it.
@@ -173,9 +234,10 @@ impl Upload {
             !cluster.workers()[worker].sends_slowly() && !cluster.is_stalled(worker)
         };
         // The client sends a block again rather than wait for a bad disk to copy it.
-        if holders.iter().any(|holder| is_sound(cluster, *holder))
-            || (!holders.is_empty() && cluster.replicas().is_copying(block.blob))
-        {
+        let can_copy = holders.iter().any(|holder| is_sound(cluster, *holder))
+            || (!holders.is_empty() && cluster.replicas().is_copying(block.blob));
+        // Repair would leave a data set's blob to this copy, which ends if the client leaves.
+        if can_copy && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
         let Some(target) =
@@ -206,4 +268,30 @@ impl Upload {
             })
             .collect()
     }
+}
+
+/// The blocks in which the data set of an edit has some of these files, by the files' indexes.
+fn stored_blocks<'a>(
+    meta: &'a MetaState,
+    dataset: &Target,
+    files: &[UploadFile],
+) -> BTreeMap<u32, &'a [Block]> {
+    // An on-demand file is uploaded again only to replace its blocks.
+    let is_edited = dataset.edit.is_some() && !Attachment::is_dataset(&dataset.name);
+    let entry = meta.datasets.get(&dataset.name).filter(|_| is_edited);
+    let present = entry.into_iter().flat_map(|entry| &entry.dataset.files);
+    let present = BTreeMap::from_iter(present.map(|file| (&file.name, file)));
+    let stored = |(index, file): (u32, &UploadFile)| match present.get(&file.name)? {
+        DataFile { bytes, hash, location: Location::Blocks(blocks), .. }
+            if (*bytes, *hash) == (file.bytes, Some(file.hash)) =>
+        {
+            Some((index, &blocks[..]))
+        }
+        _ => None,
+    };
+    (0..).zip(files).filter_map(stored).collect()
+}
+
+fn first_blobs(stored: BTreeMap<u32, &[Block]>) -> BTreeMap<u32, BlobId> {
+    stored.into_iter().filter_map(|(index, all)| Some((index, all.first()?.blob))).collect()
 }

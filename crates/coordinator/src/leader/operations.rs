@@ -83,8 +83,8 @@ impl Leader {
     /// These files are added, or cannot be. That goes for every client that was sending the same
     /// blocks.
     pub(super) fn end_uploads_of(&mut self, dataset: &Dataset, verdict: &Result<(), Refusal>) {
-        let blob = blocks(&dataset.files).next().map(|(_, block)| block.blob);
-        let Some(first) = blob.and_then(|blob| self.cluster.end_upload(blob)) else { return };
+        let mut blobs = blocks(&dataset.files).map(|(_, block)| block.blob);
+        let Some(first) = blobs.find_map(|blob| self.cluster.end_upload(blob)) else { return };
         let is_of_it = |operation: &Operation| match operation {
             Operation::Upload(upload) => upload.pending.first == first,
             _ => false,

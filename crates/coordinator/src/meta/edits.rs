@@ -4,9 +4,10 @@
 //! submission. A job reads its data sets as they were when it was accepted, under every leader. The
 //! catalog holds only the newest list of files, and with it what is needed to undo each edit that
 //! came after an unfinished job. When that job ends, the files that the edits took out are let go.
+//! An upload that is added again takes the place of its earlier self, and has the same blobs.
 
 use super::limits::MAX_REMEMBERED_EDITS;
-use super::{Absences, Entry, MetaState, Origin, dataset_identity, hash_of};
+use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::*;
@@ -267,12 +268,14 @@ impl MetaState {
             return;
         }
         let reader = self.first_reader(name);
-        let Some(Entry { history: History { undo, .. }, .. }) = self.datasets.get_mut(name) else {
-            return;
-        };
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        let undo = &mut entry.history.undo;
         let unneeded = undo.partition_point(|it| reader.is_none_or(|job| job > it.last_job));
         let files = undo.drain(..unneeded).flat_map(|it| it.removed).map(|(_, file)| file);
-        let files = Vec::from_iter(files);
+        let mut files = Vec::from_iter(files);
+        let first_blob = |file: &DataFile| blocks([file]).next().map(|(_, block)| block.blob);
+        let kept = BTreeSet::from_iter(entry.kept_files().map(first_blob));
+        files.retain(|file| !kept.contains(&first_blob(file)));
         self.note_removed(&files);
     }
 }

@@ -3,7 +3,10 @@
 use crate::sandbox::{Sandbox, until};
 use serde_json::Value;
 use sluice::local_cluster::Signal;
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::BufRead;
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// Writes a file of `count` different words, and returns what `wordcount` makes of it.
@@ -141,6 +144,46 @@ fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
     sandbox.ok("run wordcount -o out data:text");
     assert!(sandbox.parts("out") == kept);
     until("the newer file is set aside", || sandbox.set_aside() >= 2);
+}
+
+#[test]
+fn files_that_are_added_again_stay_in_an_earlier_backup() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    let [a, b, _] = ["a", "b", "c"].map(|name| write_words(&sandbox, name, 3000));
+    sandbox.ok("data put text --block-size 10kB a b");
+    sandbox.ok("admin backup older");
+    for how in ["a b c", "a --replace", "b --remove b", "a b --block-size 7kB"] {
+        sandbox.ok(&format!("data add text {how}"));
+    }
+    // A block that lacks a copy for now keeps its blob too.
+    sandbox.signal("worker-1", Signal::KILL);
+    sandbox.ok("data add text a b");
+    sandbox.restart();
+
+    wipe_and_restore(&sandbox, "older");
+    assert_ne!(copies(&sandbox, "text"), 0, "the backup has lost its files");
+    sandbox.ok("run wordcount -o out data:text");
+    let lines = |text: Vec<u8>| BTreeSet::from_iter(text.lines().map(Result::unwrap));
+    assert!(lines(sandbox.parts("out")) == lines([a, b].concat()));
+}
+
+#[test]
+fn a_file_that_is_added_again_is_mended_for_an_earlier_backup_too() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_words(&sandbox, "a", 3000);
+    sandbox.ok("data put text --block-size 10kB a");
+    sandbox.ok("admin backup older");
+    // Nothing tells the workers of either.
+    for harm in ["-delete", "-exec truncate -s 100 {} +"] {
+        sandbox.shell(&format!("find cluster/worker-*/blobs -type f {harm}"));
+        sandbox.ok("data add text a --block-size 7kB");
+        let is_whole = |blob: &&PathBuf| blob.metadata().is_ok_and(|it| it.len() > 100);
+        assert!(sandbox.blobs().iter().filter(is_whole).count() >= 2 * 3);
+    }
+    wipe_and_restore(&sandbox, "older");
+    assert_ne!(copies(&sandbox, "text"), 0, "the backup has lost its file");
+    sandbox.ok("data get text -o copy");
+    sandbox.shell("cmp a copy/a");
 }
 
 #[test]
