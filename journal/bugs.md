@@ -205,6 +205,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Empty blocks and long skips took quadratic time](bug-empty-blocks-spin-the-guesser.md)
 - [Emptying the folder of kept runs ended reuse](bug-emptied-kept-folder-ends-reuse.md)
 - [Every stream job hung where another filter refuses fallocate](bug-stream-hangs-where-fallocate-is-refused.md)
+- [Failed jobs were forgotten at once when 10,000 outputs were kept](bug-new-jobs-forgotten-once-outputs-fill-the-table.md)
 - [Four adoptions blocked all others](bug-four-adoptions-block-all-others.md)
 - [Four of five schedulers waited for ever for the one that was gone](bug-five-schedulers-wait-for-the-one-that-is-gone.md)
 - [HTTP requests were not slowed down](bug-http-requests-are-not-paced.md)

@@ -41,7 +41,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Ended jobs are forgotten beyond this many, oldest first, unless their output is still kept.
+/// So many ended jobs are remembered besides those whose outputs are still kept.
 const REMEMBERED_JOBS: usize = 10_000;
 /// How many ranges of removed blobs are remembered. One that is forgotten is at worst set aside.
 const REMEMBERED_REMOVALS: usize = 50_000;
@@ -750,7 +750,7 @@ impl MetaState {
         }
     }
 
-    /// Forgets the oldest job of the user who has most, of the jobs that are no longer needed.
+    /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
         let mut by_user = BTreeMap::new();
         for (job, record) in &self.jobs {
@@ -760,7 +760,15 @@ impl MetaState {
                 by_user.entry(user).or_insert((0, *job)).0 += 1;
             }
         }
-        if let Some((_, oldest)) = by_user.into_values().max() {
+        // Version 4 counted the needed jobs too. Its logs have no secret, and must forget what they did
+        // then, since they may use a forgotten job's token for a new job.
+        let counted = match self.withdrawals.has_secret() {
+            true => by_user.values().map(|(count, _)| count).sum(),
+            false => self.jobs.len(),
+        };
+        if counted > REMEMBERED_JOBS
+            && let Some((_, oldest)) = by_user.into_values().max()
+        {
             self.jobs.remove(&oldest);
             self.access.forget(&Resource::Job(oldest));
         }
@@ -886,4 +894,62 @@ pub(crate) fn blocks<'a>(
         let blocks = if let Location::Blocks(blocks) = &file.location { &blocks[..] } else { &[] };
         blocks.iter().map(move |block| (file, block))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Submits a job and ends it.
+    fn run(meta: &mut MetaState, token: &str, ending: Ending) -> JobId {
+        let file = DataFile::new("reads".into(), 9, None, Location::Shared(PlainFile::default()));
+        let spec = Arc::new(JobSpec::new(token, Program::new("sort", ""), vec![Input::File(file)]));
+        meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+        let (job, report) = (meta.job_of(&spec).unwrap(), Box::default());
+        meta.apply(&Change::End {
+            job,
+            ending,
+            report,
+            unix_ms: 0,
+            provenance: None,
+            profile: None,
+        });
+        job
+    }
+
+    fn with_many_outputs() -> MetaState {
+        let mut meta = MetaState::default();
+        for token in 0..REMEMBERED_JOBS {
+            run(&mut meta, &token.to_string(), Ending::Committed(Vec::new()));
+        }
+        meta
+    }
+
+    #[test]
+    fn the_latest_jobs_are_remembered_however_many_outputs_are_kept() {
+        let mut meta = with_many_outputs();
+        meta.apply(&Change::Secret(7));
+        let first = run(&mut meta, "first", Ending::Cancelled);
+        let second = run(&mut meta, "second", Ending::Cancelled);
+        assert!(meta.jobs.contains_key(&first), "it ended a moment ago");
+
+        for _ in 2..REMEMBERED_JOBS {
+            meta.last_job += 1;
+            meta.jobs.insert(JobId(meta.last_job), meta.jobs[&second].clone());
+        }
+        run(&mut meta, "one more", Ending::Cancelled);
+        assert!(meta.jobs.contains_key(&first));
+        run(&mut meta, "too many", Ending::Cancelled);
+        assert!(!meta.jobs.contains_key(&first) && meta.jobs.contains_key(&second));
+        assert_eq!(meta.jobs.len(), 2 * REMEMBERED_JOBS + 1);
+    }
+
+    #[test]
+    fn a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token() {
+        let mut meta = with_many_outputs();
+        let first = run(&mut meta, "night", Ending::Cancelled);
+        run(&mut meta, "other", Ending::Cancelled);
+        let again = run(&mut meta, "night", Ending::Committed(Vec::new()));
+        assert!(again.0 == first.0 + 2 && meta.datasets.contains_key(&output_name(again)));
+    }
 }

@@ -47,6 +47,11 @@ impl Seen {
 }
 
 impl Withdrawals {
+    /// Every leader of version 5 or later sees to this before it serves.
+    pub fn has_secret(&self) -> bool {
+        self.secret.is_some()
+    }
+
     /// Those that were made after a moment.
     pub fn since(&self, then: &Seen) -> Vec<Withdrawal> {
         let changed = if *then == self.seen { &[] } else { &self.latest[..] };
