@@ -35,7 +35,7 @@ pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use leader::{Event, Leader};
 pub use meta::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
-    Profiles, Requested,
+    Profiles, Requested, SeenWorker,
 };
 pub use settings::Settings;
 pub use strategy::{Installments, JobView, Strategy};

@@ -4,7 +4,9 @@
 mod rig;
 
 use rig::{happen, hello};
-use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, SessionId};
+use sluice_coordinator::{
+    Change, Command, Event, Leader, LeaderInit, MetaState, SeenWorker, SessionId,
+};
 use sluice_protocol::*;
 use std::time::Duration;
 
@@ -169,6 +171,8 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
     meta.apply(&Change::Found(1));
     meta.apply(&Change::Add { dataset, owner, token, absences });
     meta.apply(&Change::Configure(Setting::Drain("old".into(), true)));
+    let seen = SeenWorker { machine: "old".into(), has_nothing_aside: true };
+    meta.apply(&Change::SeenDraining(vec![("old".into(), seen)]));
     let (settings, policies, seed, mut now) = Default::default();
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
     let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));

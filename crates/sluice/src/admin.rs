@@ -62,6 +62,7 @@ pub enum Command {
     /// After most schedulers have been down at once, workers keep the blobs that the catalog does
     /// not know, and `sluice nodes` counts them. If the schedulers were restored from a backup,
     /// those are the only copies of newer data sets. Otherwise they are left from interrupted work.
+    /// This also gives up what draining workers that are down may have set aside.
     Purge,
 }
 

@@ -86,7 +86,8 @@ impl Cluster {
 
     /// Whether a worker's disk may be wiped: it is draining, and the other copies of its data have been read.
     pub fn is_drained_of_data(&self, worker: NodeId) -> bool {
-        self.is_spare(worker, true)
+        self.knows_blobs_of(worker)
+            && self.is_spare(worker, true)
             && self.to_prove_for(worker).all(|(blob, since)| self.is_proved(blob, since))
     }
 
@@ -101,16 +102,24 @@ impl Cluster {
     /// Whether a worker is draining, and all of its data has other copies. Adopted files are never copied,
     /// so the last holder of one is needed until its data set is removed. A copy on the same machine
     /// would be switched off with it.
-    fn is_spare(&self, worker: NodeId, must_adopted_be_read: bool) -> bool {
+    fn is_spare(&self, worker: NodeId, is_for_wiping: bool) -> bool {
         let Cluster { workers, replicas, meta, .. } = self;
-        let stays = |(name, copy): &(String, PlainFile)| {
+        let machine_of = |(name, copy): &(String, PlainFile)| {
             let other = workers.find(name).filter(|id| !workers[*id].draining);
-            let other = other.filter(|id| workers[*id].machine != workers[worker].machine);
-            other.is_some_and(|id| self.is_sure_of_copy(id, copy, must_adopted_be_read))
+            let other = other.filter(|id| self.is_sure_of_copy(*id, copy, is_for_wiping));
+            other.map(|id| workers[id].machine.as_str())
+        };
+        let stays = |file: &DataFile| {
+            let mut machines = file.proved_copies().iter().filter_map(machine_of);
+            let own = match workers[worker].machine.as_str() {
+                // Its machine is not known, so it may be that of any one of the others.
+                "" if is_for_wiping => machines.next(),
+                own => Some(own),
+            };
+            machines.any(|machine| Some(machine) != own)
         };
         let goes_with_it = |file: &DataFile| {
-            file.adopted_copies().any(|(name, _)| *name == workers[worker].name)
-                && !file.proved_copies().iter().any(stays)
+            file.adopted_copies().any(|(name, _)| *name == workers[worker].name) && !stays(file)
         };
         workers[worker].draining
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))

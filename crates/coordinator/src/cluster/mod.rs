@@ -22,6 +22,7 @@
 
 mod adopted;
 mod changes;
+mod drains;
 mod expiry;
 mod flows;
 mod health;
@@ -193,6 +194,9 @@ impl Cluster {
         for name in &meta.draining {
             let worker = workers.named(name);
             workers[worker].draining = true;
+            if let Some(seen) = meta.seen_draining.get(name) {
+                workers[worker].machine.clone_from(&seen.machine);
+            }
         }
         let mut cluster = Cluster {
             term,

@@ -575,11 +575,17 @@ impl Cluster {
         held.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
     }
 
+    /// Those of which it has only a damaged copy.
+    pub(super) fn damaged_set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
+        let damaged = self.replicas.damaged_on(worker);
+        damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
+    }
+
     /// Deletes the blobs that are set aside.
     pub fn purge(&mut self) {
-        let damaged = self.replicas.damaged.keys().copied();
-        let damaged = damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id));
-        self.delete(self.workers.ids().flat_map(|it| self.set_aside(it)).chain(damaged).collect());
+        let all_on = |worker| self.set_aside(worker).chain(self.damaged_set_aside(worker));
+        self.delete(self.workers.ids().flat_map(all_on).collect());
+        self.purge_unknown_workers();
     }
 
     fn is_unowned(&self, id: BlobId) -> bool {

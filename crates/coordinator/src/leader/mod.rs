@@ -193,6 +193,7 @@ impl Leader {
             // The log's reserve is for requests that make room, and may not last for a worker's return.
             if self.full_disk.is_none() {
                 self.cluster.note_gone_workers();
+                self.cluster.note_draining_workers();
             }
         }
     }

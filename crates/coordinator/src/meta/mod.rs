@@ -85,6 +85,17 @@ pub struct MetaState {
     pub(crate) output_ages: BTreeMap<JobId, Duration>,
     #[serde(with = "since::Field::<5>")]
     pub(crate) withdrawals: withdrawals::Withdrawals,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub(crate) seen_draining: BTreeMap<String, SeenWorker>,
+}
+
+/// What leaders have seen of a draining worker, and the catalog cannot tell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SeenWorker {
+    /// It is empty if no leader has met the worker since it was told to drain.
+    pub machine: String,
+    /// Whether it is known, since the latest [`Change::ColdStart`], to hold no blob that is set aside.
+    pub has_nothing_aside: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -281,6 +292,9 @@ pub enum Change {
     /// Records each of these, which is a [`Right::Absence`], as withdrawn.
     #[serde(with = "since::Variant::<5>")]
     Withdrawn(Vec<Right>),
+    /// Notes what is known of these workers, if they are draining.
+    #[serde(with = "since::Variant::<5>")]
+    SeenDraining(Vec<(String, SeenWorker)>),
 }
 
 impl Change {
@@ -504,11 +518,16 @@ impl MetaState {
                 self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
+                self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
             Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
             Change::RegisterWorker(worker) => self.workers.register(worker),
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
+            Change::SeenDraining(workers) => {
+                let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
+                self.seen_draining.extend(draining.cloned());
+            }
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
@@ -518,6 +537,7 @@ impl MetaState {
                     true => self.draining.insert(worker.clone()),
                     false => self.draining.remove(worker),
                 };
+                self.seen_draining.retain(|name, _| self.draining.contains(name));
             }
         }
     }

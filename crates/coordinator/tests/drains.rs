@@ -1,0 +1,184 @@
+//! What a leader says of a draining worker that it has never met.
+
+#[allow(dead_code, reason = "these leaders keep their log")]
+mod rig;
+
+use rig::hello;
+use sluice_coordinator::{Change, Command, Event, Leader, LeaderInit, MetaState, SessionId};
+use sluice_protocol::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const OPERATOR: SessionId = SessionId(0);
+/// A blob that the catalog has never known.
+const FORGOTTEN: BlobId = BlobId(5);
+
+/// Schedulers that have been restarted once. The worker `old` is the one to be drained.
+struct Site {
+    log: MetaState,
+    term: Term,
+    leader: Leader,
+    now: Time,
+    sessions: BTreeMap<&'static str, SessionId>,
+}
+
+impl Site {
+    fn new(files: Vec<DataFile>) -> Site {
+        let (mut log, (owner, token, absences)) = (MetaState::default(), Default::default());
+        let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+        log.apply(&Change::Found(1));
+        log.apply(&Change::Add { dataset, owner, token, absences });
+        let leader = rig::leader(Default::default());
+        let mut site = Site { log, term: 0, leader, now: Time(0), sessions: BTreeMap::new() };
+        site.restart();
+        site
+    }
+
+    fn restart(&mut self) {
+        let term = self.term + 1;
+        self.log.apply(&self.log.next_step_to_serve(term, term, None, &mut rand::rng()).unwrap());
+        self.elect();
+    }
+
+    /// Only the worker `w`, on the machine `a`, joins the new leader.
+    fn elect(&mut self) {
+        self.term += 1;
+        let ((settings, policies, seed), meta) = (Default::default(), self.log.clone());
+        let (term, now) = (self.term, self.now);
+        self.leader =
+            Leader::new(LeaderInit { term, meta, settings, policies, seed, now, unix_ms: 0 });
+        self.sessions = BTreeMap::from([("root", OPERATOR)]);
+        self.happen(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+        self.join("w", "a", &[]);
+    }
+
+    /// Commits what the leader proposes, and finds sound whatever it has workers look at.
+    fn happen(&mut self, event: Event) -> Option<Reply> {
+        let mut reply = None;
+        self.leader.handle(self.now, event);
+        while let Some(command) = self.leader.poll() {
+            let event = match command {
+                Command::Propose(change) => {
+                    self.log.apply(&change);
+                    Event::Applied(change)
+                }
+                Command::Send(worker, FromLeader::LookAt((number, copies))) => {
+                    let states = vec![CopyState::Read; copies.len()];
+                    Event::Received(worker, ToLeader::Looked((number, states)))
+                }
+                Command::Send(_, FromLeader::Reply(_, answer)) => {
+                    reply = Some(answer.unwrap());
+                    continue;
+                }
+                _ => continue,
+            };
+            self.leader.handle(self.now, event);
+        }
+        reply
+    }
+
+    fn pass_time(&mut self) {
+        for _ in 0..20 {
+            self.now = self.now + Duration::from_secs(1);
+            for session in self.sessions.clone().into_values() {
+                let heartbeat = ToLeader::Heartbeat { clock: self.now, free_bytes: 0 };
+                self.happen(Event::Received(session, heartbeat));
+            }
+            self.happen(Event::Tick);
+        }
+    }
+
+    fn join(&mut self, name: &'static str, machine: &str, blobs: &[BlobId]) {
+        let session = SessionId(self.now.0 + 1);
+        let inventory = Inventory { blobs: blobs.into(), ..Inventory::default() };
+        self.sessions.insert(name, session);
+        self.happen(Event::Opened(session, hello(name, machine, Some(inventory)), Role::Worker));
+        self.pass_time();
+    }
+
+    fn ask(&mut self, request: Request) -> Option<Reply> {
+        let reply = self.happen(Event::Received(OPERATOR, ToLeader::Request(1, request)));
+        self.pass_time();
+        reply
+    }
+
+    fn drain(&mut self) {
+        self.ask(Request::Configure(Setting::Drain("old".into(), true)));
+    }
+
+    fn is_drained(&mut self) -> bool {
+        let Some(Reply::Cluster(status)) = self.ask(Request::Cluster) else { panic!("no status") };
+        status.workers.iter().any(|it| it.drained)
+    }
+}
+
+fn adopted_on(workers: &[&str]) -> Vec<DataFile> {
+    let copies = Vec::from_iter(workers.iter().map(|&name| (name.into(), PlainFile::default())));
+    vec![DataFile::new("a".into(), 9, Some(ContentHash::default()), Location::Adopted(copies))]
+}
+
+#[test]
+fn an_election_does_not_drain_a_worker_that_is_down_with_blobs_set_aside() {
+    for blobs in [&[][..], &[FORGOTTEN]] {
+        let mut site = Site::new(Vec::new());
+        site.join("old", "b", blobs);
+        site.drain();
+        assert_eq!(site.is_drained(), blobs.is_empty());
+        site.elect();
+        assert_eq!(site.is_drained(), blobs.is_empty());
+    }
+}
+
+#[test]
+fn a_worker_that_has_been_away_since_a_cold_start_is_drained_only_after_a_purge() {
+    let mut site = Site::new(Vec::new());
+    site.join("old", "b", &[]);
+    site.drain();
+    site.restart();
+    site.drain();
+    assert!(!site.is_drained(), "it may hold what a lost history has put on it");
+    site.ask(Request::Purge);
+    site.elect();
+    assert!(site.is_drained());
+
+    site.join("old", "b", &[FORGOTTEN]);
+    site.elect();
+    assert!(!site.is_drained(), "it was down at the purge, and has kept its blob");
+}
+
+#[test]
+fn a_purge_does_not_drain_an_unknown_worker_that_may_have_a_copy_of_a_lost_block() {
+    let (blob, holders) = (BlobId(7), vec!["lost".into(), "also-lost".into()]);
+    let blocks =
+        Location::Blocks(vec![Block { blob, hash: ContentHash::default(), range: 0..9, holders }]);
+    let mut site = Site::new(vec![DataFile::new("a".into(), 9, None, blocks)]);
+    site.join("old", "b", &[]);
+    site.restart();
+    site.drain();
+    site.ask(Request::Purge);
+    assert!(!site.is_drained());
+}
+
+#[test]
+fn an_election_does_not_drain_a_worker_whose_machine_has_the_only_adopted_copy() {
+    for machine in ["a", "b"] {
+        let mut site = Site::new(adopted_on(&["old", "w"]));
+        site.join("old", machine, &[]);
+        site.drain();
+        assert_eq!(site.is_drained(), machine == "b");
+        site.elect();
+        assert_eq!(site.is_drained(), machine == "b");
+    }
+}
+
+#[test]
+fn a_worker_whose_machine_is_not_known_needs_adopted_copies_on_two_others() {
+    let mut site = Site::new(adopted_on(&["old", "w", "third"]));
+    site.join("old", "a", &[]);
+    site.elect();
+    site.drain();
+    site.ask(Request::Purge);
+    assert!(!site.is_drained());
+    site.join("third", "b", &[]);
+    assert!(site.is_drained());
+}
