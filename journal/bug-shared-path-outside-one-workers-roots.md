@@ -11,7 +11,7 @@ with the user, and a worker's own files, are refused as before.
 **Test.** `a_shared_path_fails_its_job_only_if_it_is_outside_the_roots_of_all_workers`, and `a_path_outside_the_roots_fails_a_job_at_once_unless_some_worker_has_it_under_a_root` in `sim`.
 `a_job_reads_under_the_roots_but_never_the_workers_own_files` now expects the new kind of failure for its two paths outside the roots, and is otherwise as it was.
 
-**Cost.** The refusal takes one more round of messages. It waits while a worker has only just left, or half of them are away, since those may be the ones that can read the file. Protocol 5 has one more
+**Cost.** The refusal takes one more round of messages. It [waits while any worker is away](bug-job-fails-while-its-root-is-away.md), since that may be the one that can read the file. Protocol 5 has one more
 kind of failure.
 
 **An independent attempt to break the fix** found that a path which no worker has, or a link to it, still fails at once. But input that was spread over the roots of different workers

@@ -61,6 +61,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
 - [A job did without a slow worker, though the only other had a stale mount](bug-silent-worker-avoided-beside-a-stale-mount.md)
 - [A job did without the only worker that could read its input](bug-only-reader-avoided.md)
+- [A job failed while the worker with its root was away](bug-job-fails-while-its-root-is-away.md)
 - [A job lost a small reference when its workers restarted](bug-small-reference-lost-in-a-restart.md)
 - [A job mixed two versions of a file that was written through a mapping](bug-write-through-a-mapping-under-a-job.md)
 - [A job moved to the side that lacked its mount](bug-job-moves-to-the-side-without-the-mount.md)

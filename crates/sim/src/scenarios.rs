@@ -8,7 +8,7 @@ use crate::client::{Client, shared_files, spec};
 use crate::consensus::LeaderFault;
 use crate::stages::{Speedups, StagedWork};
 use crate::worker::{FREE_BYTES, Worker, Workload};
-use crate::world::{Node, World, ms};
+use crate::world::{Node, OPERATOR, World, ms};
 use sluice_coordinator::Settings;
 use sluice_protocol::*;
 use std::time::Duration;
@@ -580,6 +580,63 @@ fn a_path_outside_the_roots_fails_a_job_at_once_unless_some_worker_has_it_under_
         } else {
             world.commits_within(ms(600_000), client, &case);
         }
+    }
+}
+
+/// A cluster in which a job's file is outside the roots of all workers but the first `readers`.
+fn with_roots_on(readers: usize) -> World {
+    let mut world = impatient(cluster(0));
+    world.checker.input = vec![4000];
+    world.workload.poison = (readers == 0).then_some((JobId(1), u64::MAX));
+    let outside = Failure::OutsideRoots("outside".into());
+    (readers..WORKERS).for_each(|node| world.worker(node).refuses = Some(outside.clone()));
+    world
+}
+
+fn drain_first_worker(world: &mut World, is_draining: bool) {
+    let request = Request::Configure(Setting::Drain("w0".into(), is_draining));
+    let operator = world.add_client(OPERATOR, request);
+    assert!(world.answers_within(ms(10_000), &[operator]));
+}
+
+#[test]
+fn a_job_waits_for_the_only_worker_with_its_root_and_names_it() {
+    for fault in ["restart", "election", "drain"] {
+        let mut world = with_roots_on(1);
+        match fault {
+            "drain" => drain_first_worker(&mut world, true),
+            _ => world.restart(0, ms(45_000)),
+        }
+        if fault == "election" {
+            world.depose(LeaderFault::Killed, ms(0));
+        }
+        let client = world.submit("ada", 0);
+        assert!(!world.answers_within(ms(40_000), &[client]), "{fault}");
+        let said = world.status(client).message.clone().unwrap_or_default();
+        assert!(said.starts_with("waiting for w0 ("), "{fault}: {said}");
+        if fault == "drain" {
+            drain_first_worker(&mut world, false);
+        }
+        world.commits_within(ms(60_000), client, fault);
+    }
+}
+
+#[test]
+fn a_path_outside_the_roots_waits_for_a_dead_worker_only_until_the_timeout_or_its_drain() {
+    for (is_dead, is_draining) in [(true, false), (true, true), (false, true)] {
+        let mut world = with_roots_on(0);
+        if is_dead {
+            world.kill(0);
+        }
+        if is_draining {
+            drain_first_worker(&mut world, true);
+        }
+        world.run(ms(120_000), |_| false);
+        let client = world.submit("ada", 0);
+        assert_eq!(world.answers_within(ms(2000), &[client]), is_draining);
+        assert!(world.answers_within(ms(90_000), &[client]));
+        let said = world.status(client).message.clone().unwrap_or_default();
+        assert!(said.ends_with("outside") && said.contains("w0 (down)") != is_draining, "{said}");
     }
 }
 

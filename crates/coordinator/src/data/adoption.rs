@@ -600,7 +600,7 @@ pub(super) fn known_folders(
 }
 
 /// Lists some names, or the first of them if they are many.
-pub(super) fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+pub(crate) fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
     let mut listed = Vec::from_iter(names.by_ref().take(MAX_NAMED).cloned());
     listed.extend(Some(names.count()).filter(|more| *more > 0).map(|more| format!("{more} more")));
     listed.join(", ")

@@ -9,7 +9,7 @@ mod render_ahead;
 mod repeat;
 mod upload;
 
-pub(crate) use adoption::Adoption;
+pub(crate) use adoption::{Adoption, list};
 pub(crate) use download::Download;
 pub(crate) use export::RunningExport;
 pub(crate) use lazy_adoption::{LazyAdoptions, awaited, unfound_bytes};

@@ -147,7 +147,12 @@ impl MapStage {
     pub fn checked(&mut self, cx: &mut Context, worker: NodeId, failures: Vec<(u32, Failure)>) {
         let asked = self.checks.finish(worker);
         let is_read = |file: &&u32| failures.iter().all(|(failed, _)| failed != *file);
-        asked.iter().filter(is_read).for_each(|file| self.readers.has_read(*file, worker));
+        for &file in asked.iter().filter(is_read) {
+            // A draining worker maps nothing, so the job goes on saying that it waits for that one.
+            if !(cx.cluster.workers()[worker].draining && self.readers.is_barred(file)) {
+                self.readers.has_read(file, worker);
+            }
+        }
         for (file, failure) in failures.into_iter().filter(|(file, _)| asked.contains(file)) {
             match failure {
                 Failure::Input(reason) => {

@@ -3,6 +3,7 @@
 //! That is no fault of the job, so the worker pauses and tries again, and others go on meanwhile. The
 //! one exception is a wrong path or key, which shows as a file on shared storage that no worker has
 //! ever read, and that every worker is refused. To find that out, all are asked to check such a file.
+//! Most workers will do for a file that is missing, but each has roots of its own, and speaks only for those.
 //!
 //! Under a partition the job's [crew](crate::job::crew) has to include a worker that can read each
 //! file. So while none of the crew is known to, the others are asked to check it too.
@@ -47,6 +48,11 @@ impl Readers {
         self.note_verdict(file, worker, true);
     }
 
+    /// Whether no worker has read the file, and it is outside the roots of some.
+    pub fn is_barred(&self, file: u32) -> bool {
+        self.refused.get(&file).is_some_and(|it| !it.barred.is_empty())
+    }
+
     pub fn note_verdict(&mut self, file: u32, worker: NodeId, can_read: bool) {
         if let Some(verdicts) = self.verdicts.get_mut(&file) {
             self.version += u64::from(verdicts.insert(worker, can_read) != Some(can_read));
@@ -62,6 +68,44 @@ impl Readers {
 fn folder_of(file: &DataFile) -> Option<&str> {
     let Location::Shared(listed) = &file.location else { return None };
     Some(listed.path.rsplit_once('/')?.0)
+}
+
+/// Whether so many workers that miss a file outweigh those that are away, which may be the very ones
+/// that can read it.
+fn are_most(cx: &Context, refusals: usize) -> bool {
+    let (now, timeout) = (cx.now(), cx.cluster.settings().input_timeout);
+    let away = Vec::from_iter(cx.cluster.workers().iter().map(|(_, it)| it).filter(|it| {
+        !it.can_work(now)
+            && !it.draining
+            && (it.up || it.since.is_some_and(|since| now - since < timeout))
+    }));
+    refusals > 1
+        && away.len() + cx.cluster.unseen_within(timeout) < refusals
+        && away.iter().all(|it| now >= it.mounts_due)
+}
+
+/// Names the workers that have not refused a file, and may yet take part in the job. One that has been
+/// told to drain and is down will not.
+fn who_may_have_the_root(cx: &Context, refused: &BTreeSet<NodeId>) -> Option<String> {
+    let (workers, meta) = (cx.cluster.workers(), cx.cluster.meta());
+    let describe = |name: &String| {
+        let known = workers.find(name).map(|id| (id, &workers[id]));
+        let state = match known {
+            Some((id, it)) if refused.contains(&id) || it.refuses(&cx.job.program) => return None,
+            Some((_, it)) if it.up && it.draining => "draining",
+            Some((_, it)) if it.up => "not usable now",
+            _ if meta.draining.contains(name) && !meta.workers.is_doubted(name) => return None,
+            _ => "down",
+        };
+        Some(format!("{name} ({state})"))
+    };
+    let new = workers.iter().filter(|(_, it)| it.up && !meta.workers.contains(&it.name));
+    let names = meta.workers.iter().chain(new.map(|(_, it)| &it.name));
+    let mut awaited = Vec::from_iter(names.filter_map(describe));
+    if awaited.is_empty() && cx.cluster.coming() > 0 {
+        awaited.push("the rest of --expect-workers".into());
+    }
+    (!awaited.is_empty()).then(|| crate::data::list(awaited.iter()))
 }
 
 impl MapStage {
@@ -88,22 +132,23 @@ impl MapStage {
     fn look_into_refusals(&mut self, cx: &mut Context) {
         let most = self.readers.refused.iter().max_by_key(|(_, it)| it.by.len());
         let Some((&file, Refusals { by, barred, reason })) = most else { return };
-        let (now, workers) = (cx.now(), cx.cluster.workers());
-        let others = Vec::from_iter(self.witnesses(cx).into_iter().filter(|id| !by.contains(id)));
-        // Those that are away may be the very ones that can read it.
-        let timeout = cx.cluster.settings().input_timeout;
-        let away = Vec::from_iter(workers.iter().map(|(_, it)| it).filter(|it| {
-            !it.can_work(now)
-                && !it.draining
-                && (it.up || it.since.is_some_and(|since| now - since < timeout))
-        }));
-        let are_all = others.is_empty()
-            && away.len() + cx.cluster.unseen_within(timeout) < by.len()
-            && away.iter().all(|it| now >= it.mounts_due);
+        let workers = cx.cluster.workers();
+        let mut others =
+            Vec::from_iter(self.witnesses(cx).into_iter().filter(|id| !by.contains(id)));
         let are_enough = by.len() - barred.len() >= ENOUGH_REFUSALS
             && self.attempts.iter().all(|(_, it)| it.split.file != file);
-        if (by.len() > 1 || !barred.is_empty()) && (are_all || are_enough) {
+        if are_enough || others.is_empty() && barred.is_empty() && are_most(cx, by.len()) {
             return cx.job.fail(reason.clone());
+        }
+        if others.is_empty() && !barred.is_empty() {
+            let Some(who) = who_may_have_the_root(cx, by) else {
+                return cx.job.fail(reason.clone());
+            };
+            let can_say =
+                |id: &NodeId| workers[*id].draining && cx.cluster.can_work_on(*id, &cx.job.program);
+            others.extend(workers.ids().filter(can_say).filter(|id| !by.contains(id)));
+            let reason = format!("waiting for {who}, since the other workers say: {reason}");
+            cx.wait_for(Need::Worker, reason);
         }
         self.ask_to_check(cx, others, &[file]);
     }
