@@ -13,6 +13,6 @@ partition, and the first result is used. A worker whose tasks get on says so wit
 **Cost.** A reducer that sleeps for 50 s may be run twice, and its segments then cross the switch again.
 
 **Left.** If the second try hangs too, or a mapper's segments are out of reach, the timeout still applies, as [the limits](../docs/limits.md) say.
-These waits, and the 50 s, fall short of B10, so they are among the README's known issues. No test is expected to fail for them, since on the real programs it would have to judge by the clock.
+These waits, and the 50 s, fall short of B10, so they are among the README's known issues. `a_reduce_that_hangs_is_tried_elsewhere_as_soon_as_a_map` in `sim` is expected to fail.
 
 With real processes, a `stream` reducer that slept was replaced after about a minute, once [another bug](bug-watching-counts-as-progress.md) was fixed.

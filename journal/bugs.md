@@ -55,7 +55,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A folder's name could forge a line of `data ls`](bug-forged-line-in-the-list-of-data-sets.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
-- [A job can stand still for minutes after disks have stalled](bug-job-stands-still-after-slow-disks.md)
 - [A job counted a half-published output on S3 as its input](bug-half-published-output-as-input.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
@@ -65,6 +64,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job lost a small reference when its workers restarted](bug-small-reference-lost-in-a-restart.md)
 - [A job mixed two versions of a file that was written through a mapping](bug-write-through-a-mapping-under-a-job.md)
 - [A job moved to the side that lacked its mount](bug-job-moves-to-the-side-without-the-mount.md)
+- [A job stood still for minutes after disks had stalled](bug-job-stands-still-after-slow-disks.md)
 - [A job that was run again deleted its committed parts](bug-rollback-deletes-committed-parts.md)
 - [A job waited for ever if no worker reached all the others](bug-partial-partition-waits-for-ever.md)
 - [A job waited for its base's last holder, which hung](bug-base-with-one-hung-holder.md)

@@ -285,8 +285,8 @@ pub const MIN_OVERDUE: Duration = Duration::from_secs(2);
 pub const MARGINS_BYTES: f64 = 150e3;
 /// Before any split is done, an attempt is taken to have this fraction of its age left.
 pub const UNTIMED_AGE_DIVISOR: f64 = 20.0;
-/// That ends when it has been overdue for so many seconds.
-pub const UNTIMED_PATIENCE_S: f64 = 10.0;
+/// That ends when it has been overdue for so many seconds. It is then raced even if its input must move.
+pub const FAR_OVERDUE_S: f64 = 10.0;
 /// A mapper that asks for more of its file gets at least this much.
 pub const MIN_REMOTE_RANGE_BYTES: u64 = 256 << 10;
 /// It may ask this often. Each range is as large as all before it, so no record needs more.

@@ -72,6 +72,16 @@ impl Cluster {
 
     /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.
     pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {
+        self.choose_sender_besides(holders, to, None)
+    }
+
+    /// The same, but `suspect` is chosen only if something is known against all others.
+    pub fn choose_sender_besides(
+        &mut self,
+        holders: &[NodeId],
+        to: NodeId,
+        suspect: Option<NodeId>,
+    ) -> Option<NodeId> {
         let (workers, now, stalled) = (&self.workers, self.now, self.table.stalled());
         let up = holders.iter().copied().filter(|holder| workers[*holder].up);
         up.min_by_key(|&from| {
@@ -81,6 +91,7 @@ impl Cluster {
                 !workers[from].can_work(now),
                 stalled.contains_key(&from),
                 workers[from].sends_slowly(),
+                Some(from) == suspect,
                 self.rng.random::<u32>(),
             )
         })

@@ -1,6 +1,7 @@
 //! What can be made again is not waited for, though its worker still sends heartbeats.
 
 use super::*;
+use crate::world::OPERATOR;
 
 /// A task on a worker of this speed never ends, and reports no progress.
 const DEAD: f64 = 1e-3;
@@ -155,22 +156,103 @@ fn a_job_goes_back_to_a_silent_worker_if_the_only_other_has_a_stale_mount() {
 #[test]
 fn a_reduce_that_hangs_is_soon_tried_elsewhere_though_its_disk_still_syncs() {
     for seed in 0..8 {
-        let mut world = cluster(seed);
-        (0..WORKERS).for_each(|node| world.worker(node).speed = 200.0);
-        let client = world.submit("ada", 0);
-        let is_mapped = |world: &World| {
-            let splits = world.checker.map_outputs.values().flat_map(|output| &output.splits);
-            splits.map(|it| it.split.bytes()).sum::<u64>() >= world.checker.input.iter().sum()
-        };
-        assert!(world.run(ms(3_600_000), is_mapped), "seed {seed}");
-        let is_reducer = |world: &World, node: usize| {
-            let state = &world.nodes[node].worker.as_ref().expect("it is a worker").state;
-            state.job(JobId(1)).is_ok_and(|job| job.received().next().is_some())
-        };
-        (0..WORKERS).for_each(|node| world.worker(node).speed = 50e6);
-        assert!(world.run(ms(3_600_000), |world| (0..WORKERS).any(|it| is_reducer(world, it))));
-        let reducer = (0..WORKERS).find(|it| is_reducer(&world, *it)).expect("one has a segment");
-        world.worker(reducer).speed = DEAD;
+        let (mut world, client) = hang_a_reduce(seed);
         world.commits_within(ms(90_000), client, &format!("seed {seed}"));
     }
+}
+
+/// Runs a slow job until a reducer has a segment, and lets that worker hang. Returns the client too.
+fn hang_a_reduce(seed: u64) -> (World, usize) {
+    let mut world = cluster(seed);
+    (0..WORKERS).for_each(|node| world.worker(node).speed = 200.0);
+    let client = world.submit("ada", 0);
+    let is_mapped = |world: &World| {
+        let splits = world.checker.map_outputs.values().flat_map(|output| &output.splits);
+        splits.map(|it| it.split.bytes()).sum::<u64>() >= world.checker.input.iter().sum()
+    };
+    assert!(world.run(ms(3_600_000), is_mapped), "seed {seed}");
+    let is_reducer = |world: &World, node: usize| {
+        let state = &world.nodes[node].worker.as_ref().expect("it is a worker").state;
+        state.job(JobId(1)).is_ok_and(|job| job.received().next().is_some())
+    };
+    (0..WORKERS).for_each(|node| world.worker(node).speed = 50e6);
+    assert!(world.run(ms(3_600_000), |world| (0..WORKERS).any(|it| is_reducer(world, it))));
+    let reducer = (0..WORKERS).find(|it| is_reducer(&world, *it)).expect("one has a segment");
+    world.worker(reducer).speed = DEAD;
+    (world, client)
+}
+
+/// Submits a job over one small file that so many workers hold, and lets its first map hang. Returns the
+/// client and that map's worker.
+fn hang_a_map(world: &mut World, holders: usize, strategy: &str) -> (usize, usize) {
+    world.checker.input = vec![40_000];
+    (0..WORKERS).for_each(|node| world.worker(node).speed = DEAD);
+    let client = world.submit_adopted_on(|_| Vec::from_iter(0..holders));
+    world.spec_of(client).token = format!("{strategy}:1");
+    let mapper = |world: &World| {
+        (0..WORKERS).find(|node| {
+            let mut jobs = world.nodes[*node].worker.iter().flat_map(|it| it.state.jobs());
+            jobs.any(|(_, job)| !job.busy_attempts().is_empty())
+        })
+    };
+    assert!(world.run(ms(20_000), |world| mapper(world).is_some()));
+    let hung = mapper(world).expect("one is mapping");
+    // The try that has begun stays as slow as it was.
+    (0..WORKERS).for_each(|node| world.worker(node).speed = 50e6);
+    (client, hung)
+}
+
+/// Half of the torture test's jobs have a strategy that does not race a map which is merely late.
+#[test]
+fn a_map_that_hangs_is_soon_raced_under_every_strategy() {
+    for (seed, strategy) in (0..16).zip(crate::rivals::STRATEGIES.into_iter().cycle()) {
+        let mut world = cluster(seed);
+        let (client, _) = hang_a_map(&mut world, 2, strategy);
+        world.commits_within(ms(30_000), client, &format!("seed {seed}, {strategy}"));
+    }
+}
+
+#[test]
+fn a_map_that_hangs_is_soon_raced_though_its_other_holder_can_only_send() {
+    for seed in 0..16 {
+        let mut world = cluster(seed);
+        let (client, hung) = hang_a_map(&mut world, 2, "installments");
+        let drain = Setting::Drain(format!("w{}", 1 - hung), true);
+        world.add_client(OPERATOR, Request::Configure(drain));
+        world.commits_within(ms(30_000), client, &format!("seed {seed}"));
+    }
+}
+
+/// A known issue. The disk is sound, and only the task is stuck.
+#[test]
+#[should_panic = "a stuck task is waited for"]
+fn a_map_that_hangs_on_its_only_holder_is_soon_raced() {
+    let mut world = cluster(0);
+    let (client, _) = hang_a_map(&mut world, 1, "installments");
+    let is_soon = world.answers_within(ms(40_000), &[client]);
+    world.commits_within(ms(600_000), client, "in the end");
+    assert!(is_soon, "a stuck task is waited for");
+}
+
+/// A known issue. The third try comes two minutes after the second.
+#[test]
+#[should_panic = "a stuck task is waited for"]
+fn a_map_whose_rival_hangs_too_is_soon_raced_again() {
+    let mut world = cluster(0);
+    let (client, hung) = hang_a_map(&mut world, 2, "installments");
+    world.worker(1 - hung).speed = DEAD;
+    world.after(ms(20_000), move |world| world.worker(1 - hung).speed = 50e6);
+    let is_soon = world.answers_within(ms(60_000), &[client]);
+    world.commits_within(ms(600_000), client, "in the end");
+    assert!(is_soon, "a stuck task is waited for");
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "a stuck task is waited for"]
+fn a_reduce_that_hangs_is_tried_elsewhere_as_soon_as_a_map() {
+    let (mut world, client) = hang_a_reduce(0);
+    let is_soon = world.answers_within(ms(30_000), &[client]);
+    world.commits_within(ms(600_000), client, "in the end");
+    assert!(is_soon, "a stuck task is waited for");
 }

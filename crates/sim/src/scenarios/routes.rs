@@ -17,9 +17,15 @@ impl World {
 
     /// Submits a job whose files each lie on one worker.
     fn submit_adopted(&mut self, holder_of: impl Fn(usize) -> usize) -> usize {
+        self.submit_adopted_on(|file| vec![holder_of(file)])
+    }
+
+    /// Submits a job whose files each lie on some workers.
+    pub(super) fn submit_adopted_on(&mut self, holders_of: impl Fn(usize) -> Vec<usize>) -> usize {
         let file = |(index, bytes): (usize, &u64)| {
             let plain = PlainFile { path: format!("/disk/f{index}"), ..PlainFile::default() };
-            let location = Location::Adopted(vec![(format!("w{}", holder_of(index)), plain)]);
+            let copies = holders_of(index).into_iter().map(|it| (format!("w{it}"), plain.clone()));
+            let location = Location::Adopted(copies.collect());
             DataFile::new(format!("f{index}"), *bytes, None, location)
         };
         let files = self.checker.input.iter().enumerate().map(file).collect();

@@ -234,6 +234,27 @@ impl InputLocality {
         self.holders(replicas, split.file, need)
     }
 
+    /// Whether all of a split can be read from `eligible` workers that are neither stalled nor slow.
+    pub fn has_sound_source(
+        &self,
+        cluster: &Cluster,
+        split: &Split,
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let is_sound = |id: &NodeId| {
+            let worker = &cluster.workers()[*id];
+            worker.can_work(cluster.now())
+                && !worker.sends_slowly()
+                && !cluster.is_stalled(*id)
+                && eligible(*id)
+        };
+        let ranges = self.holders(cluster.replicas(), split.file, &split.range);
+        ranges.iter().all(|(_, holders)| match holders {
+            Holders::Everyone => true,
+            Holders::Only(holders) => holders.iter().any(is_sound),
+        })
+    }
+
     /// The blobs that these ranges of a file are in, if it was uploaded.
     pub fn blobs(&self, file: u32, ranges: &[Range<u64>]) -> BTreeSet<BlobId> {
         let Location::Blocks(blocks) = &self.file(file).location else { return BTreeSet::new() };

@@ -6,18 +6,7 @@ use super::*;
 impl MapStage {
     /// Whether all of a split can be read from workers that are neither stalled nor suspected.
     fn has_sound_source(&self, cluster: &Cluster, split: &Split, suspects: &[NodeId]) -> bool {
-        let is_sound = |id: &NodeId| {
-            let worker = &cluster.workers()[*id];
-            worker.can_work(cluster.now())
-                && !worker.sends_slowly()
-                && !cluster.is_stalled(*id)
-                && !suspects.contains(id)
-        };
-        let ranges = self.locality.holders(cluster.replicas(), split.file, &split.range);
-        ranges.iter().all(|(_, holders)| match holders {
-            Holders::Everyone => true,
-            Holders::Only(holders) => holders.iter().any(is_sound),
-        })
+        self.locality.has_sound_source(cluster, split, |id| !suspects.contains(&id))
     }
 
     /// Whether a map output in use can be made again without a stalled worker.

@@ -91,13 +91,15 @@ impl MapStage {
             }
         }
         let holders = |need| self.locality.holders_for(cx.cluster.replicas(), &split, need);
+        // A straggler's disk may be what holds it up.
+        let rival = self.attempts[id].rival.map(|rival| self.attempts[rival].worker);
         let mut fetching = Vec::new();
         for (range, holders) in Vec::from_iter(needs.iter().flat_map(holders)) {
             let Holders::Only(holders) = holders else { continue };
             if holders.contains(&worker) || range.is_empty() {
                 continue;
             }
-            let Some(from) = cx.cluster.choose_sender(&holders, worker) else {
+            let Some(from) = cx.cluster.choose_sender_besides(&holders, worker, rival) else {
                 self.abandon(cx, id);
                 return self.shares.replan_soon();
             };

@@ -198,21 +198,21 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     let (bytes, age_s) = (weight(&attempt.split), (view.now() - since).as_secs_f64());
     // An attempt that may never end is raced under any strategy, and even if its input has to move.
     let may_hang = may_hang(attempt, view.now());
+    let is_stuck = may_hang || is_far_overdue(view, bytes, thread_speed, age_s);
     // One that is late is taken to need as long again as it is late. Before any split is done,
     // its speed is a guess, and the job's code may still be starting.
     let expected_s = bytes / thread_speed;
-    let is_far_overdue = age_s > UNTIMED_PATIENCE_S + OVERDUE_FACTOR * expected_s;
-    let left_s = match view.measured.input_bytes > 0 || may_hang || is_far_overdue {
+    let left_s = match view.measured.input_bytes > 0 || is_stuck {
         true => (expected_s - age_s).abs(),
         false => age_s / UNTIMED_AGE_DIVISOR,
     };
-    if left_s <= MIN_GAIN_S || (!may_hang && !view.strategy().races_stragglers()) {
+    if left_s <= MIN_GAIN_S || (!is_stuck && !view.strategy().races_stragglers()) {
         return None;
     }
     let holds = |it: &Idle| it.worker != attempt.worker && view.is_local(&attempt.split, it.worker);
     let pays = |it: &Idle, moving_s: f64| moving_s + bytes / it.thread_speed < worth_s(left_s);
     let holder = idle.iter().take_while(|it| pays(it, 0.0)).position(holds);
-    if holder.is_some() || !may_hang {
+    if holder.is_some() || !is_stuck {
         return holder;
     }
     let moving_s = bytes / view.cluster.settings().port_rate as f64;
@@ -220,9 +220,31 @@ fn racer(view: &MapView, attempt: &Attempt, thread_speed: f64, idle: &[Idle]) ->
     // alone.
     let is_untimed =
         |it: &Idle| view.cluster.workers()[it.worker].measured_speed(view.job.kind()).is_none();
-    idle.iter().position(|it| {
-        (it.worker != attempt.worker && pays(it, moving_s)) || (holds(it) && is_untimed(it))
+    idle.iter().position(|it| match may_hang {
+        true => {
+            (it.worker != attempt.worker && pays(it, moving_s)) || (holds(it) && is_untimed(it))
+        }
+        false => pays(it, moving_s) && can_do_without(view, attempt, it.worker),
     })
+}
+
+/// Whether an attempt has run for far longer than its bytes explain. Each split that a bad disk holds
+/// up lowers its worker's speed, so only so much of that is an excuse.
+fn is_far_overdue(view: &MapView, bytes: f64, thread_speed: f64, age_s: f64) -> bool {
+    let speed = thread_speed.max(view.job.rank.thread_speed / OVERDUE_FACTOR);
+    age_s > FAR_OVERDUE_S + OVERDUE_FACTOR * bytes / speed
+}
+
+/// Whether a sound worker can get an attempt's input from other disks than that attempt's. A rival that
+/// read the same disk would only slow it down further.
+fn can_do_without(view: &MapView, attempt: &Attempt, helper: NodeId) -> bool {
+    let (cluster, Attempt { worker, split, .. }) = (view.cluster, attempt);
+    helper != *worker
+        && !cluster.workers()[helper].is_sick()
+        && !cluster.is_stalled(helper)
+        && view.locality.has_sound_source(cluster, split, |holder| {
+            holder != *worker && !cluster.workers().are_cut_off(view.now(), holder, helper)
+        })
 }
 
 /// Whether an attempt's rival seems to hang too.
