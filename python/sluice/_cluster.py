@@ -12,7 +12,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -76,9 +76,10 @@ class Cluster:
         """
         if kind == "variants":
             options.setdefault("format", "parquet")
-        listed = [inputs] if isinstance(inputs, (str, os.PathLike, Job)) else inputs
+        listed = [inputs] if isinstance(inputs, (str, os.PathLike, Job)) else list(inputs)
         names = [self._output_of(one) if isinstance(one, Job) else one for one in listed]
-        return Job(self, self._ask(["submit", kind], names, options)["job"])
+        answer = self._ask(["submit", kind], names, options, jobs=[one for one in listed if isinstance(one, Job)])
+        return Job(self, answer["job"], answer.get("cluster_id"))
 
     def _output_of(self, job: Job) -> str:
         if job.cluster._address != self._address:
@@ -86,14 +87,14 @@ class Cluster:
         return f"data:job-{job.id}"
 
     def job(self, id: int) -> Job:
-        """A job that was submitted before."""
+        """A job that was submitted before, to the cluster that first answers about it."""
         return Job(self, id)
 
     def jobs(self) -> list[Status]:
         """Every job that the cluster remembers, oldest first."""
         return [Status.of(job) for job in self._ask(["jobs"])["jobs"]]
 
-    # `token`, here and in `add` and `drop`, makes it safe to repeat a call; there is no measured gain. It is off since
+    # `token`, here and in `add`, `drop` and `remove`, makes it safe to repeat a call; there is no measured gain. It is off since
     # only the caller knows that two calls are one. Give it if you retry. See journal/identity-of-data.md.
     def put(self, name: str, files: Place | Iterable[Place], *, token: str | None = None) -> str:
         """Uploads files to two machines each, and returns the input that names them: `"data:NAME"`."""
@@ -134,9 +135,9 @@ class Cluster:
         """The names of a data set's files."""
         return [file["name"] for file in self._ask(["data", "ls"], [name])["files"]]
 
-    def remove(self, name: str) -> None:
-        """Deletes a data set, or with `"job-7"` an output."""
-        self._ask(["data", "rm"], [name])
+    def remove(self, name: str, *, token: str | None = None) -> None:
+        """Deletes a data set, or with `"job-7"` an output. Only an `UnknownOutcome` gives a `token` for this."""
+        self._ask(["data", "rm"], [name], {"token": token})
 
     def share(self, what: str, *whom: str) -> None:
         """Lets users, or `"group:NAME"`, read `"data:NAME"`, or `"job-7"` and its output."""
@@ -152,8 +153,13 @@ class Cluster:
         arguments: Iterable[Place] = (),
         options: Mapping[str, Option] | None = None,
         meanwhile: Callable[[], None] = lambda: None,
+        jobs: Sequence[Job] = (),
     ) -> dict[str, Any]:
-        flags = _flags({**self._options, **(options or {})})
+        """Runs a command. If it names `jobs`, only their cluster may answer, since a new one counts from 1 again."""
+        cluster_ids = [*{job._cluster_id for job in jobs if job._cluster_id}]
+        if len(cluster_ids) > 1:
+            raise ValueError("these jobs are of different clusters, which have had the same address")
+        flags = _flags({**self._options, "cluster_id": cluster_ids or None, **(options or {})})
         words: list[Place] = [self._program, *verb, "--json", *flags, "--", *arguments]
         pipe = subprocess.PIPE
         environment = {name: value for name, value in os.environ.items() if name not in _SETTINGS} | self._settings
@@ -169,6 +175,8 @@ class Cluster:
         except ValueError:
             said = streams[1].decode(errors="replace")
             raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
+        for job in jobs:
+            object.__setattr__(job, "_cluster_id", job._cluster_id or answer.get("cluster_id"))
         if child.returncode != 0:
             raise error_in(answer)
         for warning in _warnings_in(verb[0], answer, streams[1]):
@@ -182,14 +190,20 @@ class Job:
 
     cluster: Cluster
     id: int
+    _cluster_id: str | None = field(default=None, repr=False, hash=False)
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Job) or (self.cluster, self.id) != (other.cluster, other.id):
+            return False
+        return len({self._cluster_id, other._cluster_id} - {None}) < 2
 
     def status(self) -> Status:
         """Where it stands now."""
-        return Status.of(self.cluster._ask(["status"], [str(self.id)]))
+        return Status.of(self.cluster._ask(["status"], [str(self.id)], jobs=[self]))
 
     def cancel(self) -> Status:
         """Cancels it. Raises `SluiceError` if it was committed first."""
-        return Status.of(self.cluster._ask(["cancel"], [str(self.id)]))
+        return Status.of(self.cluster._ask(["cancel"], [str(self.id)], jobs=[self]))
 
     # `timeout_s` bounds the wait; there is no measured gain. It is off since an outage only delays a job. Give it if
     # the caller has a deadline. No journal entry treats it.
@@ -205,11 +219,11 @@ class Job:
                 raise TimeoutError(f"job {self.id} has not ended after {timeout_s} s; it runs on")
             if progress:
                 with suppress(Busy):
-                    answer = self.cluster._ask(["status"], [str(self.id)], {"timeout": _REPORT_EVERY_S})
+                    answer = self.cluster._ask(["status"], [str(self.id)], {"timeout": _REPORT_EVERY_S}, jobs=[self])
                     if answer["state"] in ("queued", "running"):
                         progress(Status.of(answer))
 
-        status = Status.of(self.cluster._ask(["wait"], [str(self.id)], meanwhile=meanwhile))
+        status = Status.of(self.cluster._ask(["wait"], [str(self.id)], meanwhile=meanwhile, jobs=[self]))
         if progress:
             progress(status)
         return status
@@ -245,9 +259,10 @@ class Job:
         if isinstance(samples, (list, tuple)) and any("," in str(name) for name in samples):
             raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
         if regions is None and samples is None:
-            return self.cluster._ask(["wait"], [str(self.id)], options)
+            return self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self])
         self.wait(progress=None)
-        return self.cluster._ask(["fetch"], [str(self.id)], {**options, "regions": regions, "samples": samples})
+        options |= {"regions": regions, "samples": samples}
+        return self.cluster._ask(["fetch"], [str(self.id)], options, jobs=[self])
 
 
 def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]:

@@ -36,6 +36,7 @@ class UnknownOutcome(SluiceError):
     """The request was sent and not answered. Repeating it with `token=error.token` does it at most once."""
 
     token: str | None = None
+    """It is `None` for a call that takes no token, which is simply repeated."""
 
 
 _BY_CODE: dict[str, type[SluiceError]] = {"not_found": NotFound, "forbidden": Forbidden, "conflict": Conflict}

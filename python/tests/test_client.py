@@ -98,6 +98,35 @@ class Client(unittest.TestCase):
                 self.assertEqual(cluster.job(job.id).wait(progress=None).state, "committed")
                 cluster.submit("wordcount", job)
 
+    def test_a_job_is_not_taken_for_one_of_a_new_cluster_in_the_same_place(self):
+        up, down = "sluice cluster up --dir anew --schedulers 1 --workers 2 --threads 1", "sluice cluster down --dir anew"
+        run(up)
+        self.addCleanup(run, down)
+        cluster = sluice.Cluster("anew")
+        submitted, waited_for, asked_about, read = cluster.submit("wordcount", "text"), *map(cluster.job, [1, 1, 1])
+        self.assertEqual({submitted}, {waited_for})
+        waited_for.wait(progress=None), asked_about.status(), cluster.submit("wordcount", read)
+        run(down), run(up)
+        new = cluster.submit("wordcount", "text")
+        new.wait(progress=None)
+        for old in submitted, waited_for, asked_about, read:
+            for use in old.to_arrow, old.status, old.cancel, old.wait, lambda: cluster.submit("wordcount", old):
+                self.assertRaisesRegex(sluice.SluiceError, "another cluster", use)
+            self.assertRaises(ValueError, cluster.submit, "wordcount", [new, old])
+            self.assertNotEqual(old, new)
+        self.assertEqual([status.job for status in cluster.jobs()], [submitted.id])
+
+    def test_a_removal_is_repeated_with_its_token(self):
+        self.cluster.put("twice", "text")
+        with self.paused("worker"):
+            job = self.cluster.submit("wordcount", "data:twice")
+            token = json.loads(subprocess.run("sluice data rm twice --json".split(), capture_output=True).stdout)["token"]
+            job.cancel()
+        self.cluster.remove("twice", token=token)
+        self.cluster.put("twice", "text")
+        self.cluster.remove("twice", token=token)
+        self.assertEqual(self.cluster.files("twice"), ["text"])
+
     def test_words_of_any_bytes_come_back_as_they_were(self):
         text = b'\xef\xbb\xbfmark "quoted NA \xff\x00 NA 007 ' + b"long" * 1_000_000
         Path("-odd name").write_bytes(text)

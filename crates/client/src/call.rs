@@ -58,9 +58,9 @@ pub struct Client {
     pub(crate) observer: Observer,
     dialer: Dialer,
     security: Security,
-    /// The first cluster that answered. A job's id means nothing to one founded since at the same
-    /// address.
-    pub(crate) cluster: Option<u128>,
+    /// The id of the only cluster that it talks to. By default, the first that answers. A job's id
+    /// means nothing to one founded since at the same address.
+    pub cluster: Option<u128>,
     session: Option<Session>,
     requests: u64,
     /// The on-demand files of the job that it last submitted, in case they leave the cache.
@@ -264,13 +264,16 @@ impl Client {
         let hello = || Hello {
             name: self.user.clone(),
             machine: self.machine.clone(),
-            cluster: self.cluster,
+            cluster: None,
             clock: sluice_wire::now(),
             worker: None,
             resumes: true,
         };
         let session = self.dialer.open(hello).await?;
-        self.cluster = Some(session.cluster);
+        if *self.cluster.get_or_insert(session.cluster) != session.cluster {
+            let problem = "another cluster has been made at its address, and has none of its jobs";
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
+        }
         Ok(session)
     }
 }

@@ -18,6 +18,13 @@ pub struct Global {
     /// The schedulers' addresses, with commas between them, or a folder that holds a client.toml
     #[arg(long, global = true, env = "SLUICE_CLUSTER")]
     cluster: Option<String>,
+    /// Refuse any cluster but the one that gave this cluster_id with a job's status
+    // Keeps a job's number from meaning a job of a cluster made since; there is no measured gain. It
+    // is off since only the caller knows where a number came from. The Python client gives it. See
+    // journal/bug-python-job-of-a-new-cluster.md.
+    #[arg(long, global = true, value_name = "ID", hide_short_help = true)]
+    #[arg(value_parser = |text: &str| u128::from_str_radix(text, 16))]
+    cluster_id: Option<u128>,
     /// Your credential, if the cluster's folder does not name it
     #[arg(long, global = true, env = "SLUICE_CREDENTIAL", value_name = "FILE.pem")]
     credential: Option<PathBuf>,
@@ -81,6 +88,7 @@ impl Global {
             crate::outcome::say(format_args!("warning: {warning}"));
         }
         client.timeout = self.timeout;
+        client.cluster = self.cluster_id;
         client.user = self.user.clone().unwrap_or(client.user);
         client.machine = self.machine.clone().unwrap_or(client.machine);
         crate::progress::Progress::new().follow(&mut client);

@@ -198,7 +198,9 @@ pub async fn submit(
                 };
                 let _ = interrupts.or(noted).await;
             }
-            Outcome::new(&status, status.job.to_string()).with("token", spec.token)
+            Outcome::new(&status, status.job.to_string())
+                .with("token", spec.token)
+                .with_cluster_of(&client)
         }
         Err(error) => Outcome::of_request(error, &spec.token),
     })
@@ -211,8 +213,9 @@ pub async fn plan(global: &Global, submission: Submission, registry: &Registry) 
 }
 
 pub async fn status(global: &Global, job: JobId) -> Result<Outcome> {
-    let status = global.client()?.status(job).await?;
-    Ok(Outcome::new(&status, show::status(&status)))
+    let mut client = global.client()?;
+    let status = client.status(job).await?;
+    Ok(Outcome::new(&status, show::status(&status)).with_cluster_of(&client))
 }
 
 pub async fn wait(
@@ -228,17 +231,19 @@ pub async fn wait(
         client.spare_inputs(Some(job), destination).await?;
         client.timeout = timeout;
     }
-    follow(&mut client, job, destination, None, registry).await
+    Ok(follow(&mut client, job, destination, None, registry).await?.with_cluster_of(&client))
 }
 
 pub async fn cancel(global: &Global, job: JobId) -> Result<Outcome> {
-    let status = global.client()?.cancel(job).await?;
-    Ok(match status.state {
+    let mut client = global.client()?;
+    let status = client.cancel(job).await?;
+    let outcome = match status.state {
         JobState::Committed => Outcome::new(&status, "").failing(anyhow!(
             "job {job} was committed first; `sluice data rm job-{job}` removes its output"
         )),
         _ => Outcome::new(&status, show::headline(&status)),
-    })
+    };
+    Ok(outcome.with_cluster_of(&client))
 }
 
 pub async fn fetch(

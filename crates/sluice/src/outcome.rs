@@ -3,7 +3,7 @@
 use crate::interrupt::{HungUp, Interrupted};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use sluice_client::Error;
+use sluice_client::{Client, Error};
 use sluice_protocol::Refusal;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stderr, stdout};
@@ -32,6 +32,11 @@ impl Outcome {
     pub fn with(mut self, key: &str, value: impl Serialize) -> Outcome {
         self.json.insert(key.into(), json!(value));
         self
+    }
+
+    /// Names the cluster that has answered, as `--cluster-id` takes it.
+    pub fn with_cluster_of(self, client: &Client) -> Outcome {
+        self.with("cluster_id", client.cluster.map(|id| format!("{id:032x}")))
     }
 
     pub fn warning(self, warnings: Vec<String>) -> Outcome {
