@@ -28,7 +28,9 @@ mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 
 # What each node runs. Slurm sends it SIGTERM at the end, also on scancel and at the time limit.
 be_a_node() {
-    local shared=$1 schedulers=$2 name=$SLURMD_NODENAME id=$((SLURM_NODEID + 1))
+    local shared=$1 schedulers=$2 scheduler_host=$3 name=$SLURMD_NODENAME id=$((SLURM_NODEID + 1)) advertise=
+    # On Debian a machine's own name leads to loopback, so the route to a lone scheduler would not show its worker an address.
+    ((schedulers > 1 || id > 1)) || advertise=--advertise=$scheduler_host:0
     scratch=$(mktemp -d -p "${SLUICE_SCRATCH:-${TMPDIR:-/tmp}}" sluice.XXXXXX) || exit
     trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$scratch"' EXIT
     if ((id <= schedulers)); then
@@ -40,7 +42,7 @@ be_a_node() {
     sluice worker --config "$shared/worker.toml" --name "$name" --machine "$name" --dir "$scratch/worker" \
         --threads "$SLURM_CPUS_ON_NODE" --memory "$((memory_mib ? memory_mib * 3 / 4 : 1024))MiB" \
         --credential "$shared/credentials/worker-${name#worker-}.pem" --private "$shared" --private "$scratch" \
-        2>"$shared/$name-worker.log" &
+        ${advertise:+"$advertise"} 2>"$shared/$name-worker.log" &
     wait
 }
 
@@ -84,7 +86,7 @@ END
 
 srun --job-name sluice-nodes --nodes ${#nodes[@]} --ntasks ${#nodes[@]} --ntasks-per-node 1 --overlap --cpu-bind none \
     --no-kill --kill-on-bad-exit=0 --wait 0 --input none --export ALL \
-    bash -c "$(declare -f be_a_node); be_a_node \"\$@\"" - "$shared" $schedulers &
+    bash -c "$(declare -f be_a_node); be_a_node \"\$@\"" - "$shared" $schedulers "$host" &
 
 # The command shares the first node's port of the switch with that node's worker.
 export SLUICE_CLUSTER=$shared SLUICE_MACHINE=${SLURMD_NODENAME:-$HOSTNAME}

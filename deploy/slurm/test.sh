@@ -77,6 +77,12 @@ sbatch --wait --quiet --nodes 2 sluice.sbatch bash -c 'sluice nodes && exit 7' |
 await is_cleared_up
 echo "ok: on two nodes, the command's status is the allocation's"
 
+# The route to a scheduler on its own machine would give the first worker 127.0.0.1, which is what other nodes must not get.
+sbatch --wait --quiet --nodelist n1,n2 --nodes 2 --output two.log sluice.sbatch sluice nodes
+grep --quiet "^n1 .*$net.1:" two.log || fail "the lone scheduler's worker does not advertise its NodeAddr"
+await is_cleared_up
+echo "ok: the worker beside a lone scheduler advertises its node's address"
+
 job=$(sbatch --parsable sluice.sbatch bash -c 'touch started; sleep 600')
 await '[[ -e started ]]'
 is_cleared_up && fail "the check for leftovers sees nothing of a running cluster"
