@@ -3,13 +3,15 @@
 use crate::global::Global;
 use crate::outcome::Outcome;
 use crate::show;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
+use sluice_client::Error;
 use sluice_protocol::units::parse_duration;
 use sluice_protocol::{Credential, Request, Role};
-use sluice_wire::{Authority, DEFAULT_LIFETIME, Identity, describe_credential};
+use sluice_wire::{Authority, DEFAULT_LIFETIME, Identity, describe_credential, sync_folder};
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -161,14 +163,35 @@ async fn revoke(
         credentials.pop();
     }
     ensure!(is_own_cluster(global, authority)?, "nothing is revoked: {OTHER_CLUSTER}");
-    global.client()?.change(Request::Revoke(credentials.clone())).await?;
-    // Otherwise `renew` would give the holder a new one.
-    for credential in &credentials {
-        let path = authority.path_of(&credential.into());
-        if describe_credential(&path).is_ok_and(|latest| latest == *credential) {
-            std::fs::remove_file(path)?;
-        }
+    let mut client = global.client()?;
+    let is_meant =
+        |path: &Path| describe_credential(path).is_ok_and(|it| credentials.contains(&it));
+    let files = credentials
+        .first()
+        .map(Identity::from)
+        .map(|holder| [authority.path_of(&holder), authority.path_while_revoking(&holder)]);
+    // `renew` and the installer serve whoever has a file. It goes first, since the answer may never
+    // come. A folder that cannot be changed must not hold up the revocation.
+    let moved =
+        files.as_ref().filter(|[file, aside]| is_meant(file) && fs::rename(file, aside).is_ok());
+    if let Some([file, _]) = moved {
+        let _ = sync_folder(&file.with_file_name("."));
     }
+    match (client.change(Request::Revoke(credentials.clone())).await, moved) {
+        (
+            Err(error @ (Error::Refused(_) | Error::Denied(_) | Error::Unreachable(_))),
+            Some([file, aside]),
+        ) => {
+            fs::rename(aside, file)?;
+            sync_folder(&file.with_file_name("."))?;
+            return Err(error.into());
+        }
+        (answer, Some([_, aside])) => answer.with_context(|| {
+            format!("`sluice credentials list` tells whether {} is revoked", aside.display())
+        })?,
+        (answer, None) => answer?,
+    }
+    files.iter().flatten().filter(|it| is_meant(it)).try_for_each(fs::remove_file)?;
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));
     let text = format!("revoked {} of {holder}", show::count(serials.len() as u64, "credential"));
     Ok(Outcome::new(json!({ "revoked": serials }), text))

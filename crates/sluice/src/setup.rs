@@ -7,7 +7,7 @@ use flate2::{Compression, write::GzEncoder};
 use serde_json::json;
 use sluice_client::Contact;
 use sluice_protocol::units::parse_rate;
-use sluice_wire::{Authority, Identity, Role};
+use sluice_wire::{Authority, Identity, Role, write_durably};
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{IsTerminal, Write};
@@ -97,11 +97,11 @@ pub fn init(Init { dir, schedulers, root, memory, slots, port_rate }: Init) -> R
     };
     for (role, settings) in [("scheduler", scheduler), ("worker", worker)] {
         let text = format!("# The keys are the flags of `sluice {role} --help`.\n{settings}");
-        fs::write(dir.join(format!("{role}.toml")), text)?;
+        write_durably(&dir.join(format!("{role}.toml")), text)?;
     }
     let credential = Some("operator.pem".into());
     let contact = Contact { schedulers: addresses, credential, plaintext: false };
-    fs::write(dir.join(Contact::FILE), toml::to_string(&contact)?)?;
+    write_durably(&dir.join(Contact::FILE), toml::to_string(&contact)?)?;
 
     let (dir, first) = (dir.to_string_lossy(), &schedulers[0]);
     let text = format!(

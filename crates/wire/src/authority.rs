@@ -9,7 +9,7 @@
 
 use crate::identity::{serial_of, word};
 use crate::validity::unix_s;
-use crate::{Identity, Role, at};
+use crate::{Identity, Role, at, sync_folder};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
@@ -25,6 +25,7 @@ use std::time::Duration;
 const KEY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "ca.pem";
 const RECORD_FILE: &str = "issued.txt";
+const REVOKING: &str = "revoking-";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
@@ -64,6 +65,8 @@ impl Authority {
         let shared = [Role::Scheduler, Role::Worker, Role::Operator]
             .map(|role| Identity { role, name: word(role).to_owned() });
         authority.issue_all(&shared, DEFAULT_LIFETIME)?;
+        // Any of the folders above it may be new too.
+        dir.canonicalize()?.ancestors().skip(1).try_for_each(sync_folder)?;
         Ok(authority)
     }
 
@@ -120,12 +123,17 @@ impl Authority {
             };
             write().map_err(|error| at(self.path_of(holder).display(), error))?;
         }
-        Ok(())
+        sync_folder(&self.dir)
     }
 
     /// Where a holder's latest credential is.
     pub fn path_of(&self, holder: &Identity) -> PathBuf {
         self.dir.join(holder.label() + ".pem")
+    }
+
+    /// Where it is instead while its revocation has no answer.
+    pub fn path_while_revoking(&self, holder: &Identity) -> PathBuf {
+        self.dir.join(format!("{REVOKING}{}.pem", holder.label()))
     }
 
     /// Every credential that this authority has issued, oldest first.
@@ -137,6 +145,7 @@ impl Authority {
     pub fn pem_files_in(dir: &Path) -> io::Result<Vec<String>> {
         let file = |Credential { role, name, .. }| Identity { role, name }.label() + ".pem";
         let issued = Authority::issued_in(dir)?.into_iter().map(file);
+        let issued = issued.flat_map(|name| [format!("{REVOKING}{name}"), name]);
         Ok(issued.chain([KEY_FILE, CERTIFICATE_FILE].map(String::from)).collect())
     }
 

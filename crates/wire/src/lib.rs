@@ -14,6 +14,7 @@ mod authority;
 mod clock;
 mod compression;
 mod dialer;
+mod durable;
 mod frame;
 mod identity;
 mod renewal;
@@ -27,6 +28,7 @@ pub use accept::{PerUser, Unauthenticated, accept_all, accept_all_or_tell};
 pub use authority::{Authority, DEFAULT_LIFETIME, describe_credential};
 pub use clock::{instant, now, thread_time};
 pub use dialer::{Dialer, Opening};
+pub use durable::{sync_folder, write_durably};
 pub use frame::{
     GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with, into_socket,
     move_to_current_runtime,

@@ -5,8 +5,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sluice_client::Contact;
 use sluice_protocol::units::parse_rate;
-use sluice_wire::{Authority, Identity, Role};
-use std::fs;
+use sluice_wire::{Authority, Identity, Role, write_durably};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use toml::{Table, toml};
@@ -95,14 +94,14 @@ pub fn write(dir: &Path, shape: &Shape) -> Result<Vec<String>> {
     }
 
     for (name, config) in &nodes {
-        fs::write(dir.join(format!("{name}.toml")), config.to_string())?;
+        write_durably(&dir.join(format!("{name}.toml")), config.to_string())?;
     }
     let contact = Contact {
         schedulers,
         credential: Some("credentials/operator.pem".into()),
         plaintext: false,
     };
-    fs::write(dir.join(Contact::FILE), toml::to_string(&contact)?)?;
+    write_durably(&dir.join(Contact::FILE), toml::to_string(&contact)?)?;
     Ok(nodes.into_iter().map(|(name, _)| name).collect())
 }
 

@@ -14,6 +14,7 @@ pub use rustix::process::Signal;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sluice_client::{Client, Contact};
+use sluice_wire::{sync_folder, write_durably};
 use std::fs::TryLockError::WouldBlock;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -76,6 +77,8 @@ impl LocalCluster {
         let nodes = names.into_iter().map(|name| Node { name, process: None }).collect();
         let cluster = LocalCluster { dir, environment: Vec::new(), program: program.into(), nodes };
         cluster.record()?;
+        // Any later record will do as well as this one.
+        sync_folder(&cluster.dir)?;
         Ok(cluster)
     }
 
@@ -267,7 +270,7 @@ impl LocalCluster {
 
     fn record(&self) -> Result<()> {
         let next = self.dir.join(RECORD).with_extension("next");
-        fs::write(&next, serde_json::to_vec_pretty(self)?)?;
+        write_durably(&next, serde_json::to_vec_pretty(self)?)?;
         Ok(fs::rename(next, self.dir.join(RECORD))?)
     }
 }

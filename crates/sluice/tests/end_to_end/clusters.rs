@@ -1,8 +1,9 @@
 //! Starting, running and stopping a cluster.
 
-use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 #[test]
@@ -41,6 +42,44 @@ fn up_starts_the_cluster_that_its_folder_holds() {
     sandbox.ok("cluster up --dir cluster");
     sandbox.ok("data get text -o copy");
     assert_eq!(sandbox.parts("copy"), b"word");
+}
+
+#[test]
+fn settings_and_credentials_are_on_the_disk_before_they_are_confirmed() {
+    if !has_tool("strace true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let top = sandbox.path("").canonicalize().unwrap();
+    for command in [
+        "cluster init new/secrets --schedulers a",
+        "credentials renew new/secrets",
+        "cluster up --dir cluster --threads 1 --schedulers 1 --workers 2",
+    ] {
+        // The main thread writes them all, so the nodes need not be followed.
+        let calls = "fsync,openat,/^mkdir,/^rename";
+        let trace = sandbox
+            .shell(&format!("strace -yz -o trace -e {calls} sluice {command} >&2; cat trace"));
+        let (mut unsynced, mut written) = (BTreeSet::new(), 0);
+        for call in trace.lines() {
+            let path = |nth| top.join(call.split('"').nth(nth).unwrap());
+            if call.starts_with("fsync") {
+                unsynced.remove(Path::new(call.split(['<', '>']).nth(1).unwrap()));
+            } else if call.starts_with("rename") {
+                assert!(!unsynced.contains(&path(1)), "`{command}` renames too soon: {call}");
+                // The record of the processes is of no use after a power cut, once there is one.
+                if !call.contains("sluice-cluster.json") {
+                    unsynced.insert(path(3).parent().unwrap().to_owned());
+                }
+            } else if call.starts_with("mkdir") {
+                unsynced.insert(path(1).parent().unwrap().to_owned());
+            } else if call.contains("O_CREAT") && !call.contains(".log\"") {
+                unsynced.extend([path(1).parent().unwrap().to_owned(), path(1)]);
+                written += 1;
+            }
+        }
+        assert!(written > 0 && unsynced.is_empty(), "`{command}` does not sync {unsynced:?}");
+    }
 }
 
 #[test]

@@ -49,6 +49,29 @@ fn a_revocation_holds_for_every_copy_and_outlasts_all_schedulers() {
 }
 
 #[test]
+fn a_revocation_without_an_answer_is_not_undone_by_a_renewal() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    sandbox.ok("credentials issue cluster/credentials --operator bob");
+    let bob = "--credential cluster/credentials/operator-bob.pem";
+    let revoke = "credentials revoke cluster/credentials operator-bob";
+    let files = sandbox.names("cluster/credentials");
+    sandbox.exits(3, &format!("--cluster 127.0.0.1:1 --timeout 1s {bob} {revoke}"), "nothing was");
+    assert_eq!(sandbox.names("cluster/credentials"), files);
+
+    // His own revocation cuts him off before the answer.
+    let unanswered = sandbox.start(&format!("--timeout 10m {bob} {revoke}"));
+    until("he is revoked", || {
+        let listed = sandbox.ok("credentials list cluster/credentials");
+        listed["credentials"].as_array().unwrap().iter().any(|it| it["revoked"] == true)
+    });
+    drop(unanswered);
+    sandbox.ok("credentials renew cluster/credentials");
+    assert!(!sandbox.path("cluster/credentials/operator-bob.pem").exists());
+    sandbox.ok("cluster down --dir cluster");
+    assert!(sandbox.names(".").is_empty());
+}
+
+#[test]
 fn every_nodes_credential_is_replaced_without_a_restart() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
     sandbox.write("text", "word\n");
