@@ -102,6 +102,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused sender made one late write](bug-late-write-after-a-pause.md)
 - [A plan could invent workers](bug-plan-invents-workers.md)
 - [A power cut emptied a worker's memory of mounts](bug-memory-of-mounts-is-not-synced.md)
+- [A power cut emptied the settings of a new cluster](bug-power-cut-empties-settings.md)
 - [A quotation mark in a sample sheet swallowed the next line](bug-quotation-mark-swallows-a-line.md)
 - [A reduce that hung was waited for, though others could have done it](bug-hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](bug-reference-whose-copies-are-lost-is-not-sent-again.md)
@@ -122,6 +123,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A resumed upload was confirmed by copies that were gone](bug-resumed-upload-relies-on-lost-copies.md)
 - [A resumed upload was confirmed without its blocks](bug-resumed-upload-confirmed-without-blocks.md)
 - [A revocation went to another cluster](bug-revoke-goes-to-another-cluster.md)
+- [A revocation without an answer was undone by `renew`](bug-own-revocation-is-undone-by-renew.md)
 - [A revoked credential was served just after a restore](bug-revoked-credential-just-after-a-restore.md)
 - [A rollback expired outputs that were to be kept](bug-rollback-expires-outputs.md)
 - [A running job lost its reference](bug-reference-replaced-under-a-job.md)
@@ -172,6 +174,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A wrong guess was counted at each return of its worker](bug-wrong-guess-returns-with-its-worker.md)
 - [A wrong guess was taken for bad input](bug-wrong-guess-taken-for-bad-input.md)
 - [A wrong path was waited for, if the job had several files](bug-wrong-path-of-several-files-waits.md)
+- [After the .deb, the installer no longer upgraded its own program](bug-deb-after-installer-keeps-the-old-program.md)
 - [An adopted file that gives its length as 0 was counted as empty](bug-file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
 - [An adoption did not name a retired worker](bug-adoption-does-not-name-a-retired-worker.md)
@@ -212,6 +215,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four of five schedulers waited for ever for the one that was gone](bug-five-schedulers-wait-for-the-one-that-is-gone.md)
 - [HTTP requests were not slowed down](bug-http-requests-are-not-paced.md)
 - [In Python a job stood for another cluster's](bug-python-job-of-another-cluster.md)
+- [In Python a job stood for one of a cluster that was made anew](bug-python-job-of-a-new-cluster.md)
 - [In Python an empty selection meant everything](bug-python-empty-selection-means-all.md)
 - [Java lacked its settings in the sandbox](bug-java-lacks-its-settings.md)
 - [Kept pileups locked a worker out](bug-kept-pileups-lock-a-worker-out.md)
@@ -225,6 +229,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Mates without names were confused between two files of one name](bug-nameless-mates-of-namesakes.md)
 - [Nodes and `cluster down` still destroyed some files of their users](bug-nodes-take-over-files-of-their-names.md)
 - [On one machine an object on S3 lost its path](bug-s3-input-loses-its-path.md)
+- [On two Debian nodes, a job under Slurm never ended](bug-slurm-on-two-debian-nodes.md)
 - [One analyst's shares broke everybody's list](bug-one-analysts-shares-break-the-list.md)
 - [One analyst's stream commands could make another's fail](bug-neighbours-make-stream-tries-fail.md)
 - [One bad disk failed a job](bug-one-bad-disk-fails-the-job.md)

@@ -14,6 +14,15 @@ folder_in() {
     sed -n 's/^ *dir *= *.\([^"'"'"']*\).*/\1/p' "$1"
 }
 
+# put FILE FOLDER BACKUP OPTIONS installs a file so that neither a running node nor a power cut finds only a part of it.
+put() {
+    name=$1 folder=$2 backup=$3
+    shift 3
+    install "$@" "$name" "$folder/.$name"
+    sync "$folder/.$name"
+    mv --backup="$backup" "$folder/.$name" "$folder/$name"
+}
+
 install_node() {
     [ "$(id -u)" = 0 ] || fail "run this as root"
     command -v systemctl >/dev/null || fail "this machine has no systemd"
@@ -33,22 +42,21 @@ install_node() {
             fail "$old has another dir than the installer, and nothing was changed; make the two agree"
     done
 
-    # Where the .deb is installed, the program and the units are its to upgrade.
-    if [ ! -e /lib/systemd/system/sluice-worker.service ]; then
+    # Where the .deb is installed, the program and the units are its to upgrade, unless an earlier run's units hide its own.
+    if [ ! -e /lib/systemd/system/sluice-worker.service ] ||
+        grep -qs '^ExecStart=/usr/local/bin/sluice ' /etc/systemd/system/sluice-*.service; then
         chmod 755 sluice
         ./sluice --version || fail "the program does not run here; make the installer with the one from \`make dist\`"
-        mv sluice /usr/local/bin/
-        install -m 644 ./*.service /etc/systemd/system/
+        put sluice /usr/local/bin none -m 755
+        for unit in *.service; do put "$unit" /etc/systemd/system none -m 644; done
     fi
     for role; do
         user=sluice-$role
         getent passwd "$user" >/dev/null ||
             useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin "$user"
         # Settings that were edited on this machine are kept, under a numbered name.
-        cmp -s "$role.toml" "/etc/sluice/$role.toml" || install -m 644 --backup=numbered "$role.toml" /etc/sluice/
-        # A running node watches its credential.
-        install -m 400 -o "$user" "$role.pem" "/etc/sluice/.$role.pem"
-        mv "/etc/sluice/.$role.pem" "/etc/sluice/$role.pem"
+        cmp -s "$role.toml" "/etc/sluice/$role.toml" || put "$role.toml" /etc/sluice numbered -m 644
+        put "$role.pem" /etc/sluice none -m 400 -o "$user"
     done
 
     systemctl daemon-reload
@@ -64,4 +72,5 @@ install_node() {
         systemctl is-active --quiet "sluice-$role" || fail "sluice-$role has stopped; see \`journalctl -u sluice-$role\`"
         echo "sluice-$role is running"
     done
+    sync --file-system /etc/sluice /usr/local/bin
 }

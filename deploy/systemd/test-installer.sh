@@ -15,6 +15,7 @@ if (($$ != 1)); then
     exit
 fi
 PATH=$PATH:/usr/sbin:/sbin
+here=$(cd "$(dirname "$0")" && pwd)
 unset SLUICE_CLUSTER SLUICE_CREDENTIAL
 mount -t tmpfs tmpfs "$1"
 mount -t tmpfs tmpfs /run
@@ -39,6 +40,10 @@ enable)
     ;;
 esac
 END
+cat >sync <<'END'
+#!/bin/sh
+for file; do [ ! -f "$file" ] || md5sum <"$file" >>/synced; done
+END
 while read -r address machine; do
     ip netns add "$machine"
     ip link add "port-$machine" master switch up type veth peer eth0 netns "$machine"
@@ -50,7 +55,7 @@ while read -r address machine; do
     mount --bind data "$root/data"
     mount --rbind /dev "$root/dev"
     mount --rbind /proc "$root/proc"
-    install systemctl "$root/usr/local/bin/"
+    install systemctl sync "$root/usr/local/bin/"
     # Debian gives a machine's own name an address on loopback.
     sed "s/.* $machine$/127.0.1.1 $machine/" hosts >"$root/etc/hosts"
 done <hosts
@@ -84,10 +89,26 @@ echo "ok: one command and one on each machine make a cluster"
 ! sluice jobs --cluster a:7400 --plaintext --timeout 2s &>/dev/null || exit 1
 echo "ok: it needs credentials, and only their users can read those"
 
+for file in a/root/{etc/sluice/*,etc/systemd/system/sluice-*,usr/local/bin/sluice}; do
+    grep --quiet --fixed-strings "$(md5sum <"$file")" a/root/synced || { echo "$file was not synced" >&2 && exit 1; }
+done
+echo "ok: a power cut leaves no file empty"
+
 echo "threads = 1" >>secrets/worker.toml
 [[ $(sluice cluster installer secrets a | ssh root@a sh) == *"sluice-worker runs already"* ]]
 grep --quiet threads a/root/etc/sluice/worker.toml
 echo "ok: a second run replaces the settings and restarts nothing"
+
+# This stands for the .deb, whose units the installer's own hide.
+touch a/root/usr/lib/systemd/system/sluice-worker.service
+rm a/root/usr/local/bin/sluice
+sluice cluster installer secrets a | ssh root@a sh >/dev/null
+cmp "$(command -v sluice)" a/root/usr/local/bin/sluice
+ssh root@a sh <"$here/../package/postinst" 2>&1 | grep "do not run this package's program" >/dev/null
+rm a/root/{usr/local/bin/sluice,etc/systemd/system/sluice-*.service}
+sluice cluster installer secrets a | ssh root@a sh >/dev/null
+[[ ! -e a/root/usr/local/bin/sluice ]]
+echo "ok: beside the .deb, the installer upgrades the program for as long as its own units start it"
 
 sed -i 's|^dir = .*|dir = "/data/elsewhere"|' b/root/etc/sluice/worker.toml
 ! sluice cluster installer secrets b | ssh root@b sh &>said || exit 1
