@@ -193,6 +193,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An upload asked a dead disk for a block's second copy, for ever](bug-upload-waits-for-a-dead-disk.md)
 - [An upload that version 4 had edited is refused when it is repeated](bug-old-upload-is-not-repeated.md)
 - [An upload waited 120 s for one worker's syncs](bug-upload-waits-for-slow-disk.md)
+- [An upload waited for a crawling disk to read its copy](bug-proof-waits-for-a-slow-disk.md)
 - [An upload waited for a stalling disk to sync a large transfer](bug-upload-waits-for-a-large-sync.md)
 - [An upload was counted twice beside its source after a `touch`](bug-upload-counted-beside-its-touched-source.md)
 - [An upload with an adoption's token stored nothing](bug-put-with-adoptions-token-stores-nothing.md)

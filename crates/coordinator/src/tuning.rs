@@ -511,6 +511,8 @@ pub const MAX_LOOK_BYTES: usize = 256 << 10;
 /// About the most that one order to prove blobs has a worker read: a few seconds of a disk's time.
 pub const MAX_PROOF_BYTES: u64 = 256 << 20;
 pub const MAX_PROOF_BLOBS: u64 = 256;
+/// A worker that has not answered such an order for this long is not waited for, if another can take a copy.
+pub const PROOF_PATIENCE: Duration = Duration::from_secs(20);
 /// The blocks of a repeated upload that are being proved at once.
 pub const PROOF_WINDOW: usize = 128;
 /// A repeated upload is postponed if none has been for this long. A disk that hangs takes its worker

@@ -4,7 +4,7 @@
 //! answer tells someone that she may give up a good one: when a worker is called drained, and when an
 //! upload is confirmed again, or to a command that has not sent all of it. A copy is *proved* for these
 //! once its worker has read all of it, after the question arose. One that fails is reported and
-//! repaired like any other.
+//! repaired like any other. If a disk is too slow for a user to wait for, a spare copy is proved instead.
 
 use super::Cluster;
 use crate::network::NodeId;
@@ -50,9 +50,24 @@ impl Cluster {
         self.workers.machines(proved) >= copies.into()
     }
 
-    /// Whether a blob of a data set has a copy that could be proved, and has not been since then.
+    /// Whether a blob of a data set has copies that could be proved, and none has been since then.
     pub fn awaits_proof(&self, blob: BlobId, since: Time) -> bool {
-        self.replicas.catalog_item(blob).is_some() && self.readers_of(blob, since).any(|it| !it.1)
+        self.replicas.catalog_item(blob).is_some()
+            && self.readers_of(blob, since).map(|it| it.1).max() == Some(false)
+    }
+
+    pub fn is_slow_to_prove(&self, worker: NodeId) -> bool {
+        let mut orders = self.proofs.unanswered.get(&worker).into_iter().flat_map(|it| it.values());
+        orders.any(|(_, sent)| self.now - *sent > PROOF_PATIENCE)
+    }
+
+    /// Whether the proof of so many copies waits for a slow disk, and a spare copy would end that.
+    pub fn needs_spare(&self, blob: BlobId, copies: u8, since: Time) -> bool {
+        let readers = self.readers_of(blob, since);
+        let timely = readers.filter(|&(id, is_proved)| is_proved || !self.is_slow_to_prove(id));
+        self.workers.machines(timely.map(|it| it.0)) < copies.into()
+            && self.readers_of(blob, since).count() < usize::from(copies) + SPARE_COPIES
+            && !self.replicas.is_copying(blob)
     }
 
     /// Has the first copies of these blobs read that have not been since their times. Call it until all

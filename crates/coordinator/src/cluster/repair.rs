@@ -99,6 +99,20 @@ impl Cluster {
         self.repair.waiting.extend(postponed);
     }
 
+    /// Copies a data set's blob once more, if its proof [waits for a slow disk](Cluster::needs_spare).
+    pub fn make_spare(&mut self, blob: BlobId, since: Time) {
+        if self.repair.under_way.len() >= REPAIRS_PER_SLOT * self.settings.slots as usize
+            || !self.needs_spare(blob, self.replicas.wanted_copies(blob), since)
+        {
+            return;
+        }
+        let mut senders = self.replicas.holders(blob).to_vec();
+        senders.retain(|it| !self.is_slow_to_prove(*it));
+        if let Some(ends) = self.start_repair(blob, &senders, |_| false) {
+            self.repair.under_way.push((blob, ends));
+        }
+    }
+
     /// Notes a worker that is about to join. If it has been away for long, more may be starting.
     pub(super) fn note_arrival(&mut self, worker: NodeId) {
         let first = self.first_arrival().unwrap_or(self.now);

@@ -44,6 +44,7 @@ impl Repeat {
         } else {
             let user = cluster.caller(request_id).user;
             cluster.prove(Some(user), next.iter().map(|blob| (*blob, self.began)));
+            next.iter().for_each(|blob| cluster.make_spare(*blob, self.began));
             return None;
         };
         Some(Err(Refusal::unavailable(reason, Duration::from_millis(100))))

@@ -223,9 +223,11 @@ impl Upload {
             hash: block.hash,
         };
         cluster.keep_blob(block.blob, item.bytes(), block.hash, request_id.flow());
-        if self.sending.contains(&block.blob)
-            || cluster.replicas().has_copies(block.blob, self.dataset.copies, cluster.workers())
-        {
+        let copies = self.dataset.copies;
+        let has_copies = cluster.replicas().has_copies(block.blob, copies, cluster.workers());
+        let needs_spare =
+            || self.needs_proof(index) && cluster.needs_spare(block.blob, copies, self.since);
+        if self.sending.contains(&block.blob) || (has_copies && !needs_spare()) {
             return true;
         }
         let mut holders = cluster.replicas().holders(block.blob).to_vec();
@@ -237,13 +239,13 @@ impl Upload {
         let can_copy = holders.iter().any(|holder| is_sound(cluster, *holder))
             || (!holders.is_empty() && cluster.replicas().is_copying(block.blob));
         // Repair would leave a data set's blob to this copy, which ends if the client leaves.
-        if can_copy && !self.is_stored(index) {
+        if can_copy && !has_copies && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
         let Some(target) =
             cluster.choose_target(request_id.flow(), Purpose::Upload, item.bytes(), &holders)
         else {
-            return false;
+            return has_copies;
         };
         cluster.want(request_id.flow(), Purpose::Upload, request_id.0, target, item);
         self.sending.insert(block.blob)

@@ -74,6 +74,33 @@ fn an_upload_of_large_blocks_goes_round_a_disk_that_cannot_sync() {
 }
 
 #[test]
+fn an_upload_that_relies_on_earlier_copies_goes_round_a_disk_that_cannot_read_them() {
+    let put = "data put --token once --block-size 500kB d file";
+    let goes_round_after = |is_cut_short: bool, command: &str| {
+        let scenario = Scenario::begin(3, 1);
+        let content = file_of(&scenario, 4_000_000);
+        let first = scenario.start(put);
+        if is_cut_short {
+            scenario.await_bytes(6_000_000);
+            drop(first);
+        } else {
+            first.ends_with(0);
+        }
+        let workers = scenario.lab.shape().worker_nodes();
+        let fullest = workers.max_by_key(|it| scenario.files(*it, "blobs").len()).unwrap();
+        scenario.inflict([Fault::ReadRate(fullest, Some(10))]);
+        goes_round(&scenario, command);
+        scenario.ok("data get d --download -o got");
+        assert!(fs::read(scenario.path("got/file")).unwrap() == content);
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| goes_round_after(true, put));
+        threads.spawn(|| goes_round_after(false, put));
+        threads.spawn(|| goes_round_after(false, "data add d file"));
+    });
+}
+
+#[test]
 fn an_upload_and_a_download_end_when_every_disk_crawls() {
     let scenario = Scenario::begin(3, 1);
     let content = file_of(&scenario, 40_000);
