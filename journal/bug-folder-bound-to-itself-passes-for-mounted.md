@@ -10,4 +10,7 @@ or a unit that binds a folder to itself is passed over too.
 
 **Test.** `a_bare_mount_point_that_is_bound_to_itself_does_not_pass_for_mounted`.
 
-**Cost.** None.
+**Attack.** Another independent tester found that the first version passed over any line whose source read like its point, as a tag of virtiofs may.
+Only `bind` and `rbind` are passed over now, and the unit test of `mounts.rs` has both kinds of line.
+
+**Cost.** A worker of an earlier, unreleased build may have remembered such a folder as a mount. It then says what to do.

@@ -315,13 +315,19 @@ fn points(table: &Path) -> BTreeSet<PathBuf> {
         let fields = Vec::from_iter(line.split_whitespace());
         let [source, point, _, options, ..] = fields[..] else { return None };
         let is_wanted = !source.starts_with('#') && options.split(',').all(|it| it != "noauto");
-        (is_wanted && point.starts_with('/') && Path::new(source) != Path::new(point))
+        (is_wanted && point.starts_with('/') && !binds_to_itself(source, point, options))
             .then(|| unescape(point))
     };
     String::from_utf8_lossy(&fs::read(table).unwrap_or_default())
         .lines()
         .filter_map(point)
         .collect()
+}
+
+/// Other sources, such as the tag of a virtual machine's shared folder, may be named like their point.
+fn binds_to_itself(source: &str, point: &str, options: &str) -> bool {
+    Path::new(source) == Path::new(point)
+        && options.split(',').any(|it| matches!(it, "bind" | "rbind"))
 }
 
 fn unescape(path: &str) -> PathBuf {
@@ -397,8 +403,9 @@ fn wanted_points(etc: &Path) -> BTreeSet<PathBuf> {
     let enabled = inside(etc.join("systemd/system")).filter(|it| is(it, ["wants", "requires"]));
     let units = enabled.flat_map(inside).filter(|it| is(it, ["mount", "automount"]));
     let place = |unit: String| {
-        let path = |key| unit.lines().find_map(|it| it.trim().strip_prefix(key)).map(PathBuf::from);
-        path("Where=").filter(|point| path("What=").as_ref() != Some(point))
+        let value = |key| unit.lines().find_map(|it| it.trim().strip_prefix(key));
+        let [source, options] = ["What=", "Options="].map(|key| value(key).unwrap_or_default());
+        value("Where=").filter(|point| !binds_to_itself(source, point, options)).map(PathBuf::from)
     };
     units.flat_map(fs::read_to_string).filter_map(place).chain(points(&etc.join("fstab"))).collect()
 }
@@ -463,7 +470,7 @@ mod tests {
         }
         let at = top.display();
         let wanted = format!(
-            "/dev/a {at}/bare\\040one xfs nofail 0 2\n/dev/b {at}/mounted/ xfs defaults\n\
+            "{at}/bare\\040one {at}/bare\\040one virtiofs nofail 0 2\n/dev/b {at}/mounted/ xfs defaults\n\
              /dev/c {at}/spare xfs ro,noauto\n#/dev/d {at}/retired xfs defaults\n\
              /dev/e {at}/in-use xfs defaults\n/dev/f none swap sw\n\
              {at}/retired {at}/retired none bind\n"
