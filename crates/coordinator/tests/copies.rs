@@ -22,6 +22,8 @@ struct Rig {
     /// What the holder has on its disk.
     blobs: Vec<BlobId>,
     landmarks: Vec<Landmark>,
+    /// The leader is about to die, and does not get the end of an upload committed.
+    loses_ends: bool,
 }
 
 impl Rig {
@@ -58,7 +60,8 @@ impl Rig {
         }
         let leader = leader(&meta, 1, Time(0), Duration::ZERO);
         let (sent, blobs, landmarks) = (Vec::new(), PARTS.into(), Vec::new());
-        let mut rig = Rig { meta, leader, term: 1, now: Time(0), sent, blobs, landmarks };
+        let (term, now, loses_ends) = (1, Time(0), false);
+        let mut rig = Rig { meta, leader, term, now, sent, blobs, landmarks, loses_ends };
         rig.join(HOLDER, PARTS.into());
         rig
     }
@@ -136,6 +139,7 @@ impl Rig {
         self.leader.handle(self.now, event);
         while let Some(command) = self.leader.poll() {
             match command {
+                Command::Propose(Change::EndUpload(_)) if self.loses_ends => return,
                 Command::Propose(change) => {
                     self.meta.apply(&change);
                     self.leader.handle(self.now, Event::Applied(change));
@@ -170,6 +174,60 @@ impl Rig {
         };
         self.happen(Event::Opened(operator, hello, Role::Operator));
         self.happen(Event::Received(operator, ToLeader::Request(1, request)));
+    }
+
+    /// Uploads one block to two workers, always with the same token, until that is confirmed or the leader dies.
+    fn put(&mut self) {
+        let (name, hash) = ("reads".to_owned(), ContentHash::of(b"reads"));
+        let file = UploadFile {
+            name: name.clone(),
+            bytes: 5,
+            hash,
+            block_hashes: vec![hash],
+            source: None,
+        };
+        let (token, files, block_bytes) = ("token".into(), vec![file], 1 << 26);
+        self.join(OTHER, self.blobs.clone());
+        self.sent.clear();
+        self.ask_as_operator(Request::Put {
+            name,
+            token,
+            files,
+            block_bytes,
+            copies: 2,
+            edit: None,
+        });
+        for _ in 0..1000 {
+            for (session, message) in std::mem::take(&mut self.sent) {
+                let answers = match message {
+                    FromLeader::Reply(_, reply) => return assert_eq!(reply, Ok(Reply::Done)),
+                    FromLeader::Transfer(TransferOrder::Prepare(it)) => {
+                        if let Item::Upload { blob, .. } = &it.items[0]
+                            && !self.blobs.contains(blob)
+                        {
+                            self.blobs.push(*blob);
+                        }
+                        vec![ToLeader::Transfer(it.transfer, TransferEvent::Ready)]
+                    }
+                    FromLeader::Transfer(TransferOrder::Grant(id, _)) => {
+                        let events = [TransferEvent::Drained, TransferEvent::Stored];
+                        events.map(|it| ToLeader::Transfer(id, it)).into()
+                    }
+                    FromLeader::ReadBlobs((number, blobs)) => {
+                        vec![ToLeader::BlobsRead((number, blobs.iter().map(|it| it.0).collect()))]
+                    }
+                    _ => continue,
+                };
+                answers.into_iter().for_each(|it| self.happen(Event::Received(session, it)));
+            }
+            if self.loses_ends && format!("{:?}", self.meta).contains("token: \"token\"") {
+                return;
+            }
+            let heartbeat = ToLeader::Heartbeat { clock: self.now, free_bytes: 0 };
+            self.happen(Event::Received(SessionId(9), heartbeat));
+            self.wait(1, Duration::from_millis(100));
+        }
+        panic!("the upload does not end");
     }
 
     fn has_deleted(&self) -> bool {
@@ -624,4 +682,29 @@ fn a_join_follows_the_last_without_a_pause() {
     let times = Vec::from_iter(granted.into_values());
     assert_eq!(times.len(), 2 * PARTS.len(), "{times:?}");
     assert!(times[times.len() - 1] - times[0] < Duration::from_millis(500), "{times:?}");
+}
+
+#[test]
+fn an_upload_that_is_made_again_after_its_removal_outlasts_a_restore_from_in_between() {
+    let mut rig = Rig::new(None);
+    rig.loses_ends = true;
+    rig.put();
+    rig.loses_ends = false;
+    rig.elect(Duration::ZERO);
+    rig.ask_as_operator(Request::Remove("reads".into()));
+    let backup = rig.meta.clone();
+    assert!(rig.sent.contains(&(SessionId(9), FromLeader::Reply(1, Ok(Reply::Done)))));
+    rig.elect(Duration::ZERO);
+    rig.put();
+    let confirmed = *rig.blobs.last().unwrap();
+
+    (rig.meta, rig.term) = (MetaState::default(), rig.term + 1);
+    let (term, rng) = (rig.term, &mut rand::rng());
+    while let Some(step) = rig.meta.next_step_to_serve(term, term, Some(&backup), rng) {
+        rig.meta.apply(&step);
+    }
+    rig.elect(Duration::ZERO);
+    rig.join(OTHER, rig.blobs.clone());
+    rig.wait(600, Duration::from_secs(1));
+    assert!(!rig.deleted().contains(&confirmed), "a confirmed upload is deleted");
 }

@@ -459,7 +459,21 @@ impl MetaState {
         }
     }
 
+    /// Ends an upload in the entry that brings its files, whether or not those are taken. A later leader
+    /// would otherwise resume it, perhaps after their removal, and commit ids that count as removed.
+    fn end_upload_of(&mut self, change: &Change) {
+        let files = match change {
+            Change::Add { dataset, .. } => &dataset.files,
+            Change::Edit(edit) => &edit.added.files,
+            _ => return,
+        };
+        if let Some((_, Block { blob, .. })) = blocks(files).next() {
+            self.uploads.retain(|it| !(it.first.0..it.first.0 + it.blocks).contains(&blob.0));
+        }
+    }
+
     fn apply_if_allowed(&mut self, change: &Change) {
+        change.parts().iter().for_each(|part| self.end_upload_of(part));
         if self.check(change).is_err() {
             return;
         }
