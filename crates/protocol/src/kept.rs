@@ -103,6 +103,17 @@ impl Reread {
     pub fn allows(&self, job: JobId) -> bool {
         job == self.by || job > self.newest
     }
+
+    /// The same for a run that `job` has kept, and that `asker` would use.
+    ///
+    /// A worker may have it from a history that a restore or a rollback has lost, whose numbers can be
+    /// higher than today's. But each cold start skips up to 10^12 numbers at random. So a job that is
+    /// close to the reread or to the asker is of their history, and no other is believed to be later.
+    pub fn allows_run(&self, job: JobId, asker: JobId) -> bool {
+        const CLOSE: u64 = 100_000;
+        let is_close = [self.by, self.newest, asker].iter().any(|it| it.0.abs_diff(job.0) < CLOSE);
+        self.allows(job) && (is_close || *self == Reread::default())
+    }
 }
 
 /// The kept runs that could stand in for a job's maps. Their attempts mean nothing yet.

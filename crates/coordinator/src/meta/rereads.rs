@@ -92,4 +92,16 @@ mod tests {
         assert!(meta.rereads.0["bob"].files.is_empty());
         assert!(!allows(&meta, "bob", 2, 4) && allows(&meta, "eve", 2, 4));
     }
+
+    #[test]
+    #[should_panic = "the reread is forgotten"]
+    fn a_reread_outlasts_a_restore_from_before_it() {
+        let key = FileKey::in_catalog("ada", ContentHash::default());
+        let backup = MetaState { last_job: 4, ..MetaState::default() };
+        let mut meta = MetaState { last_job: 5, ..backup.clone() };
+        meta.note_reread(&FilesReread::new(JobId(5), None, vec![key]));
+        meta.restore(&backup);
+        let reread = meta.rereads.latest("ada", None, &[key]);
+        assert!(!reread.allows(JobId(4)), "the reread is forgotten");
+    }
 }

@@ -207,7 +207,7 @@ impl<D: Disk> WorkerState<D> {
         let candidates = |KeptQuery { file, keys, reread }| {
             let runs = keys.iter().flat_map(|key| self.kept.of(key));
             let allowed = runs.filter(|run| [user, Audience::ALL].contains(&run.audience));
-            let allowed = allowed.filter(|run| reread.allows(run.job));
+            let allowed = allowed.filter(|run| reread.allows_run(run.job, job));
             Some((file, Vec::from_iter(allowed.copied()))).filter(|(_, runs)| !runs.is_empty())
         };
         let files = Vec::from_iter(queries.into_iter().filter_map(candidates));

@@ -468,6 +468,11 @@ impl Driver {
     }
 
     fn offer(&mut self) {
+        self.find_kept(JOB, Reread::default());
+        self.succeed();
+    }
+
+    fn find_kept(&mut self, job: JobId, reread: Reread) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
         let file = InputCheck {
             file: 0,
@@ -477,11 +482,7 @@ impl Driver {
             source,
             wants_hash: false,
         };
-        self.obey(FromLeader::FindKept(
-            JOB,
-            vec![KeptQuery { file, keys: vec![FILE], reread: Reread::default() }],
-        ));
-        self.succeed();
+        self.obey(FromLeader::FindKept(job, vec![KeptQuery { file, keys: vec![FILE], reread }]));
     }
 
     fn reuse(&mut self, attempt: u64, range: std::ops::Range<u64>) {
@@ -498,6 +499,23 @@ fn a_kept_run_replaces_those_of_its_recipe_that_it_overlaps_unless_it_is_abandon
     worker.obey(FromLeader::Abandon(JOB, AttemptId(9)));
     worker.expect(&["delete kept [9..20]", "drop 1 runs"]);
     assert!(worker.state.kept_runs().eq(&[kept(20, 30), other]));
+}
+
+#[test]
+fn a_reread_retires_the_runs_of_a_lost_history_whose_jobs_had_higher_numbers() {
+    // A cold start lies between the check and the job that asks.
+    let (check, asker) = (3 << 30, 5 << 30);
+    let is_offered = |job, reread| {
+        let mut worker = Driver::with_kept(&[KeptRun { job: JobId(job), ..kept(0, 10) }], 100);
+        worker.obey(FromLeader::Open(JobId(asker), Program::new("", "").into(), Duration::ZERO));
+        worker.find_kept(JobId(asker), reread);
+        worker.tasks.iter().any(|task| matches!(task.work, Work::Offer(_)))
+    };
+    let reread = Reread { newest: JobId(check), by: JobId(check) };
+    assert!([check, check + 1, asker - 1, asker + 1].iter().all(|job| is_offered(*job, reread)));
+    for job in [check - 1, 4 << 30, 6 << 30] {
+        assert!(!is_offered(job, reread) && is_offered(job, Reread::default()), "job {job}");
+    }
 }
 
 #[test]
