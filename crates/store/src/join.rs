@@ -1,8 +1,9 @@
 //! Joining damaged copies of a blob, chunk by chunk. All calls block on the disk.
 //!
 //! One worker sends the [`Remains`] of its copy, and another takes each chunk from whichever copy has
-//! it under a good hash. The result counts only if all of it has the catalog's hash. Otherwise it is
-//! kept beside the damaged copy, for a third to complete. No damaged copy is ever written to.
+//! it under a good hash. The result counts only if all of it has the catalog's hash. Otherwise the
+//! receiver's own content is tried as it is, and failing that the result is kept beside the damaged copy,
+//! for a third to complete. No damaged copy is ever written to.
 
 use crate::checked::{CHUNK_BYTES, HASH_BYTES, trailer};
 use crate::{Draft, Store};
@@ -55,6 +56,19 @@ impl Remains {
         let mut read = vec![0; bytes];
         self.read_at(offset, &mut read);
         read
+    }
+
+    /// The chunks of the content, with their offsets.
+    fn chunks(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        let hashes = ContentHash::chunk_hashes_bytes(self.bytes);
+        let length = |at: u64| (self.bytes - at).min(CHUNK_BYTES as u64) as usize;
+        (0..self.bytes).step_by(CHUNK_BYTES).map(move |at| (at, self.read(hashes + at, length(at))))
+    }
+
+    /// Whether the content has this hash, whatever has become of the hashes of its chunks.
+    fn has_content(&self, hash: ContentHash) -> bool {
+        let hashes = Vec::from_iter(self.chunks().flat_map(|it| ContentHash::of_chunk(&it.1)));
+        ContentHash::from_chunk_hashes(&hashes, self.bytes) == hash
     }
 }
 
@@ -161,10 +175,31 @@ impl Joiner {
         self.draft.file().write_all(bytes).map_err(|error| self.store.failing(error))
     }
 
+    fn is_whole(&self) -> bool {
+        ContentHash::from_chunk_hashes(&self.found, self.bytes) == self.hash
+    }
+
+    /// Overwrites what was taken with a copy of this store's, if one has all of the content. Under a
+    /// damaged hash nothing but the whole tells a sound chunk from noise.
+    fn take_own_content(&mut self) -> Result<(), Failure> {
+        let Some(own) = self.own.iter().find(|it| it.has_content(self.hash)) else { return Ok(()) };
+        for ((at, chunk), found) in own.chunks().zip(self.found.chunks_mut(HASH_BYTES)) {
+            found.copy_from_slice(&ContentHash::of_chunk(&chunk));
+            self.draft
+                .file()
+                .write_all_at(&chunk, at)
+                .map_err(|error| self.store.failing(error))?;
+        }
+        Ok(())
+    }
+
     /// Makes the blob durable and visible, if it is whole.
-    pub fn commit(self) -> Result<(), Failure> {
+    pub fn commit(mut self) -> Result<(), Failure> {
+        if !self.is_whole() {
+            self.take_own_content()?;
+        }
         let (store, id) = (&self.store, self.id);
-        if ContentHash::from_chunk_hashes(&self.found, self.bytes) != self.hash {
+        if !self.is_whole() {
             self.write(&self.wanted)?;
             store.keep_joined(id, self.draft.into_path());
             return Err(Failure::Retryable(format!(

@@ -336,3 +336,13 @@ fn a_join_that_fails_harms_no_copy_and_a_third_can_complete_it() {
     assert!(other.get(ID) == Ok(content(JOINED)));
     assert_eq!(fs::read_dir(other.folder.path().join("damaged")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_copy_with_all_of_its_content_and_a_damaged_hash_prevails_over_noise() {
+    for chunk in 0..4 {
+        let noise = damaged_by(|raw| raw.iter_mut().for_each(|byte| *byte ^= 0x5a));
+        let sound = damaged_by(flip(&[JOINED + 32 * chunk]));
+        assert_eq!(join(&noise, &sound), Ok(()));
+        assert!(sound.restart().get(ID) == Ok(content(JOINED)));
+    }
+}

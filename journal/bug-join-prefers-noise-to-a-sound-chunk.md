@@ -1,0 +1,12 @@
+# A join took noise over a sound chunk whose hash was damaged
+
+**How it showed.** An independent tester of the operator's tools overwrote one copy with noise, and one chunk's hash in the other. About half of such
+blobs were never mended.
+
+**Cause.** If no hash matched a chunk, the sender's was taken. The receiver kept that result, and from then on sent it in place of its own copy.
+
+**Fix.** If a join falls short, the receiver hashes the content of each of its own copies, and takes one that has the catalog's hash.
+
+**Test.** `damage::a_copy_with_all_of_its_content_and_a_damaged_hash_prevails_over_noise`, in the store.
+
+**Cost.** A join that falls short reads the receiver's copies once more.
