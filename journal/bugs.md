@@ -317,6 +317,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`--overwrite` replaced a delivered file that had been edited](bug-overwrite-replaces-an-edited-file.md)
 - [`--overwrite` replaced input that the leader did not recognize](bug-overwrite-misses-input-under-other-names.md)
 - [`--overwrite` still replaced some earlier outputs that were in use](bug-overwrite-misses-earlier-outputs.md)
+- [A resumed upload committed blobs that counted as removed](bug-resumed-upload-commits-removed-blobs.md)
+- [`--reuse none` spared the pileups of a lost history](bug-reread-spares-runs-of-a-lost-history.md)
+- [A join took noise over a sound chunk whose hash was damaged](bug-join-prefers-noise-to-a-sound-chunk.md)
+- [One unreadable disk failed a first night](bug-one-unreadable-disk-fails-a-first-night.md)
 - [`--reuse none` did not retire older bases](bug-reuse-none-does-not-retire-bases.md)
 - [`cluster down` deleted a user's `.pem` files](bug-down-deletes-a-users-pem.md)
 - [`cluster down` deleted a user's files in a node's subfolders](bug-down-deletes-a-users-file-in-scratch.md)

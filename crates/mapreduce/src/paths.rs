@@ -40,6 +40,14 @@ impl Host {
         self.open_or(path, flags, |_, why| Failure::Input(why))
     }
 
+    /// The same for a listing, to which only an error that no path or permission explains is the storage's.
+    pub fn open_to_list(&self, path: &Path, flags: OFlags) -> Result<(PathBuf, OwnedFd)> {
+        self.open_or(path, flags, |error, why| match is_fault(error) {
+            true => Failure::Outage(why),
+            false => Failure::Input(why),
+        })
+    }
+
     fn open_or(
         &self,
         path: &Path,
@@ -48,7 +56,9 @@ impl Host {
     ) -> Result<(PathBuf, OwnedFd)> {
         let (shown, mut real) = (path.display(), PathBuf::new());
         let found = self.resolve(path, &mut real);
-        if !self.is_shared(&real) {
+        // A fault on the way to a shared folder tells nothing of what lies in any other.
+        let is_cut_off = found.as_ref().is_err_and(is_fault) && self.leads_to_shared(&real);
+        if !self.is_shared(&real) && !is_cut_off {
             return Err(Failure::NotShared(shown.to_string()));
         }
         let unreadable = |error: io::Error| {
@@ -139,6 +149,13 @@ impl Host {
             })
         })
     }
+}
+
+/// Whether an error is the storage's or the machine's, and not due to the path or its permissions.
+fn is_fault(error: &io::Error) -> bool {
+    use Errno as E;
+    let refusals = [E::NOENT, E::NOTDIR, E::LOOP, E::NAMETOOLONG, E::INVAL, E::ACCESS, E::PERM];
+    E::from_io_error(error).is_some_and(|it| !refusals.contains(&it))
 }
 
 fn open_in(folder: &OwnedFd, name: &OsString, flags: OFlags) -> io::Result<OwnedFd> {

@@ -93,7 +93,7 @@ impl FileId {
 pub struct Absent {
     /// Those that did not answer. Any that are absent [because of a drain](Absent::DRAINED) are marked.
     pub down: BTreeSet<String>,
-    /// Those that answered, but on which the folder or a part of it is not mounted.
+    /// Those that answered, but on which the folder or a part of it is not mounted, or whose storage failed.
     pub unmounted: BTreeSet<String>,
     /// How many more were expected, whose names are not known.
     pub never_joined: u32,
@@ -131,7 +131,7 @@ impl Absent {
             (self.never_joined > 0).then(|| format!("{} of --expect-workers", self.never_joined));
         let reasons = [
             ("they are down", names(&self.down)),
-            ("the folder is not mounted there", names(&self.unmounted)),
+            ("the folder is not mounted there, or its storage fails", names(&self.unmounted)),
             ("they never joined", unknown.unwrap_or_default()),
         ];
         let say = |(why, who)| {

@@ -1,7 +1,8 @@
 //! Finding the files of a folder that is to be adopted as a data set.
 //!
 //! Only hidden files and indexes are left out. Anything else that cannot be listed fails the
-//! listing: a data set that quietly lacks a file would give wrong answers for ever.
+//! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
+//! that fails, the worker reports itself absent, as it does when the folder is not mounted.
 
 use crate::file_hashes::Stamp;
 use crate::plain::{open_regular, unreadable};
@@ -145,6 +146,10 @@ impl Listing {
                 has_thread = thread.name("listing".into()).spawn(run).is_ok();
             }
             match tokio::time::timeout(REPORT_EVERY, &mut work).await {
+                Ok(Ok(Err(Failure::Outage(why)))) => {
+                    uplink.send(ToLeader::Unmounted((number, why)));
+                    break Ok(Vec::new());
+                }
                 Ok(Ok(found)) => break found.map_err(|failure| failure.to_string()),
                 Ok(Err(_)) => break Err("the worker could not run the listing".into()),
                 Err(_) => {
@@ -257,7 +262,8 @@ fn walk(
 ) -> Result<Vec<FoundFile>> {
     let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
-        let (here, opened) = host.open(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
+        let (here, opened) =
+            host.open_to_list(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
         read.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
         let failed = |error: Errno| unreadable(&here, error.into());
         for entry in Dir::new(opened).map_err(failed)? {
@@ -270,14 +276,20 @@ fn walk(
                 )));
             } else if name.as_bytes().starts_with(b".") || host.is_private(&path) {
                 continue;
-            } else if let Ok((real, _)) = host.open(&path, OFlags::PATH | OFlags::DIRECTORY) {
-                linked.extend((real != path).then_some(real));
-                folders.push(below);
-            } else if !is_index(&path) {
-                let file = describe(host, &path, &below)?;
-                let real = Path::new(&file.file.path);
-                linked.extend((real != path).then(|| real.into()));
-                found.push(file);
+            }
+            match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
+                Ok((real, _)) => {
+                    linked.extend((real != path).then_some(real));
+                    folders.push(below);
+                }
+                Err(fault @ Failure::Outage(_)) => return Err(fault),
+                Err(_) if is_index(&path) => {}
+                Err(_) => {
+                    let file = describe(host, &path, &below)?;
+                    let real = Path::new(&file.file.path);
+                    linked.extend((real != path).then(|| real.into()));
+                    found.push(file);
+                }
             }
         }
     }
@@ -293,8 +305,8 @@ fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
     let (mut found, mut refusal, mut is_missing) = (BTreeSet::new(), None, false);
     // Joining an absolute path gives that path.
     for path in host.roots.iter().map(|root| root.join(folder)) {
-        match host.admit(&path) {
-            Ok(real) => _ = found.insert(real),
+        match host.open_to_list(&path, OFlags::PATH) {
+            Ok((real, _)) => _ = found.insert(real),
             // Any other error, such as that of a stale mount, may be hiding files.
             Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
             Err(failure @ Failure::NotShared(_)) => refusal = refusal.or(Some(failure)),
@@ -318,6 +330,11 @@ fn is_index(path: &Path) -> bool {
 }
 
 fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
+    // An attempt to read a socket or a loop of links would pass for a fault of the storage.
+    let (real, place) = host.open_to_list(path, OFlags::PATH)?;
+    if !File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
+        return Err(Failure::Fatal(format!("{} is not a regular file", path.display())));
+    }
     let bytes = open_regular(host, path)?.1.len();
     let text = |path: &Path| {
         let text = path.to_str().map(str::to_owned);
@@ -325,6 +342,6 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
             Failure::Fatal(format!("{}: its name is not UTF-8; rename it", path.display()))
         })
     };
-    let file = PlainFile { path: text(&host.admit(path)?)?, ..PlainFile::default() };
+    let file = PlainFile { path: text(&real)?, ..PlainFile::default() };
     Ok(FoundFile { name: text(name)?, bytes, hash: ContentHash::default(), file, id: None })
 }

@@ -272,8 +272,8 @@ impl Adoption {
             _ if absent.is_empty() && self.dataset.edit.is_none() => Ok(Absences::new()),
             (Some((_, why)), Some(who)) if !self.options.allow_absent => {
                 Err(Refusal::failed(format!(
-                    "files would be left out on {who}: {why}; mount the folder, name the files \
-                     that you expect, or give --allow-absent"
+                    "files would be left out on {who}: {why}; mount or repair the folder, name the \
+                     files that you expect, or give --allow-absent"
                 )))
             }
             (_, Some(who)) if !self.options.allow_absent => Err(would_leave_out(&who)),

@@ -76,7 +76,7 @@ impl LazyAdoptions {
     pub fn unmounted(&mut self, cluster: &Cluster, id: NodeId, number: u64, why: &str) {
         for (dataset, search) in self.open.iter_mut().filter(|it| it.1.has_asked(id, number)) {
             let worker = &cluster.workers()[id].name;
-            tracing::warn!(dataset, worker, why, "a folder seems not to be mounted");
+            tracing::warn!(dataset, worker, why, "a folder seems not to be mounted, or failing");
             search.unmounted.insert(id);
         }
     }

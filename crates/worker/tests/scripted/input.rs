@@ -130,8 +130,59 @@ async fn a_listing_has_the_data_files_and_nothing_from_beyond_the_roots() {
     for folder in ["reads/..", "/", "dir", "loop"] {
         assert!(leader.list(folder).await.is_err(), "{folder} was listed");
     }
+    // Nor is what cannot be opened taken for a fault of the storage, which would be waited for.
+    ["loops", "sockets"].iter().for_each(|it| fs::create_dir(rig.path(it)).unwrap());
+    symlink("loop", rig.path("loops/loop")).unwrap();
+    std::os::unix::net::UnixListener::bind(rig.path("sockets/s")).unwrap();
+    for folder in ["loops", "sockets", "reads/a.bam", &"long".repeat(100)] {
+        assert!(leader.list(folder).await.is_err(), "{folder} was listed");
+    }
     symlink("/etc", rig.path("reads/way-out")).unwrap();
     assert!(leader.list("reads").await.unwrap_err().contains("outside"));
+}
+
+/// Makes a system call fail with `EIO` in this thread, and in those that it starts from now on.
+fn break_call(call: libc::c_long) {
+    use libc::*;
+    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut steps = [
+        step(BPF_LD | BPF_W | BPF_ABS, 0, 0),
+        step(BPF_JMP | BPF_JEQ | BPF_K, call as u32, 1),
+        step(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO as u32, 0),
+        step(BPF_RET | BPF_K, SECCOMP_RET_ALLOW, 0),
+    ];
+    let filter = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    rustix::thread::set_no_new_privs(true).unwrap();
+    // SAFETY: The filter and its steps outlive the call, in which the kernel copies them.
+    assert_eq!(unsafe { prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER as c_ulong, &filter) }, 0);
+}
+
+#[test]
+fn a_worker_whose_storage_fails_in_a_listing_is_absent_like_one_without_the_mount() {
+    for call in [libc::SYS_getdents64, libc::SYS_readlinkat, libc::SYS_pread64] {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let rig = runtime.block_on(Rig::start());
+        let mut leader = runtime.block_on(rig.session());
+        fs::create_dir(rig.path("reads")).unwrap();
+        fs::write(rig.path("reads/a.bam"), "reads").unwrap();
+        let folder = rig.path("reads").display().to_string();
+        let (options, shared) = (AdoptOptions::default(), Some(vec![folder.clone()]));
+        let list = async {
+            break_call(call);
+            leader.send(FromLeader::List(3, folder, options, shared, vec![], "ada".into()));
+            let mut why = String::new();
+            loop {
+                match leader.hear().await.unwrap() {
+                    ToLeader::Unmounted((3, said)) => why = said,
+                    ToLeader::Listed(3, found) => break assert_eq!(found, Ok(Vec::new())),
+                    _ => {}
+                }
+            }
+            assert!(why.contains("os error 5"), "{why}");
+        };
+        // This thread stays sound, so that it can remove the folder.
+        std::thread::scope(|scope| _ = scope.spawn(|| runtime.block_on(list)));
+    }
 }
 
 #[tokio::test]
