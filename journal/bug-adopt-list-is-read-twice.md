@@ -8,4 +8,6 @@
 
 **Test.** `the_list_of_files_can_come_from_a_pipe`.
 
+**Attack.** Another independent tester gave lists on standard input, through a pipe and on S3. All worked, and an empty one was refused.
+
 **Cost.** None.

@@ -12,5 +12,8 @@ hash, and downloads the object again if they differ, or if either is missing or 
 
 **Test.** `a_damaged_copy_of_an_object_is_downloaded_again_and_a_sound_one_is_not`.
 
+**Attack.** Another independent tester cut, lengthened, altered and removed the copy, and emptied, zeroed and removed its hash. Every answer was right.
+A cache that an earlier build filled must be writable for one run.
+
 **Cost.** Each `run`, `submit` or `plan` reads and hashes the copies that it uses, on all cores. For a human reference that is 3 GB; the time was
 not measured. A copy that an earlier build made has no hash, and is downloaded once more.

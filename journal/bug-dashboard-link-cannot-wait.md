@@ -8,4 +8,6 @@
 
 **Test.** `the_link_waits_for_a_job_for_longer_than_it_waits_for_a_leader`.
 
+**Attack.** Another independent tester held 150 waits at once. All ended with the job, and other requests took 5 ms or less.
+
 **Cost.** Such a wait can end a quarter of a second after its job.

@@ -17,6 +17,9 @@ On S3 the store already checks each chunk's ETag when the upload is completed.
 **Test.** `the_client_takes_over_if_what_the_workers_wrote_is_not_in_its_files` has the workers' writes lost or turned into zeros, for VCF,
 Parquet and plain parts. `any_other_byte_or_length_is_found` tests the comparison.
 
+**Attack.** Another independent tester compared 13 kinds of output with `--download` and with the earlier client, and made 260 deliveries while workers were paused at random.
+All were identical, and there was no false alarm.
+
 **Cost.** The client reads and hashes an output in a folder twice, on all its cores, where it did so once, for the marks. An output that is larger
 than its memory comes twice from the storage. The time was not measured. While a worker's writes are lost, each delivery in which it
 has a part is made twice, the second time through the client's one port. The client cannot say which worker it is.

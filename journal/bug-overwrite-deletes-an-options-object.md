@@ -12,4 +12,6 @@ that command's own `-o`, so the leader never heard of it.
 
 **Test.** `a_later_delivery_spares_an_object_that_an_option_of_the_job_names`.
 
+**Attack.** Another independent tester spelled the URL in three other ways, and a later `fetch --overwrite` spared the object each time.
+
 **Cost.** One more request to S3 at a submission, for each prefix that its options name.

@@ -8,4 +8,6 @@
 
 **Test.** `a_wait_that_overwrites_outlasts_an_outage`.
 
+**Attack.** Another independent tester paused the leader. The wait outlasted that, said so, and heeded Ctrl-C.
+
 **Cost.** None.

@@ -3,7 +3,7 @@
 use crate::error::{Error, Result, at};
 use crate::input::text;
 use crate::read_back::consists_of;
-use crate::s3_output::half_published;
+use crate::s3_output::{half_published, is_being_published};
 use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile, Rendering};
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
@@ -36,9 +36,13 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
         }
         let is_read = |folder: &&str| folder.strip_prefix(&prefix).is_none_or(is_data);
-        if let Some(folder) = half_published(&found).find(is_read) {
+        // An output may have a folder of its own, as that of Parquet has.
+        let above = url.trim_end_matches('/').rsplit_once('/').map(|it| it.0);
+        let claimed = || above.filter(|it| !found.is_empty() && is_being_published(it));
+        if let Some(folder) = half_published(&found).find(is_read).or_else(claimed) {
             return Err(Error::Local(format!(
-                "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite"
+                "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite. \
+                 If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
             )));
         }
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));

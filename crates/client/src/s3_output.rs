@@ -506,6 +506,12 @@ pub(crate) fn half_published(listed: &[ObjectInfo]) -> impl Iterator<Item = &str
         .map(|(prefix, _)| prefix)
 }
 
+/// The same for a prefix that is not listed, as far as its claim shows it to someone who may read that.
+pub(crate) fn is_being_published(prefix: &str) -> bool {
+    let has = |name| Some(Object::parse(prefix).ok()?.join(name).ok()?.find().ok()?.is_some());
+    has(CLAIM) == Some(true) && has(SUCCESS) == Some(false)
+}
+
 impl Drop for S3Output {
     fn drop(&mut self) {
         // If S3 cannot be reached, the first failure ends this, and the records stay for the next

@@ -694,11 +694,12 @@ fn an_output_whose_delivery_was_cut_short_is_no_input() {
     let run = "run wordcount text --overwrite -o s3://lab/nights/out";
     let (killed, _never_done) = held_at(&mut sandbox, &server, run, ["POST", "_SUCCESS?uploadId"]);
     drop(killed);
-    for prefix in ["nights/out", "nights/"] {
+    s3(&sandbox, "s3 /nights/out/table/part -T text");
+    for prefix in ["nights/out", "nights/", "nights/out/table"] {
         let next = format!("run wordcount s3://lab/{prefix} -o next");
         sandbox.fails(&next, "s3://lab/nights/out holds an output whose delivery has not ended");
     }
-    s3(&sandbox, "s3 /nights/out/_PUBLISHING -X DELETE");
+    s3(&sandbox, "s3 /nights/out/_PUBLISHING -X DELETE; s3 /nights/out/table/part -X DELETE");
     sandbox.ok(run);
     // Whoever removes this from a whole output may still read it.
     s3(&sandbox, "s3 /nights/out/_SUCCESS -X DELETE");
