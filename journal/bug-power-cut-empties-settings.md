@@ -11,4 +11,7 @@ folders above when it is made. The installer syncs each file before it gives it 
 **Test.** `settings_and_credentials_are_on_the_disk_before_they_are_confirmed` follows the system calls, and so covers any file that
 is added later. `deploy/systemd/test-installer.sh` checks the installer.
 
+**Attack.** Another independent tester found that the first version made `cluster init` fail below a folder that its user may not search.
+That is mended, and `credentials_can_be_made_below_a_folder_that_may_not_be_searched` shows it.
+
 **Cost.** `cluster up` makes four more syncs for each node, and the installer waits for the machine's disk.

@@ -66,7 +66,8 @@ impl Authority {
             .map(|role| Identity { role, name: word(role).to_owned() });
         authority.issue_all(&shared, DEFAULT_LIFETIME)?;
         // Any of the folders above it may be new too.
-        dir.canonicalize()?.ancestors().skip(1).try_for_each(sync_folder)?;
+        let whole = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
+        whole.ancestors().skip(1).try_for_each(sync_folder)?;
         Ok(authority)
     }
 

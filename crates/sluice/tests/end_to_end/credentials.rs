@@ -132,3 +132,16 @@ fn unshare_tells_of_a_share_that_still_covers_the_place() {
     let said = sandbox.shell("sluice share s3://b/co ada >&2; sluice unshare s3://b/co/x ada");
     assert_eq!(said, "s3://b/co is still shared with ada\n");
 }
+
+#[test]
+fn credentials_can_be_made_below_a_folder_that_may_not_be_searched() {
+    if !crate::sandbox::has_tool("unshare --user true") {
+        return;
+    }
+    // In a namespace of its own, even root has no more than its owner's rights.
+    Sandbox::new().shell(
+        r#"closed=$PWD/closed; mkdir -p closed/open; cd closed/open
+        trap 'chmod 700 "$closed"' EXIT; chmod 0 "$closed"
+        unshare --user sluice cluster init secrets --schedulers a"#,
+    );
+}
