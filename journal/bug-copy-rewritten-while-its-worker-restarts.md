@@ -11,7 +11,10 @@ When the copy is hashed, it is compared with that file as well as with the worke
 
 **Test.** `a_rewritten_copy_is_told_from_a_touched_one_after_a_restart`. The script that showed the bug passed with the fix.
 
-**Cost.** One write of 32 bytes for each chunk that a first night reads. That is 0.05% of its input, and stays for 90 days. The time was not measured.
+**Attack.** An independent tester killed a worker in the middle of a read. A rewrite with the time kept failed the job, with one copy or two. A `chmod`, a rewrite with equal bytes
+and a folder that could not be written cost only time.
+
+**Cost.** One write of 32 bytes for each chunk that a first night reads. That is 0.05% of its input, but at least a block for each file, and stays for 90 days. The time was not measured.
 
 **Left.** The record is not synced, and a disk that refuses it fails no task, so a power cut, a full disk or an emptied folder can lose it together with the worker's memory.
 

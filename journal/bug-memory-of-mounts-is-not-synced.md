@@ -9,4 +9,6 @@ mount it again. `sluice-mounts` was empty, and an adoption left out the files be
 
 **Test.** `the_memory_of_mounts_is_synced_before_it_replaces_the_old_one`.
 
+**Attack.** Another independent tester repeated the power cut, and the adoption was refused.
+
 **Cost.** Two syncs when a worker starts, when a mount appears, and when a listing finds a new folder.

@@ -10,7 +10,11 @@ they are a quotation only if the command was given them after the same word, or 
 
 **Test.** `a_reported_lack_of_room_is_heeded_beside_words_that_could_be_quoted`. The script that showed the bug passed with the fix.
 
-**Cost.** A program that cuts those words out of a line, and prints them on standard error after a label of its own such as `reason: `, now fails its job. The error says why.
+**Attack.** An independent tester found that refused writes of `cat`, `sort`, `awk` and Python were heeded beside quotable input, and that plain quotations and `set -x` passed.
+She also found the second case below.
+
+**Cost.** A program that cuts those words out of a line, and prints them on standard error after a label of its own such as `reason: `, now fails its job. So does one that prints a constant of its own
+in that way. On a cluster the job first waits for `--input-timeout`, and says why. The fix is kept, since the old bug was a wrong answer. `known-issues/stream-label-passes-for-a-report` shows the new one.
 
 **Left.** A report still passes if the input has it after the same word, as a log of such errors may, or has the words at the start of a line or a field, or after over 10,000 different words.
 So does a report in another form, such as the bare words, if the input has them at all. `known-issues/stream-refusal-passes-for-a-quotation` now has the very report as its input, and is expected to fail.

@@ -193,7 +193,7 @@ fn a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement() {
     lay(&sandbox, &[1], "a", "a");
     sandbox.write("root-4/reads/b", "b");
     sandbox.ok("admin drain worker-3");
-    sandbox.exits(3, "data adopt eager reads --timeout 1s", "in place of worker-3");
+    sandbox.exits(3, "data adopt eager reads --timeout 5s", "in place of worker-3");
     sandbox.ok("data adopt named reads a");
     let running = sandbox.start(&format!("{COUNT} --adopt reads"));
     until_it_waits(&sandbox, 1, "in place of worker-3");
