@@ -326,6 +326,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`cluster down` deleted a user's files in a node's subfolders](bug-down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](bug-cluster-up-advises-deleting-the-data.md)
 - [`data add` of equal files made earlier backups lose them](bug-adding-equal-files-voids-the-backup.md)
+- [A file that was added again after a restore was deleted by another restore](bug-file-added-after-a-restore-is-deleted.md)
 - [`init` overwrote credentials that were in use](bug-init-overwrites-credentials-in-use.md)
 - [`run --help` gave every job the same description](bug-run-help-misdescribes-jobs.md)
 - [`run` refused an `--adopt-list` from a pipe](bug-adopt-list-is-read-twice.md)

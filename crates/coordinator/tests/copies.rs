@@ -24,6 +24,8 @@ struct Rig {
     landmarks: Vec<Landmark>,
     /// The leader is about to die, and does not get the end of an upload committed.
     loses_ends: bool,
+    /// The state as it was when the latest upload had just begun.
+    amid_upload: Option<MetaState>,
 }
 
 impl Rig {
@@ -60,8 +62,9 @@ impl Rig {
         }
         let leader = leader(&meta, 1, Time(0), Duration::ZERO);
         let (sent, blobs, landmarks) = (Vec::new(), PARTS.into(), Vec::new());
-        let (term, now, loses_ends) = (1, Time(0), false);
-        let mut rig = Rig { meta, leader, term, now, sent, blobs, landmarks, loses_ends };
+        let (term, now, loses_ends, amid_upload) = (1, Time(0), false, None);
+        let mut rig =
+            Rig { meta, leader, term, now, sent, blobs, landmarks, loses_ends, amid_upload };
         rig.join(HOLDER, PARTS.into());
         rig
     }
@@ -142,6 +145,9 @@ impl Rig {
                 Command::Propose(Change::EndUpload(_)) if self.loses_ends => return,
                 Command::Propose(change) => {
                     self.meta.apply(&change);
+                    if let Change::BeginUpload(_) = change {
+                        self.amid_upload = Some(self.meta.clone());
+                    }
                     self.leader.handle(self.now, Event::Applied(change));
                 }
                 Command::Send(_, FromLeader::Heartbeat) | Command::Close(_) => {}
@@ -178,6 +184,10 @@ impl Rig {
 
     /// Uploads one block to two workers, always with the same token, until that is confirmed or the leader dies.
     fn put(&mut self) {
+        self.put_or_add(None);
+    }
+
+    fn put_or_add(&mut self, edit: Option<Edit>) {
         let (name, hash) = ("reads".to_owned(), ContentHash::of(b"reads"));
         let file = UploadFile {
             name: name.clone(),
@@ -186,17 +196,11 @@ impl Rig {
             block_hashes: vec![hash],
             source: None,
         };
-        let (token, files, block_bytes) = ("token".into(), vec![file], 1 << 26);
+        let token = if edit.is_some() { "edit" } else { "token" }.into();
+        let (files, block_bytes) = (vec![file], 1 << 26);
         self.join(OTHER, self.blobs.clone());
         self.sent.clear();
-        self.ask_as_operator(Request::Put {
-            name,
-            token,
-            files,
-            block_bytes,
-            copies: 2,
-            edit: None,
-        });
+        self.ask_as_operator(Request::Put { name, token, files, block_bytes, copies: 2, edit });
         for _ in 0..1000 {
             for (session, message) in std::mem::take(&mut self.sent) {
                 let answers = match message {
@@ -649,6 +653,86 @@ fn an_upload_does_not_rely_on_stored_blocks_that_a_drop_is_about_to_delete() {
     rig.wait(2, Duration::from_secs(1));
     assert_eq!(rig.reply(2), Some(Ok(Reply::Done)));
     assert!(rig.reply(1).unwrap().unwrap_err().retry_after.is_some());
+}
+
+/// A file is removed. The schedulers go back to before that, and the file is added again. Then the
+/// history that has the removal returns, from a backup or on its own disks.
+fn add_what_another_history_removed(is_missed: bool, is_restored: bool) {
+    let mut rig = Rig::new(None);
+    rig.put();
+    let earlier = rig.meta.clone();
+    rig.ask_as_operator(Request::Remove("reads".into()));
+    if !is_missed {
+        rig.blobs = PARTS.into();
+    }
+    let later = std::mem::replace(&mut rig.meta, earlier);
+    rig.start_cold();
+    rig.elect(Duration::ZERO);
+    rig.put_or_add(Some(Edit::default()));
+    rig.meta = later;
+    rig.come_back(is_restored);
+    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+}
+
+impl Rig {
+    /// Starts the schedulers with their present state, perhaps from a backup of it.
+    fn come_back(&mut self, is_restored: bool) {
+        if is_restored {
+            let backup = std::mem::take(&mut self.meta);
+            let step = self.meta.next_step_to_serve(1, 1, Some(&backup), &mut rand::rng());
+            self.meta.apply(&step.unwrap());
+        }
+        self.start_cold();
+        self.sent.clear();
+        self.elect(Duration::ZERO);
+        self.wait(100, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_file_that_is_added_again_outlasts_the_restore_of_a_history_that_removed_it() {
+    add_what_another_history_removed(true, true);
+    add_what_another_history_removed(false, true);
+}
+
+#[test]
+fn a_file_that_is_added_again_outlasts_the_return_of_the_disks_that_removed_it() {
+    add_what_another_history_removed(false, false);
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn a_file_that_is_added_again_outlasts_those_disks_even_if_its_holders_missed_the_removal() {
+    add_what_another_history_removed(true, false);
+}
+
+/// An upload is committed and removed. The schedulers' disks are rolled back to when it was under way,
+/// and it is repeated. Then the history that has the removal returns.
+fn resume_what_another_history_removed(is_restored: bool) {
+    let mut rig = Rig::new(None);
+    rig.put();
+    rig.ask_as_operator(Request::Remove("reads".into()));
+    rig.blobs = PARTS.into();
+    let later = std::mem::replace(&mut rig.meta, rig.amid_upload.take().unwrap());
+    rig.start_cold();
+    rig.elect(Duration::ZERO);
+    rig.put();
+    rig.meta = later;
+    rig.come_back(is_restored);
+    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+}
+
+#[test]
+fn an_upload_that_a_rollback_resumes_outlasts_the_restore_of_a_history_that_removed_it() {
+    resume_what_another_history_removed(true);
+}
+
+/// This is expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn an_upload_that_a_rollback_resumes_outlasts_the_return_of_the_disks_that_removed_it() {
+    resume_what_another_history_removed(false);
 }
 
 #[test]

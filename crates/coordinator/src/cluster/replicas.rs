@@ -599,6 +599,13 @@ impl Cluster {
         (is_ours || self.meta.was_removed(id)) && !self.landmarks.is_ambiguous(id)
     }
 
+    /// Whether it looks as if a lost history had deleted this blob. Its id must then not be written
+    /// again, since that history would take it for garbage if its disks came back.
+    pub fn may_have_been_removed(&self, id: BlobId) -> bool {
+        let copies = self.replicas.holders(id).len() + self.replicas.damaged_copies(id);
+        copies == 0 && !self.was_issued_since_cold_start(id)
+    }
+
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {
         (self.meta.id_offset..=self.next_id).contains(&id.0)
     }

@@ -2,10 +2,11 @@
 //!
 //! A file that its data set has stored already keeps those blocks, since backups know it by their blobs.
 //! Their copies are [proved](Cluster::prove), and the client sends only those that are lacking.
+//! Only a file that [a lost history may have removed](Cluster::may_have_been_removed) gets new ones.
 
 use super::operation::{ClientReachability, OperationResult, Success, Target};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Change, MetaState, PendingUpload, hash_of};
+use crate::meta::{Change, PendingUpload, hash_of};
 use crate::tuning::*;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +64,7 @@ impl Upload {
                  bytes"
             )));
         }
-        let stored = stored_blocks(cluster.meta(), &dataset, &files);
+        let stored = stored_blocks(cluster, &dataset, &files);
         let tracked = |(index, file)| stored.get(&index).map_or(hashes(file), |it| it.len() as u64);
         if blocks_under_way + (0..).zip(&files).map(tracked).sum::<u64>() > MAX_BLOCKS_UNDER_WAY {
             let reason = "too many large uploads are under way; wait for one to end";
@@ -165,7 +166,8 @@ impl Upload {
         }
         for index in self.window() {
             let blob = self.blocks[index].1.blob;
-            if self.is_stored(index) && cluster.replicas().catalog_item(blob).is_none() {
+            let is_gone = cluster.replicas().catalog_item(blob).is_none();
+            if self.is_stored(index) && (is_gone || cluster.may_have_been_removed(blob)) {
                 return Some(Err(self.overtaken()));
             }
             if self.push(cluster, request_id, index) {
@@ -197,7 +199,7 @@ impl Upload {
         if self.dataset.edit.is_some() && cluster.proposed().any(is_in_the_way) {
             return None;
         }
-        if first_blobs(stored_blocks(cluster.meta(), &self.dataset, &self.files)) != self.stored {
+        if first_blobs(stored_blocks(cluster, &self.dataset, &self.files)) != self.stored {
             return Some(Err(self.overtaken()));
         }
         if self.stored.len() == self.files.len() {
@@ -274,18 +276,19 @@ impl Upload {
 
 /// The blocks in which the data set of an edit has some of these files, by the files' indexes.
 fn stored_blocks<'a>(
-    meta: &'a MetaState,
+    cluster: &'a Cluster,
     dataset: &Target,
     files: &[UploadFile],
 ) -> BTreeMap<u32, &'a [Block]> {
     // An on-demand file is uploaded again only to replace its blocks.
     let is_edited = dataset.edit.is_some() && !Attachment::is_dataset(&dataset.name);
-    let entry = meta.datasets.get(&dataset.name).filter(|_| is_edited);
+    let entry = cluster.meta().datasets.get(&dataset.name).filter(|_| is_edited);
     let present = entry.into_iter().flat_map(|entry| &entry.dataset.files);
     let present = BTreeMap::from_iter(present.map(|file| (&file.name, file)));
     let stored = |(index, file): (u32, &UploadFile)| match present.get(&file.name)? {
         DataFile { bytes, hash, location: Location::Blocks(blocks), .. }
-            if (*bytes, *hash) == (file.bytes, Some(file.hash)) =>
+            if (*bytes, *hash) == (file.bytes, Some(file.hash))
+                && !blocks.iter().any(|it| cluster.may_have_been_removed(it.blob)) =>
         {
             Some((index, &blocks[..]))
         }

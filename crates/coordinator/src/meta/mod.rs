@@ -447,6 +447,8 @@ impl MetaState {
         for &job in backup.jobs.keys() {
             self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
+        // Another history may have had these blobs added again. What is left of them is set aside.
+        self.removed_blobs.clear();
     }
 
     /// Makes a change, if it is allowed.

@@ -1,0 +1,22 @@
+# A file that was added again after a restore was deleted by another restore
+
+**How it showed.** An independent tester attacked [the fix for equal files](bug-adding-equal-files-voids-the-backup.md). She took a backup on Monday, dropped a file,
+and took one on Tuesday. She restored Monday's, added the lost file again, and took one on Wednesday. A restore of Tuesday's then deleted the file, so Wednesday's had lost it.
+
+**Cause.** The file was sent again under its old blob ids, which Tuesday's history had noted as removed. An upload that is resumed after a rollback
+of the schedulers' disks writes such ids too, if the lost history had committed and removed it.
+
+**Fix.** A restore forgets which blobs were removed, just as it carries out nothing else that its backup had planned. So it deletes no blob, whatever other histories have done.
+
+Schedulers whose own disks come back cannot tell that from a restart, and still delete what they have removed. So a file also gets new ids if one of its blobs
+dates from before the latest cold start and has no copy left, not even a damaged one or one on a worker that is down.
+
+**What is left.** Those disks still delete the file if it kept its ids. It does if a holder was down at the removal or at the new upload, or if a rollback resumed its first upload.
+New ids for every file from before a cold start would close the first case, but `data add` would then store everything twice after each outage, and a purge would void the earlier backups.
+To forget removals at every cold start would close both, but a worker that missed one would keep removed data after any outage.
+
+**Tests.** In the coordinator's suite `copies`, the three that begin with `a_file_that_is_added_again_outlasts` and the two that begin with `an_upload_that_a_rollback_resumes`.
+One of each is expected to fail.
+
+**Cost.** After a restore, removed blobs on a worker that missed their removal stay set aside until a purge. A file that has wholly lost a block from before
+the latest cold start is not mended for earlier backups, and its other blocks are deleted. No format has changed.
