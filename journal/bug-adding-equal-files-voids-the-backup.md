@@ -15,7 +15,8 @@ An edit that relies on stored blocks must not follow one that deletes them. So a
 and starts again, with what it has sent, if the equal files are no longer those that it began with.
 
 **Siblings.** A repeated `data put` stores nothing anew, and adopted files are never deleted. An adoption leaves an equal upload as it is,
-but was confirmed if that upload's copies had gone unnoticed. It now has them read first. It still believes a copy on a worker that is down or draining.
+but was confirmed if that upload's copies had gone unnoticed. It now has them read first. A copy on a worker that is down or draining is not read,
+and so does not count (`an_adoption_does_not_rely_on_an_uploaded_copy_that_it_cannot_have_read`). The adoption is refused while a block has no other.
 
 **Tests.** `files_that_are_added_again_stay_in_an_earlier_backup`, `a_file_that_is_added_again_is_mended_for_an_earlier_backup_too` and
 `an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost` in `sluice`. In the coordinator's suite `copies`,

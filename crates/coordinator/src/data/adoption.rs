@@ -466,7 +466,9 @@ impl Adoption {
                     "{name} differs between {one} and {other}; rename one, or make them the same"
                 )));
             }
-            let is_lost = |block: &Block| cluster.replicas().holders(block.blob).is_empty();
+            // A copy on a worker that is down or draining has not been read.
+            let is_lost =
+                |it: &Block| !cluster.replicas().has_copies(it.blob, 1, cluster.workers());
             // The edit would leave that one as it is, and so bring nothing back.
             if let Some(DataFile { hash, location: Location::Blocks(blocks), .. }) =
                 present.get(name)
@@ -475,8 +477,9 @@ impl Adoption {
             {
                 let set = &self.dataset.name;
                 return Err(Refusal::conflict(format!(
-                    "{name} was uploaded to {set}, and no worker has all of that any more; upload \
-                     it again with `sluice data add {set} FILE`, or drop it before you adopt it"
+                    "{name} was uploaded to {set}, and no worker has all of that any more, unless \
+                     it is down or draining; upload it again with `sluice data add {set} FILE`, or \
+                     drop it before you adopt it"
                 )));
             }
             let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));

@@ -137,6 +137,18 @@ fn an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost() {
 }
 
 #[test]
+fn an_adoption_does_not_rely_on_an_uploaded_copy_that_it_cannot_have_read() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.write("root-1/reads/a", "a");
+    sandbox.ok("data put text root-1/reads/a");
+    sandbox.signal("worker-2", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 1);
+    sandbox.ok("data add text --adopt reads a");
+    sandbox.shell("find cluster/worker-*/blobs -type f -delete");
+    sandbox.fails("data add text --adopt reads a", "no worker has all of that");
+}
+
+#[test]
 fn an_adopting_edit_is_repeated_whatever_became_of_its_files_unless_they_have_changed() {
     let sandbox = cluster_with_own_disks();
     ["a", "b", "c"].iter().for_each(|name| sandbox.write(&format!("root-1/reads/{name}"), name));
