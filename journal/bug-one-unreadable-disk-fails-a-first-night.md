@@ -8,6 +8,7 @@ had every named file. With that worker dead, it committed.
 **Fix.** The worker tells them apart by the error's number. After a fault it reports itself as it does without its mount, and lists no file. So it is waited for, or named under
 `--allow-absent`, or does not matter if others have the named files. A lack of permission, a loop of links, a socket and a path that is too long are still refused at once.
 A fault on the way to a shared folder no longer passes for "not shared", nor one in opening a folder with an index's name for an index.
+Nor does a fault in resolving a `--root` itself pass for "outside this worker's roots". While it lasts, a path that really is outside is waited for too.
 
 **Test.** `input::a_worker_whose_storage_fails_in_a_listing_is_absent_like_one_without_the_mount`, in the worker's scripted suite. The refusals are in
 `a_listing_has_the_data_files_and_nothing_from_beyond_the_roots`.

@@ -65,7 +65,7 @@ impl Host {
             failure(&error, format!("{shown}: {error}; check that every worker can read it"))
         };
         let (folder, name) = found.map_err(unreadable)?;
-        let problem = if !self.is_under_root(&real) {
+        let problem = if !self.is_under_root(&real).map_err(unreadable)? {
             "is outside this worker's roots; move it, or add a --root"
         } else if self.is_private(&real) {
             "is one of the worker's own files, which no job may read"
@@ -88,11 +88,22 @@ impl Host {
     /// Whether `path` leads to something that is shared with the job's user, but is under no root.
     pub fn is_outside_roots(&self, path: &Path) -> bool {
         let mut real = PathBuf::new();
-        self.resolve(path, &mut real).is_ok() && self.is_shared(&real) && !self.is_under_root(&real)
+        self.resolve(path, &mut real).is_ok()
+            && self.is_shared(&real)
+            && matches!(self.is_under_root(&real), Ok(false))
     }
 
-    fn is_under_root(&self, real: &Path) -> bool {
-        resolved(&self.roots).any(|root| real.starts_with(root))
+    /// It fails if only a root whose storage is at fault could have the path.
+    fn is_under_root(&self, real: &Path) -> io::Result<bool> {
+        let mut verdict = Ok(false);
+        for root in &self.roots {
+            match root.canonicalize() {
+                Ok(root) if real.starts_with(&root) => return Ok(true),
+                Err(error) if is_fault(&error) => verdict = Err(error),
+                _ => {}
+            }
+        }
+        verdict
     }
 
     /// Finds the open folder and the name in it that `path` leads to. Whether or not that succeeds,

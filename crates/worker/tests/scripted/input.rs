@@ -159,7 +159,15 @@ fn break_call(call: libc::c_long) {
 
 #[test]
 fn a_worker_whose_storage_fails_in_a_listing_is_absent_like_one_without_the_mount() {
-    for call in [libc::SYS_getdents64, libc::SYS_readlinkat, libc::SYS_pread64] {
+    let calls = [
+        libc::SYS_getdents64,
+        libc::SYS_readlinkat,
+        libc::SYS_pread64,
+        // The roots are resolved with this one, and the folder is not.
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_readlink,
+    ];
+    for call in calls {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let rig = runtime.block_on(Rig::start());
         let mut leader = runtime.block_on(rig.session());
