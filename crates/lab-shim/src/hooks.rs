@@ -7,8 +7,6 @@ use core::ptr::null_mut;
 use core::sync::atomic::{AtomicI64, AtomicPtr, Ordering::Relaxed};
 
 const SECOND_NS: i64 = 1_000_000_000;
-/// How often a slow read looks whether its disk has been mended.
-const LOOK_EVERY_NS: i64 = SECOND_NS / 10;
 const CLOCK_REALTIME: c_int = 0;
 const CLOCK_MONOTONIC: c_int = 1;
 const CLOCK_REALTIME_COARSE: c_int = 5;
@@ -116,26 +114,9 @@ fn paced(fd: c_int, bytes: isize) -> isize {
         && bytes > 0
         && path_of(fd, |path| knobs.is_input(path))
     {
-        wait_for_read(knobs, rate, knobs.charge(bytes as i64, rate, monotonic_ns()));
+        sleep_until(knobs.charge(bytes as i64, rate, monotonic_ns()));
     }
     bytes
-}
-
-/// Waits until a read that was charged at `rate` is paid for. If the rate is raised meanwhile, the
-/// rest of the read goes at the new one, so that a fault does not outlast its end.
-fn wait_for_read(knobs: &Knobs, mut rate: i64, mut until_ns: i64) {
-    while until_ns - monotonic_ns() > LOOK_EVERY_NS {
-        sleep_until(monotonic_ns() + LOOK_EVERY_NS);
-        let (new_rate, now_ns) = (knobs.read_bytes_per_s.load(Relaxed), monotonic_ns());
-        if new_rate == 0 {
-            return;
-        }
-        if new_rate > rate {
-            let left_ns = (until_ns - now_ns) as f64 * rate as f64 / new_rate as f64;
-            (rate, until_ns) = (new_rate, now_ns + left_ns as i64);
-        }
-    }
-    sleep_until(until_ns)
 }
 
 fn unless_full(fd: c_int, write: impl FnOnce() -> isize) -> isize {

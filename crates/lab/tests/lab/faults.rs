@@ -147,21 +147,6 @@ fn reads_and_syncs_are_slowed() {
 }
 
 #[test]
-fn a_read_that_has_begun_speeds_up_when_its_disk_is_mended() {
-    let Some(rig) = rig() else { return };
-    fs::write(rig.input_dir(VICTIM).join("reads"), [0; 500_000]).unwrap();
-    for mended in [Some(1_000_000), None] {
-        rig.fault(ReadRate(VICTIM, Some(1000))).unwrap();
-        let mut read = rig.shell(VICTIM, "timeout 120 dd if=reads of=/dev/null bs=500000");
-        let mut read = read.current_dir(rig.input_dir(VICTIM)).spawn().unwrap();
-        std::thread::sleep(Duration::from_secs(2));
-        assert!(read.try_wait().unwrap().is_none(), "the read was not slowed");
-        rig.fault(ReadRate(VICTIM, mended)).unwrap();
-        assert!(read.wait().unwrap().success(), "the read kept its slow pace");
-    }
-}
-
-#[test]
 fn a_clock_jumps_on_one_node() {
     let Some(rig) = rig() else { return };
     rig.fault(Clock(VICTIM, -86_400_000)).unwrap();
