@@ -78,7 +78,7 @@ impl Store {
             return self.move_aside(id);
         }
         lock(&self.0.index).insert(id);
-        lock(&self.0.damaged).remove(&id);
+        self.forget_damaged(id);
         drop(publishing);
         tracing::info!(blob = %id, "a blob that had failed a read is sound");
         self.announce(id);

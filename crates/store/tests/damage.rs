@@ -346,3 +346,16 @@ fn a_copy_with_all_of_its_content_and_a_damaged_hash_prevails_over_noise() {
         assert!(sound.restart().get(ID) == Ok(content(JOINED)));
     }
 }
+
+#[test]
+fn what_a_failed_join_has_left_goes_when_the_copy_reads_well_again() {
+    let [one, other] = [(); 2].map(|()| damaged_by(flip(&[0])));
+    assert!(join(&one, &other).is_err());
+    let folder = other.folder.path().join("damaged");
+    let mut raw = fs::read(folder.join("7")).unwrap();
+    flip(&[0])(&mut raw);
+    fs::write(folder.join("7"), raw).unwrap();
+    other.store.read_again(ID);
+    assert!(other.get(ID) == Ok(content(JOINED)));
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+}
