@@ -208,18 +208,27 @@ impl Listing {
             let path = path.display();
             return Err(Failure::Fatal(format!("{path}: {why}; copy it, and adopt the copy")));
         }
-        let stamp;
-        (stamp, found.hash) = if self.options.is_lazy {
-            (Stamp::of(&metadata), ContentHash::default())
+        let hashed = if self.options.is_lazy {
+            Ok((Stamp::of(&metadata), ContentHash::default()))
         } else if self.options.trust_copies {
-            let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error))?;
-            (Stamp::of(&metadata), hash)
+            let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error));
+            hash.map(|hash| (Stamp::of(&metadata), hash))
         } else {
             self.worker.hashes.hash_while(is_wanted, &file, path, &|more| {
                 progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
                 progress.bytes.fetch_add(more.bytes, Relaxed);
-            })?
+            })
         };
+        // A read that meets the end of a file which has shrunk is no fault of the storage.
+        let has_changed =
+            || file.metadata().is_ok_and(|now| Stamp::of(&now) != Stamp::of(&metadata));
+        let stamp;
+        (stamp, found.hash) = hashed.map_err(|failure| match failure {
+            Failure::Outage(_) if has_changed() => {
+                Failure::Input(format!("{} has changed while it was being hashed", path.display()))
+            }
+            failure => failure,
+        })?;
         found.bytes = stamp.bytes;
         found.id = Some(FileId::of(self.worker.machine, &metadata));
         found.file = stamp.listed(found.file.path.clone());

@@ -372,7 +372,11 @@ impl Adoption {
             }
             let copies = Vec::from_iter(file.adopted_copies());
             let Some(found) = self.found.get(&file.name) else {
-                return !copies.iter().all(|(worker, _)| self.has_answered(cluster, worker));
+                // A worker whose storage is away says no more than one that is down.
+                return copies.iter().any(|(worker, _)| {
+                    !self.has_answered(cluster, worker)
+                        || self.unmounted.contains_key(worker.as_str())
+                });
             };
             if self.options.is_lazy {
                 // Nothing was hashed, and a copy may be one that the data set has yet to hear of.

@@ -239,6 +239,30 @@ fn the_data_set_and_its_jobs_name_the_workers_that_did_not_answer() {
 }
 
 #[test]
+fn an_adoption_can_be_repeated_while_a_holders_storage_is_away() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.ok("data adopt reads reads --token once");
+    sandbox.shell("mv root-3 away");
+    assert_eq!(sandbox.ok("data adopt reads reads --token once")["files"], 2);
+}
+
+#[test]
+fn a_file_that_shrinks_while_it_is_hashed_does_not_make_its_worker_absent() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    let endless = File::create(sandbox.path("root-2/reads/endless")).unwrap();
+    endless.set_len(1 << 40).unwrap();
+    let adoption = sandbox.start("data adopt reads reads --allow-absent");
+    until("some of it is hashed", || {
+        ["MB of", "GB of"].iter().any(|it| adoption.said().contains(it))
+    });
+    endless.set_len(0).unwrap();
+    assert!(adoption.ends_with(1)["error"].to_string().contains("has changed"));
+}
+
+#[test]
 fn a_worker_whose_folder_is_not_mounted_is_absent() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a");
