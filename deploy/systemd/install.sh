@@ -48,7 +48,9 @@ install_node() {
         chmod 755 sluice
         ./sluice --version || fail "the program does not run here; make the installer with the one from \`make dist\`"
         put sluice /usr/local/bin none -m 755
-        for unit in *.service; do put "$unit" /etc/systemd/system none -m 644; done
+        for unit in *.service; do
+            cmp -s "$unit" "/etc/systemd/system/$unit" || put "$unit" /etc/systemd/system numbered -m 644
+        done
     fi
     for role; do
         user=sluice-$role

@@ -102,7 +102,9 @@ echo "ok: a second run replaces the settings and restarts nothing"
 # This stands for the .deb, whose units the installer's own hide.
 touch a/root/usr/lib/systemd/system/sluice-worker.service
 rm a/root/usr/local/bin/sluice
+echo "# edited" >>a/root/etc/systemd/system/sluice-worker.service
 sluice cluster installer secrets a | ssh root@a sh >/dev/null
+grep --quiet "# edited" a/root/etc/systemd/system/sluice-worker.service.~1~
 cmp "$(command -v sluice)" a/root/usr/local/bin/sluice
 ssh root@a sh <"$here/../package/postinst" 2>&1 | grep "do not run this package's program" >/dev/null
 rm a/root/{usr/local/bin/sluice,etc/systemd/system/sluice-*.service}
