@@ -22,6 +22,9 @@ and so does not count (`an_adoption_does_not_rely_on_an_uploaded_copy_that_it_ca
 `an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost` in `sluice`. In the coordinator's suite `copies`,
 `a_file_that_is_added_again_beside_a_job_keeps_its_blobs_until_it_is_dropped` and `an_upload_does_not_rely_on_stored_blocks_that_a_drop_is_about_to_delete`.
 
+**Attack.** Another independent tester made about 4,800 additions, 680 drops and 760 jobs under 75 faults, and then 12 restores, with no loss or wrong answer.
+But a lost file that was added again after a restore was deleted by the restore of another backup. That has a page of its own.
+
 **Cost.** The workers read every copy of such a file, in place of receiving it. The client sends every copy of a block that is wholly lost.
 `--block-size` no longer cuts a stored file anew. No format has changed, and old logs replay as they did, since none has a blob in two versions.
 Backups that an earlier `data add` has spoilt stay so.

@@ -11,4 +11,7 @@ that its program is not in use, and says how to change that. It deletes nothing,
 
 **Test.** `deploy/systemd/test-installer.sh`.
 
+**Attack.** Another independent tester ran the last release's installer, a real `.deb` and the new installer in turn. The program was upgraded, but a unit that had been edited was overwritten.
+A unit that differs is now kept under a numbered name, as settings are.
+
 **Cost.** None.

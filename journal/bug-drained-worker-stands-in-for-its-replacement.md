@@ -18,7 +18,8 @@ It gives a job ten minutes once the faults have ended, which rules out a wait fo
 **Test.** `a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement` and `a_first_night_names_a_replacement_that_never_comes_and_does_not_fail`.
 
 **Attack.** An independent tester tried named files, `--allow-absent`, an undrain, and a replacement that joined after all schedulers had restarted. Its file was counted.
-During such a drain, a mistyped name is reported late, or with status 3.
+During such a drain, a mistyped name is reported late, or with status 3. The new test gave the leader only 1 s to refuse, which a busy machine can spoil.
+It now gives it 5 s, and an independent check found it as strict.
 
 **Cost.** During a drain that leaves fewer than `--expect-workers`, `data adopt` needs the names of its files or `--allow-absent`, and a first night cannot commit in its first two minutes.
 

@@ -10,6 +10,9 @@ have been told to drain and are down. A draining worker that is up is asked too.
 
 **Test.** `a_job_waits_for_the_only_worker_with_its_root_and_names_it` and `a_path_outside_the_roots_waits_for_a_dead_worker_only_until_the_timeout_or_its_drain` in `sim`.
 
+**Attack.** Another independent tester killed, paused, drained and delayed the workers with the roots, and the jobs waited and committed. A job still fails at once if the only such worker
+is draining and is paused across an election, since it is then taken for retired.
+
 **Cost.** While a worker is down and has not been told to drain, a path that is outside all roots fails only after `--input-timeout`, though the status gives the reason at once. The same goes for a draining
 worker that lacks the job's attachments, and so cannot be asked. A draining worker that is asked is not shown as drained until that job has ended.
 

@@ -16,10 +16,17 @@ The run that failed kept no logs, so it is inferred that it had these causes.
 
 **Fix.** A map is far overdue when it has run for 10 s more than four times its expected time. It is then raced under every strategy. If no holder is idle, another worker
 races it, provided that a sound disk other than the straggler's can send the input, and that disk is asked first. A worker's measured speed excuses a delay only down to a quarter
-of the average, since each lost race lowers it. In the lab, a read that has begun now speeds up when its disk's rate is raised.
+of the average, since each lost race lowers it.
 
-**Test.** `a_map_that_hangs_is_soon_raced_under_every_strategy` and `a_map_that_hangs_is_soon_raced_though_its_other_holder_can_only_send` in `sim`, and
-`a_read_that_has_begun_speeds_up_when_its_disk_is_mended` in `lab`. The torture test is unchanged.
+The lab was changed too, so that a read sped up when its fault ended. An independent check found that the torture test was less strict for it, and that change was undone.
+With the long stalls, the fixed engine passed nine runs of nine, which is too few to rule out a failure in one of 25.
+
+**Test.** `a_map_that_hangs_is_soon_raced_under_every_strategy` and `a_map_that_hangs_is_soon_raced_though_its_other_holder_can_only_send` in `sim`.
+The torture test is unchanged.
+
+**Attack.** An independent tester raced maps with draining, stale and missing copies and killed nodes, and every answer was right. But a rival on a crawling link keeps an idle holder
+from racing, so that one job took 95 s in place of 23 s. That takes two faults, and the old bug took one, so the fix is kept. No fix for it was built.
+`known-issues/rival-on-a-slow-link-shuts-out-the-holder` shows it.
 
 **Cost.** A sound split that takes far longer than its size suggests may cross the switch and be mapped twice after 10 s, where that took two minutes. Five simulated nights
 of the lab's size gave the same figures as before, with the shipped strategy and with equal shares.

@@ -9,4 +9,7 @@ blobs were never mended.
 
 **Test.** `damage::a_copy_with_all_of_its_content_and_a_damaged_hash_prevails_over_noise`, in the store.
 
+**Attack.** Another independent tester damaged blobs of eight sizes in this way, and all 32 that could be mended came back right. In one further run, at a load of about 150,
+no download ended within its 6 s. That did not repeat, and is not explained.
+
 **Cost.** A join that falls short reads the receiver's copies once more.

@@ -12,4 +12,6 @@ which every leader of version 5 makes before it serves.
 **Tests.** `the_latest_jobs_are_remembered_however_many_outputs_are_kept` in the coordinator. `a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token`
 guards the replay.
 
+**Attack.** Another independent tester upgraded a cluster of the last release with 10,000 outputs and a reused token. It kept its catalog, and remembered new failed jobs through an election and a restore.
+
 **Cost.** The metadata holds up to 10,000 records of ended jobs besides those of the outputs, which count towards their owners' limits. No format has changed.

@@ -15,5 +15,7 @@ its copies, because repair may have put one on that worker in a history that the
 **Test.** The suite `drains` in `coordinator`. The setting of `a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file_has_been_read` now includes what an earlier leader
 had seen of the worker, and its assertions are as they were.
 
+**Attack.** Another independent tester followed a retired or dead worker through elections, a cold start, a restore, an upgrade, purges and an undrain. Its state was always as the guide says.
+
 **Cost.** After a cold start, retired workers are shown as `down` until the next purge. So is one that was drained while it was down, under a leader that had never met it. Version 5 has one
 more kind of change and one more field in its snapshots, so the snapshots and backups of its earlier, unreleased builds cannot be read.

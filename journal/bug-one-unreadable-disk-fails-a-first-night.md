@@ -13,4 +13,8 @@ Nor does a fault in resolving a `--root` itself pass for "outside this worker's 
 **Test.** `input::a_worker_whose_storage_fails_in_a_listing_is_absent_like_one_without_the_mount`, in the worker's scripted suite. The refusals are in
 `a_listing_has_the_data_files_and_nothing_from_beyond_the_roots`.
 
+**Attack.** Another independent tester injected EIO, EMFILE and ESTALE into listings of every kind, and the worker was always waited for or named. Two things had become worse, and are mended.
+A repeated adoption blamed its token (`an_adoption_can_be_repeated_while_a_holders_storage_is_away`), and a file that shrank made its worker absent
+(`a_file_that_shrinks_while_it_is_hashed_does_not_make_its_worker_absent`). A fault at an index file also makes its worker absent, since a folder may have such a name.
+
 **Cost.** A first night that needs a worker whose disk stays bad now fails after `--input-timeout`, and only the leader's log has the error.

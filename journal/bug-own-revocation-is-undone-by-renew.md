@@ -10,5 +10,7 @@ had the same effect.
 
 **Test.** `a_revocation_without_an_answer_is_not_undone_by_a_renewal`.
 
+**Attack.** Another independent tester tried revocations that were refused, unreachable, interrupted and repeated. One that was given by its file must be repeated by name, as the guide now says.
+
 **Cost.** A holder whose revocation was interrupted, and did not take effect, is no longer renewed. `credentials issue` lets her in again;
 `--operator operator` makes a new `operator.pem`. Revoking one's own credential still ends with status 4.

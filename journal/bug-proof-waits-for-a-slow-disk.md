@@ -12,4 +12,7 @@ An adoption that leaves an equal upload as it is waits only for one of its copie
 
 **Test.** `an_upload_that_relies_on_earlier_copies_goes_round_a_disk_that_cannot_read_them` in `survival`. The check is unchanged.
 
+**Attack.** An independent tester ran 14 repeated, resumed and added uploads on crawling disks, with a full, cut-off or slow target, rotten copies or a killed leader. All 13 downloads were right,
+and the one refusal was for rotten copies. When all disks were equally slow, spares were made that gained nothing: one upload moved 21 MB in place of 6.6, in 73 s in place of 69.
+
 **Cost.** Blocks on a disk that is that busy can get a third copy, which is kept as a spare.

@@ -13,5 +13,7 @@ each call, also as an input. `remove()` takes `token`.
 
 **Test.** `test_a_job_is_not_taken_for_one_of_a_new_cluster_in_the_same_place` and `test_a_removal_is_repeated_with_its_token`.
 
+**Attack.** Another independent tester kept jobs through an upgrade, a replaced scheduler, restores, rollbacks and schedulers that were started empty. Each gave its own table or an error.
+
 **Cost.** There is one more option, and one more field of JSON. `cluster.job(7)` still contacts nobody, so that it can wait through an outage. It
 belongs to the cluster that first answers about it.

@@ -11,6 +11,8 @@ skip up to 10^12 numbers, so a lost history falls that close less than once in a
 
 **Test.** `a_reread_retires_the_runs_of_a_lost_history_whose_jobs_had_higher_numbers`, in the worker's `state/tests.rs`.
 
+**Attack.** An independent tester ran 50 jobs with cold starts, restarts of workers, `--reuse none` and a restore in between. Every answer was one machine's.
+
 **Cost.** The pileups of a checked file are made anew if one cold start lies between the check and their job, and another between that and the job that asks.
 
 **What is left.** A restore or a rollback forgets a check that was made since. Retiring everything at each cold start would cure that, but would have

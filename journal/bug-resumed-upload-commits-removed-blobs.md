@@ -10,4 +10,6 @@ with its old ids, which the removal had recorded as garbage. Nothing was deleted
 
 **Test.** `copies::an_upload_that_is_made_again_after_its_removal_outlasts_a_restore_from_in_between`, in the coordinator.
 
+**Attack.** An independent tester killed the leader between a commit and the end of its upload, and then removed, backed up, uploaded again and restored. The earlier programs deleted the file, and these kept it.
+
 **Cost.** Such a repeat sends its blocks again. No format has changed.

@@ -10,4 +10,6 @@ advertised 127.0.0.1.
 
 **Test.** `deploy/slurm/test.sh` checks the address.
 
+**Attack.** Another independent tester repeated the case on two nodes whose names lead to loopback, and the job ended well.
+
 **Cost.** None.

@@ -39,12 +39,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A drain relied on an adopted copy that had rotted](bug-drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](bug-drain-relies-on-rotten-blobs.md)
 - [A drained worker that still runs stands in for its replacement](bug-drained-worker-stands-in-for-its-replacement.md)
+- [A failed join left a file behind](bug-failed-join-leaves-a-file.md)
 - [A false hash poisoned another user's base](bug-false-hash-poisons-anothers-base.md)
 - [A file from a killed bgzip was taken for whole](bug-killed-bgzip-is-taken-whole.md)
 - [A file that all workers had in place of the client's was counted](bug-no-worker-has-the-clients-file.md)
 - [A file that could not be split was never mapped if no worker reached all of its blocks](bug-unsplittable-file-across-a-cut.md)
 - [A file that gives its length as 0 was stored and counted as empty](bug-file-without-a-length-is-stored-empty.md)
 - [A file that reached a job twice through adoption was counted twice](bug-adopted-file-counted-twice.md)
+- [A file that was added again after a restore was deleted by another restore](bug-file-added-after-a-restore-is-deleted.md)
 - [A file that was moved or restored after its adoption was counted twice](bug-moved-file-counted-twice.md)
 - [A file that was rewritten under a job gave a mixture](bug-shared-file-rewritten-under-a-job.md)
 - [A file was read with the header of a namesake](bug-header-of-a-namesake.md)
@@ -71,6 +73,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job was refused when an upgraded client repeated it](bug-upgraded-client-cannot-repeat-a-job.md)
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
 - [A job without room for a second copy never ended](bug-no-room-for-the-second-copy.md)
+- [A join took noise over a sound chunk whose hash was damaged](bug-join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](bug-killed-client-leaves-s3-upload.md)
 - [A large piece of an index hung a delivery](bug-large-index-piece-hangs-delivery.md)
@@ -120,6 +123,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A restore gave back adopted files that an operator had taken away](bug-removed-adoption-returns-with-a-restore.md)
 - [A restore let a revoked credential back in](bug-restore-readmits-revoked-credential.md)
 - [A restore retired a worker again](bug-restore-retires-a-worker-again.md)
+- [A resumed upload committed blobs that counted as removed](bug-resumed-upload-commits-removed-blobs.md)
 - [A resumed upload was confirmed by copies that were gone](bug-resumed-upload-relies-on-lost-copies.md)
 - [A resumed upload was confirmed without its blocks](bug-resumed-upload-confirmed-without-blocks.md)
 - [A revocation went to another cluster](bug-revoke-goes-to-another-cluster.md)
@@ -245,6 +249,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One slow disk stopped jobs and downloads while every slot was idle](bug-slow-disk-stalls-jobs-and-downloads.md)
 - [One submission stopped every scheduler](bug-one-submission-kills-every-scheduler.md)
 - [One unreachable holder blocked all repair](bug-repair-blocked-by-one-unreachable-holder.md)
+- [One unreadable disk failed a first night](bug-one-unreadable-disk-fails-a-first-night.md)
 - [One worker without `--allow-stream` failed every `stream` job](bug-one-worker-refuses-stream-jobs.md)
 - [One worker without the reference held a job up](bug-reducer-without-the-reference.md)
 - [One worker's unusable copy failed a job, though another had a good one](bug-copy-outside-the-roots-fails-a-job.md)
@@ -317,16 +322,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`--overwrite` replaced a delivered file that had been edited](bug-overwrite-replaces-an-edited-file.md)
 - [`--overwrite` replaced input that the leader did not recognize](bug-overwrite-misses-input-under-other-names.md)
 - [`--overwrite` still replaced some earlier outputs that were in use](bug-overwrite-misses-earlier-outputs.md)
-- [A resumed upload committed blobs that counted as removed](bug-resumed-upload-commits-removed-blobs.md)
-- [`--reuse none` spared the pileups of a lost history](bug-reread-spares-runs-of-a-lost-history.md)
-- [A join took noise over a sound chunk whose hash was damaged](bug-join-prefers-noise-to-a-sound-chunk.md)
-- [One unreadable disk failed a first night](bug-one-unreadable-disk-fails-a-first-night.md)
 - [`--reuse none` did not retire older bases](bug-reuse-none-does-not-retire-bases.md)
+- [`--reuse none` spared the pileups of a lost history](bug-reread-spares-runs-of-a-lost-history.md)
 - [`cluster down` deleted a user's `.pem` files](bug-down-deletes-a-users-pem.md)
 - [`cluster down` deleted a user's files in a node's subfolders](bug-down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](bug-cluster-up-advises-deleting-the-data.md)
 - [`data add` of equal files made earlier backups lose them](bug-adding-equal-files-voids-the-backup.md)
-- [A file that was added again after a restore was deleted by another restore](bug-file-added-after-a-restore-is-deleted.md)
 - [`init` overwrote credentials that were in use](bug-init-overwrites-credentials-in-use.md)
 - [`run --help` gave every job the same description](bug-run-help-misdescribes-jobs.md)
 - [`run` refused an `--adopt-list` from a pipe](bug-adopt-list-is-read-twice.md)

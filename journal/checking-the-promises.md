@@ -335,6 +335,18 @@ The last five commits that changed the programs were read, and each was tried br
 - [Interrupted tasks](bug-interrupted-tasks-remake-the-hidden-folder.md) leave no hidden folder.
 - [A hangup](bug-other-signals-leave-the-hidden-folder.md) ends a command that waits for S3.
 
+## Independent testers, on ce109aad
+
+Four testers who had written none of the code each took a part: the core, the clients and connectors, and in two halves the operator's tools. They read the code behind the promises,
+and ran their own loads and checkers on the unchanged programs. **They found 21 new bugs,** several of which lose data or give a wrong answer with status 0. Each has [a page](bugs.md) that says who found it.
+
+The tester of the core also judged every promise. The nine runs of this check held (seeds 180001 to 180009, with 1,141 fault commands, 1,211 jobs, 39,826 transfers and 18 cuts of the power).
+Her own load had 3,092 faults and 3,831 jobs, with no wrong output, no loss, and no more transfers than slots. 94 promises held, many on one probe without load.
+J1, J7 and B5 broke by her own finds, and 18 promises by known issues. X2, X12, E6 and V2 to V4 were not tried. The other testers' finds broke more, among them B2, O2, S7 and S8.
+
+Six further testers then attacked the fixes. They found that one could lose data after two restores, that another could leave files out, and several lesser regressions.
+The pages say which were mended, and which were kept as a fix's cost.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and

@@ -562,7 +562,6 @@ fn an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it() {
     assert!(rig.sent.contains(&(SessionId(3), FromLeader::Delete(vec![PARTS[0]]))));
 }
 
-/// Its workers' joins take no time, and all fall short.
 /// A data set `reads` has the file `a` on two workers, and `b`. An operator begins to add `a` again.
 fn adding_again(before: &[Change]) -> (Rig, BlobId) {
     let (mut rig, hash) = (Rig::new(None), ContentHash::default());
@@ -735,6 +734,7 @@ fn an_upload_that_a_rollback_resumes_outlasts_the_return_of_the_disks_that_remov
     resume_what_another_history_removed(false);
 }
 
+/// Its workers' joins take no time, and all fall short.
 #[test]
 fn a_join_follows_the_last_without_a_pause() {
     let mut rig = Rig::new(None);

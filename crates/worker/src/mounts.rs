@@ -470,7 +470,7 @@ mod tests {
         }
         let at = top.display();
         let wanted = format!(
-            "{at}/bare\\040one {at}/bare\\040one virtiofs nofail 0 2\n/dev/b {at}/mounted/ xfs defaults\n\
+            "/dev/a {at}/bare\\040one xfs nofail 0 2\n/dev/b {at}/mounted/ xfs defaults\n\
              /dev/c {at}/spare xfs ro,noauto\n#/dev/d {at}/retired xfs defaults\n\
              /dev/e {at}/in-use xfs defaults\n/dev/f none swap sw\n\
              {at}/retired {at}/retired none bind\n"
@@ -489,5 +489,11 @@ mod tests {
         )
         .unwrap();
         assert_eq!(bare(), [top.join("bare one"), top.join("spare")]);
+
+        let spare = format!("[Mount]\nWhat={at}/spare\nWhere={at}/spare\nOptions=bind\n");
+        fs::write(units.join("spare.mount"), spare).unwrap();
+        fs::write(top.join("fstab"), format!("{at}/retired {at}/retired virtiofs nofail\n"))
+            .unwrap();
+        assert_eq!(bare(), [top.join("retired")], "only a bind to itself is no mount");
     }
 }

@@ -175,7 +175,7 @@ fn a_file_that_is_added_again_is_mended_for_an_earlier_backup_too() {
     sandbox.ok("admin backup older");
     // Nothing tells the workers of either.
     for harm in ["-delete", "-exec truncate -s 100 {} +"] {
-        sandbox.shell(&format!("find cluster/worker-*/blobs -type f {harm}"));
+        sandbox.shell(&format!("find cluster/worker-*/blobs -ignore_readdir_race -type f {harm}"));
         sandbox.ok("data add text a --block-size 7kB");
         let is_whole = |blob: &&PathBuf| blob.metadata().is_ok_and(|it| it.len() > 100);
         assert!(sandbox.blobs().iter().filter(is_whole).count() >= 2 * 3);
