@@ -17,3 +17,4 @@ is draining and is paused across an election, since it is then taken for retired
 worker that lacks the job's attachments, and so cannot be asked. A draining worker that is asked is not shown as drained until that job has ended.
 
 **Left.** A worker that has been told to drain and is down is taken to be retired. If only it has the root, the job fails at once.
+`a_job_waits_for_the_only_worker_with_its_root_though_that_restarts_in_its_drain` shows that, and is expected to fail.

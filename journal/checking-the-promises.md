@@ -338,7 +338,7 @@ The last five commits that changed the programs were read, and each was tried br
 ## Independent testers, on ce109aad
 
 Four testers who had written none of the code each took a part: the core, the clients and connectors, and in two halves the operator's tools. They read the code behind the promises,
-and ran their own loads and checkers on the unchanged programs. **They found 21 new bugs,** several of which lose data or give a wrong answer with status 0. Each has [a page](bugs.md) that says who found it.
+and ran their own loads and checkers on the unchanged programs. **They found 21 new bugs,** several of which lose data or give a wrong answer with status 0, and an error in the guide. Each has [a page](bugs.md) that says who found it.
 
 The tester of the core also judged every promise. The nine runs of this check held (seeds 180001 to 180009, with 1,141 fault commands, 1,211 jobs, 39,826 transfers and 18 cuts of the power).
 Her own load had 3,092 faults and 3,831 jobs, with no wrong output, no loss, and no more transfers than slots. 94 promises held, many on one probe without load.

@@ -621,6 +621,17 @@ fn a_job_waits_for_the_only_worker_with_its_root_and_names_it() {
     }
 }
 
+/// A known issue. The leader cannot tell this worker from one that is gone for good.
+#[test]
+#[should_panic = "has sound input, and failed: outside"]
+fn a_job_waits_for_the_only_worker_with_its_root_though_that_restarts_in_its_drain() {
+    let mut world = with_roots_on(1);
+    drain_first_worker(&mut world, true);
+    world.restart(0, ms(45_000));
+    let client = world.submit("ada", 0);
+    assert!(!world.answers_within(ms(40_000), &[client]));
+}
+
 #[test]
 fn a_path_outside_the_roots_waits_for_a_dead_worker_only_until_the_timeout_or_its_drain() {
     for (is_dead, is_draining) in [(true, false), (true, true), (false, true)] {
