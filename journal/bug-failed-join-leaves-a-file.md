@@ -9,4 +9,6 @@ but a file stayed in `damaged`. A join had fallen short just before the worker's
 
 **Test.** `what_a_failed_join_has_left_goes_when_the_copy_reads_well_again`. The test that failed is unchanged.
 
+**Attack.** An independent tester let a join fall short on real workers, and mended one copy. The download was right, and `damaged` was empty.
+
 **Cost.** None.

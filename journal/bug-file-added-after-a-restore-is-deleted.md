@@ -18,5 +18,9 @@ To forget removals at every cold start would close both, but a worker that misse
 **Tests.** In the coordinator's suite `copies`, the three that begin with `a_file_that_is_added_again_outlasts` and the two that begin with `an_upload_that_a_rollback_resumes`.
 One of each is expected to fail.
 
+**Attack.** Another independent tester ran three random histories with 78 restores, and no restore deleted a blob. But a file got new ids while the workers to which its blobs had
+moved were down, and those blobs were deleted when they joined, so that a newer backup lost it. The last release did the same. A file that an equal upload has replaced
+is now not noted as removed (`the_old_blobs_of_a_file_that_is_added_again_under_new_ids_are_only_set_aside`).
+
 **Cost.** After a restore, removed blobs on a worker that missed their removal stay set aside until a purge. A file that has wholly lost a block from before
-the latest cold start is not mended for earlier backups, and its other blocks are deleted. No format has changed.
+the latest cold start is not mended for earlier backups, or for a job that already waits for it. Its old blocks stay set aside until a purge. No format has changed.

@@ -689,6 +689,22 @@ impl Rig {
 }
 
 #[test]
+fn the_old_blobs_of_a_file_that_is_added_again_under_new_ids_are_only_set_aside() {
+    let mut rig = Rig::new(None);
+    rig.put();
+    // They have moved to a worker that the catalog does not know.
+    let mut moved = std::mem::replace(&mut rig.blobs, PARTS.into());
+    moved.retain(|blob| !PARTS.contains(blob));
+    rig.start_cold();
+    rig.elect(Duration::ZERO);
+    rig.put_or_add(Some(Edit::default()));
+    assert!(!moved.is_empty() && !rig.blobs.contains(&moved[0]), "it has kept its ids");
+    rig.join(SessionId(2), moved);
+    rig.wait(100, Duration::from_secs(1));
+    assert!(!rig.has_deleted(), "a blob that a backup needs is deleted");
+}
+
+#[test]
 fn a_file_that_is_added_again_outlasts_the_restore_of_a_history_that_removed_it() {
     add_what_another_history_removed(true, true);
     add_what_another_history_removed(false, true);
