@@ -305,7 +305,7 @@ These held. Each is one way in, and no proof. No hand-made request of the contro
 | V1, V2 | The disks and the backup of e0185c3 gave back uploads, adoptions, shares, the audit log and 13 outputs. From the backup, the repeats of two uploads that had been edited were refused, which is a known issue. A folder of an unknown format was refused and left unchanged, and nodes of e0185c3 could not join. |
 | T1, T2, L9 | One new way into each of 14 bugs of slow disks and links, which their pages describe. Every transfer ended, and the meter's peak never passed the slots. |
 
-## The last repeat, on 2c3524f9
+## The repeat on 2c3524f9
 
 An independent check made the runs once more on commit 2c3524f9, "List the newest bugs in the journal's index", with the seed 170001 and the same limits, on a machine with a load of 60 to 150.
 Each was made once. **All nine held.** The recounted peak was never above the three slots.
@@ -344,8 +344,27 @@ The tester of the core also judged every promise. The nine runs of this check he
 Her own load had 3,092 faults and 3,831 jobs, with no wrong output, no loss, and no more transfers than slots. 94 promises held, many on one probe without load.
 J1, J7 and B5 broke by her own finds, and 18 promises by known issues. X2, X12, E6 and V2 to V4 were not tried. The other testers' finds broke more, among them B2, O2, S7 and S8.
 
-Six further testers then attacked the fixes. They found that one could lose data after two restores, that another could leave files out, and several lesser regressions.
+Seven further testers then attacked the fixes. They found that one could lose data after two restores, that another could leave files out, and several lesser regressions.
 The pages say which were mended, and which were kept as a fix's cost.
+
+## After their fixes, on be7c5991
+
+An independent check made each run once more, with the same limits. **All nine held,** and the recounted peak was never above the three slots.
+One small fix came later, to what is deleted when a file is added again.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 190001 | 241 | 219 | 1,898 | 214 | 378 | 4,394 | held |
+| `restore`, five schedulers | 190002 | 241 | 205 | 2,271 | 265 | 484 | 5,058 | held |
+| `plain` | 190003 | 278 | 274 | 1,427 | 149 | 415 | 6,511 | held |
+| `nightly` | 190004 | 245 | 240 | 1,721 | 167 | 395 | 4,919 | held |
+| `waves` | 190005 | 57 | 47 | 3,065 | 15 | 35 | 1,872 | held |
+| `delivery` | 190006 | 96 | 64 | 282 | 15 | 36 | 1,346 | held |
+| `disk` | 190007 | 12 | 8 | 2,268 | 271 | 914 | 12,522 | held |
+| `partition` | 190008 | 12 | 7 | 2,269 | 278 | 872 | 9,746 | held |
+| Total | | 1,182 | 1,064 | 15,201 | 1,374 | 3,529 | 46,368 | |
+
+In the ninth run, 18 cuts of the power (seed 190009) lost nothing of 167 confirmations.
 
 ## What these runs do not show
 
