@@ -273,12 +273,9 @@ impl MetaState {
         let unneeded = undo.partition_point(|it| reader.is_none_or(|job| job > it.last_job));
         let files = undo.drain(..unneeded).flat_map(|it| it.removed).map(|(_, file)| file);
         let mut files = Vec::from_iter(files);
-        // Nobody has removed a file that is there again, even under new blobs. Backups may know the old ones.
-        let is_on_demand = Attachment::is_dataset(name);
-        let uploads =
-            entry.kept_files().filter(|it| !is_on_demand && blocks([*it]).next().is_some());
-        let kept = BTreeSet::from_iter(uploads.map(|file| (&file.name, file.hash)));
-        files.retain(|file| !kept.contains(&(&file.name, file.hash)));
+        let first_blob = |file: &DataFile| blocks([file]).next().map(|(_, block)| block.blob);
+        let kept = BTreeSet::from_iter(entry.kept_files().map(first_blob));
+        files.retain(|file| !kept.contains(&first_blob(file)));
         self.note_removed(&files);
     }
 }
