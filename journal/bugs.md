@@ -96,6 +96,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A new leader dropped the answers of its candidates for referee](bug-new-leader-drops-a-witness.md)
 - [A new leader held no slot for a paused client](bug-paused-client-is-unknown-to-a-new-leader.md)
 - [A new leader showed a worker as drained without knowing what it held](bug-new-leader-drains-an-unknown-worker.md)
+- [A new worker counted as up, but did nothing until its membership was synced](bug-worker-is-idle-until-its-membership-is-synced.md)
 - [A node that was restarted at once found its folder in use](bug-restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](bug-region-list-swallows-numbered-contig.md)
 - [A partial partition took time that grew with the square of the workers](bug-partial-partition-stalls-a-job.md)

@@ -119,9 +119,14 @@ impl Folder {
         cluster_of(&self.path)
     }
 
+    /// Makes the mark of the membership, and syncs nothing.
+    pub fn mark_cluster(&self, cluster: u128) -> io::Result<File> {
+        File::create(self.path.join(format!("{CLUSTER_PREFIX}{cluster:032x}")))
+    }
+
     /// Makes the membership durable, and with it the folders that blobs will be put in.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
-        File::create(self.path.join(format!("{CLUSTER_PREFIX}{cluster:032x}")))?.sync_all()?;
+        self.mark_cluster(cluster)?.sync_all()?;
         sync_folder(&self.path)?;
         // Any of these may be as new as the folder itself. If we may not open one, then we did
         // not create it.

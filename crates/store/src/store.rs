@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, ThreadId};
 use std::{fmt, fs};
@@ -20,6 +21,8 @@ pub struct Store(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     folder: Folder,
     cluster: OnceLock<u128>,
+    /// Whether the mark of that cluster has yet to be synced.
+    is_membership_unsynced: AtomicBool,
     /// The durable blobs. Never held while the disk is touched.
     pub index: Mutex<BTreeSet<BlobId>>,
     /// The blobs that have [failed a read](crate::damaged). The same holds for this lock.
@@ -62,6 +65,7 @@ impl Store {
             on_change: OnceLock::new(),
             folder,
             cluster,
+            is_membership_unsynced: AtomicBool::new(false),
             index: Mutex::new(index),
             publishing: Mutex::default(),
             make_room: OnceLock::new(),
@@ -90,10 +94,12 @@ impl Store {
         self.0.cluster.get().copied()
     }
 
-    /// Binds the folder to a cluster, durably and for good.
+    /// Binds the folder to a cluster for good. This waits for no sync, since the leader already counts
+    /// on the worker. The membership is [synced](Store::sync_membership) before the first blob is named.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
         if self.cluster().is_none() {
-            self.0.folder.join(cluster)?;
+            self.0.folder.mark_cluster(cluster)?;
+            self.0.is_membership_unsynced.store(true, Ordering::SeqCst);
         }
         match *self.0.cluster.get_or_init(|| cluster) {
             own if own == cluster => Ok(()),
@@ -101,6 +107,16 @@ impl Store {
                 "this folder belongs to cluster {own:032x}, not to {cluster:032x}; use an empty one"
             ))),
         }
+    }
+
+    /// Makes the membership durable, unless it is already.
+    pub fn sync_membership(&self) -> io::Result<()> {
+        let is_unsynced = &self.0.is_membership_unsynced;
+        if let Some(cluster) = self.cluster().filter(|_| is_unsynced.load(Ordering::SeqCst)) {
+            self.0.folder.join(cluster)?;
+            is_unsynced.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Whether someone has removed the folder of blobs, and perhaps the marks with it.
@@ -201,6 +217,7 @@ impl Store {
     /// Gives a synced temporary file its name. A copy that is already here is replaced, as it may
     /// be damaged.
     pub(crate) fn publish(&self, id: BlobId, synced: TempPath) -> io::Result<()> {
+        self.sync_membership()?;
         {
             let mut publishing = lock(&self.0.publishing);
             synced.persist(self.path(id))?;

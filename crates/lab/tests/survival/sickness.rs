@@ -20,6 +20,23 @@ fn a_job_ends_without_a_disk_whose_syncs_hang_and_the_disk_is_named() {
 }
 
 #[test]
+fn a_worker_whose_syncs_hang_as_it_first_joins_is_named() {
+    let scenario = Scenario::begin(5, 2);
+    let (records, worker) = (scenario.records(1_000_000), Node::Worker(0));
+    let is_up = || scenario.nodes().workers[0].up;
+    scenario.inflict([Fault::Wipe(worker)]);
+    until("it is down", || !is_up());
+    scenario.inflict([Fault::SlowSync(worker, Duration::from_secs(1)), Fault::Restart(worker)]);
+    until("it is up", is_up);
+    scenario.inflict([Fault::SlowSync(worker, Duration::from_secs(3600))]);
+    scenario.ok("run sort --reducers 5 records/* -o out");
+    records.check(&scenario.path("out")).unwrap();
+    until("`nodes` names the disk", || {
+        matches!(scenario.nodes().workers[0].symptom, Some(Symptom::SlowSync { .. }))
+    });
+}
+
+#[test]
 fn a_reducer_whose_disk_is_slow_to_read_is_named() {
     let scenario = Scenario::begin(5, 2);
     let records = scenario.records(1_000_000);

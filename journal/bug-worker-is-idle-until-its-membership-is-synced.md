@@ -1,0 +1,16 @@
+# A new worker counted as up, but did nothing until its membership was synced
+
+**How it showed.** CI found it: `a_job_ends_without_a_disk_whose_syncs_hang_and_the_disk_is_named` failed once. The answer was right, but the report
+named no sick worker, and the worker with the bad disk had finished no map. It did not fail in 96 more runs.
+
+**Cause.** At its first session a worker marks its folder as the cluster's, and synced that mark and every folder above it before it read any order.
+The leader had already listed it as up, and its heartbeats went on. If one of those syncs hung, it was given tasks that it never began, and it never
+timed its syncs, so that nothing named its disk. The test makes syncs hang as soon as all workers are up, and on a busy disk that can be in the midst of these.
+
+**Fix.** The worker makes the mark and follows its orders at once, while another thread syncs. The store names no blob before the membership is
+synced, so nothing is confirmed that a power cut could take.
+
+**Test.** `a_worker_whose_syncs_hang_as_it_first_joins_is_named` slows the syncs first, and so meets that moment every time. Without the fix it fails,
+and its job's report has the same marks as the one from CI: a straggler on that worker, four mappers of five, and no sick worker. The test that failed is unchanged.
+
+**Cost.** None. A first blob that arrives before those syncs have ended repeats them.
