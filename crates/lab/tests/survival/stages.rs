@@ -72,13 +72,32 @@ fn await_a_finished_wave(scenario: &Scenario) -> JobReport {
     })
 }
 
-/// Kills a worker when a wave's sites are known, and the counts at them have yet to arrive.
-fn lose_a_mapper_between_the_exchanges(scenario: &Scenario) {
-    await_waves(scenario, "a wave is between its exchanges", |waves| {
-        waves.iter().any(|wave| wave.broadcast_s.is_some() && wave.shuffled_s.is_none())
-    });
-    scenario.inflict([Fault::Kill(Node::Worker(1))]);
-    until("its input is mapped again", || scenario.status(1).report.remapped_bytes > 0);
+/// Kills a worker when a wave's sites are known, and the counts at them have yet to arrive. Returns
+/// whether that moment was met, and the worker's input was mapped again.
+fn lose_a_mapper_between_the_exchanges(scenario: &Scenario) -> bool {
+    let comes_about = |what, holds: fn(&JobReport) -> bool| {
+        let mut has_held = false;
+        until(what, || {
+            let status = scenario.status(1);
+            has_held = holds(&status.report);
+            has_held || status.state.is_final()
+        });
+        has_held
+    };
+    let is_between = |report: &JobReport| {
+        report.waves.len() == WAVES
+            && report.waves.iter().any(|it| it.broadcast_s.is_some() && it.shuffled_s.is_none())
+    };
+    comes_about("a wave is between its exchanges", is_between) && {
+        scenario.inflict([Fault::Kill(Node::Worker(1))]);
+        comes_about("its input is mapped again", |report| report.remapped_bytes > 0)
+    }
+}
+
+/// With few sites, that moment lasts a tenth of a second, and a busy machine can miss it. A run that
+/// does so must be right too, but then another has to meet it.
+fn until_a_mapper_is_lost(run: impl Fn() -> bool) {
+    assert!((0..5).any(|_| run()), "no run lost a mapper between the exchanges");
 }
 
 /// Waits for job 1, fetches its output into `out`, and returns its report.
@@ -97,11 +116,14 @@ fn finish(scenario: &Scenario) -> JobReport {
 
 #[test]
 fn a_mapper_that_is_lost_between_the_exchanges_costs_only_time() {
-    let (scenario, cohort) = begin();
-    submit(&scenario, &cohort, "");
-    lose_a_mapper_between_the_exchanges(&scenario);
-    finish(&scenario);
-    cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+    until_a_mapper_is_lost(|| {
+        let (scenario, cohort) = begin();
+        submit(&scenario, &cohort, "");
+        let is_lost = lose_a_mapper_between_the_exchanges(&scenario);
+        finish(&scenario);
+        cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
+        is_lost
+    });
 }
 
 #[test]
@@ -174,7 +196,7 @@ fn a_header_that_lies_about_its_order_has_a_finished_wave_made_again() {
 }
 
 /// The output must be that of one round on one machine, and must depend on the options.
-fn options_hold_when_a_mapper_is_lost(options: &str) {
+fn options_hold_when_a_mapper_is_lost(options: &str) -> bool {
     let (scenario, cohort) = begin();
     let (sluice, reference) = (sluice_lab::program("sluice").unwrap(), cohort.reference.display());
     let rows = |folder| scenario.shell(&format!("zgrep -v '^##' {folder}/variants.vcf.gz"));
@@ -191,24 +213,25 @@ fn options_hold_when_a_mapper_is_lost(options: &str) {
     assert!(expected != run_here("", "default"), "{options} changes nothing");
 
     submit(&scenario, &cohort, options);
-    lose_a_mapper_between_the_exchanges(&scenario);
+    let is_lost = lose_a_mapper_between_the_exchanges(&scenario);
     finish(&scenario);
     assert!(rows("out") == expected, "the rows differ from one machine's");
+    is_lost
 }
 
 #[test]
 fn listed_sites_get_their_rows_when_a_mapper_is_lost() {
-    options_hold_when_a_mapper_is_lost("--sites sites.vcf");
+    until_a_mapper_is_lost(|| options_hold_when_a_mapper_is_lost("--sites sites.vcf"));
 }
 
 #[test]
 fn pooled_samples_are_counted_once_when_a_mapper_is_lost() {
-    options_hold_when_a_mapper_is_lost("--pooled");
+    until_a_mapper_is_lost(|| options_hold_when_a_mapper_is_lost("--pooled"));
 }
 
 #[test]
 fn a_fraction_is_of_all_of_a_samples_reads_when_a_mapper_is_lost() {
-    options_hold_when_a_mapper_is_lost("--min-alt-fraction 0.45");
+    until_a_mapper_is_lost(|| options_hold_when_a_mapper_is_lost("--min-alt-fraction 0.45"));
 }
 
 #[test]
