@@ -156,20 +156,27 @@ impl Authority {
             Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
             text => text.map_err(|error| at(path.display(), error))?,
         };
-        let parse = |line: &str| {
-            let (serial, uri) = line.split_once(' ')?;
-            let Identity { role, name } = Identity::from_uri(uri)?;
-            Some(Credential { serial: serial.parse().ok()?, role, name })
-        };
         let damaged = |line| io::Error::other(format!("{}: cannot read `{line}`", path.display()));
-        text.lines().map(|line| parse(line).ok_or_else(|| damaged(line))).collect()
+        let lines = without_fragment(&text).lines();
+        lines.map(|line| parse_record(line).ok_or_else(|| damaged(line))).collect()
     }
 
     fn record(&self, issued: &[(&Identity, Serial)]) -> io::Result<()> {
         let lines = issued.iter().map(|(holder, serial)| format!("{serial} {}\n", holder.uri()));
-        let mut file =
-            OpenOptions::new().create(true).append(true).open(self.dir.join(RECORD_FILE))?;
-        file.write_all(String::from_iter(lines).as_bytes())?;
+        let path = self.dir.join(RECORD_FILE);
+        let mut file = OpenOptions::new().create(true).read(true).append(true).open(path)?;
+        // Another command may be adding its lines. Nothing is cut where files cannot be locked.
+        let is_alone = file.lock().is_ok();
+        let text = io::read_to_string(&file)?;
+        let whole = if is_alone { without_fragment(&text) } else { &text };
+        let cut =
+            |file: &fs::File| if is_alone { file.set_len(whole.len() as u64) } else { Ok(()) };
+        if whole.len() < text.len() {
+            cut(&file)?;
+        }
+        let start = if whole.is_empty() || whole.ends_with('\n') { "" } else { "\n" };
+        let added = format!("{start}{}", String::from_iter(lines));
+        file.write_all(added.as_bytes()).inspect_err(|_| _ = cut(&file))?;
         file.sync_all()
     }
 
@@ -191,6 +198,19 @@ impl Authority {
         let certificate = params.signed_by(&key, &self.issuer)?;
         Ok([certificate.pem().as_str(), &self.certificate_pem, &key.serialize_pem()].concat())
     }
+}
+
+fn parse_record(line: &str) -> Option<Credential> {
+    let (serial, uri) = line.split_once(' ')?;
+    let Identity { role, name } = Identity::from_uri(uri)?;
+    Some(Credential { serial: serial.parse().ok()?, role, name })
+}
+
+/// The record without the beginning of a line, which a failed write may have left. No credential was
+/// made for that. Zeros are damage of another kind, and stay.
+fn without_fragment(text: &str) -> &str {
+    let (whole, last) = text.split_at(text.rfind('\n').map_or(0, |at| at + 1));
+    if parse_record(last).is_none() && !last.contains('\0') { whole } else { text }
 }
 
 /// What the credential in a file says of itself.

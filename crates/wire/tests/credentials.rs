@@ -204,3 +204,27 @@ async fn every_flight_of_a_handshake_is_under_1000_bytes() {
     assert_eq!(flights.len(), 3, "no tickets follow the handshake");
     assert!(flights.iter().all(|&(_, bytes)| bytes < 1000));
 }
+
+#[test]
+fn a_record_that_was_cut_short_does_not_hide_the_next_credential() {
+    let cluster = Cluster::new();
+    let (authority, record) =
+        (Authority::open(cluster.0.path()).unwrap(), cluster.0.path().join("issued.txt"));
+    let issue = |name: &str| {
+        let path = authority.issue(&Identity { role: Role::Client, name: name.into() }).unwrap();
+        describe_credential(&path).unwrap()
+    };
+    std::fs::remove_file(&record).unwrap();
+    let ada = issue("ada");
+    let line = std::fs::read_to_string(&record).unwrap();
+    let cuts = (0..line.len() - "ada\n".len()).map(|cut| format!("{line}{}", &line[..cut]));
+    // An editor may leave out the last newline.
+    for text in cuts.chain([line.trim_end().to_owned()]) {
+        std::fs::write(&record, &text).unwrap();
+        assert_eq!(authority.issued().unwrap(), std::slice::from_ref(&ada), "{text}");
+        let eve = issue("eve");
+        assert_eq!(authority.issued().unwrap(), [ada.clone(), eve], "{text}");
+    }
+    std::fs::write(&record, format!("{line}\0\0")).unwrap();
+    assert!(authority.issued().is_err(), "zeros may stand where whole lines were");
+}

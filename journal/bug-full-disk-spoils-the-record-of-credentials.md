@@ -1,0 +1,13 @@
+# After a full disk, a revocation could revoke nothing
+
+**How it showed.** An independent tester of the operator's tools found it. `credentials issue` met a full disk, and was repeated. `credentials revoke` then
+succeeded, but the holder was still served. In other runs it could no longer read `issued.txt`.
+
+**Cause.** The failed write left the beginning of a line, and the next line was added to that. A few digits made a valid line with a wrong serial number.
+
+**Fix.** A failed write is undone. If a crash leaves a fragment all the same, readers pass over it, and the next writer cuts it off under a lock.
+No credential exists for it, since the record is synced first. New lines always begin on a line of their own.
+
+**Test.** `a_record_that_was_cut_short_does_not_hide_the_next_credential`.
+
+**Cost.** None.
