@@ -60,6 +60,10 @@ impl Listings {
         self.tasks.insert(listing.number, tokio::spawn(listing.run(self.turns.of(user), uplink)));
     }
 
+    pub fn is_any_running(&self) -> bool {
+        self.tasks.values().any(|task| !task.is_finished())
+    }
+
     pub fn stop(&mut self, number: u64) {
         self.tasks.remove(&number).inspect(JoinHandle::abort);
     }

@@ -292,7 +292,7 @@ impl Node {
 
     fn time_syncs(&mut self, session: &Session) {
         let has_jobs = self.worker.update(|state| state.jobs().next().is_some());
-        if let Some(took) = self.sync_timer.tick(has_jobs) {
+        if let Some(took) = self.sync_timer.tick(has_jobs || self.listings.is_any_running()) {
             session.uplink().send(ToLeader::SlowSync(took));
         }
     }

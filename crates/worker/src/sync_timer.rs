@@ -1,5 +1,5 @@
 //! Times the disk's syncs while a job is open, so that the leader knows of a slow disk before it
-//! needs a part or a copy from it. Nothing else that a worker writes before then is synced.
+//! needs a part or a copy from it. It does so during a listing too, which may wait for a sync.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -29,13 +29,13 @@ impl SyncTimer {
     }
 
     /// Returns how long syncs take at least, if that is a tick or more.
-    pub fn tick(&mut self, has_jobs: bool) -> Option<Duration> {
+    pub fn tick(&mut self, has_work: bool) -> Option<Duration> {
         match &self.running {
             Some(sync) if sync.is_finished() => {
                 (self.running, self.last_ticks) = (None, self.ticks)
             }
             Some(_) => self.ticks += 1,
-            None if has_jobs || self.last_ticks > 0 => {
+            None if has_work || self.last_ticks > 0 => {
                 (self.running, self.ticks) = (self.begin(), 0)
             }
             None => {}

@@ -37,6 +37,19 @@ fn a_worker_whose_syncs_hang_as_it_first_joins_is_named() {
 }
 
 #[test]
+fn a_disk_whose_syncs_hold_up_an_adoption_is_named() {
+    let (scenario, worker) = (Scenario::begin(3, 2), Node::Worker(0));
+    let folder = scenario.lab.input_dir(worker).join("reads");
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join("sample"), "word").unwrap();
+    scenario.inflict([Fault::SlowSync(worker, Duration::from_secs(3600))]);
+    let _adoption = scenario.start("data adopt reads reads");
+    until("`nodes` names the disk", || {
+        matches!(scenario.nodes().workers[0].symptom, Some(Symptom::SlowSync { .. }))
+    });
+}
+
+#[test]
 fn a_reducer_whose_disk_is_slow_to_read_is_named() {
     let scenario = Scenario::begin(5, 2);
     let records = scenario.records(1_000_000);
