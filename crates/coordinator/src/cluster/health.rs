@@ -362,8 +362,11 @@ impl Cluster {
                 .filter(|(rate, judged)| *rate < slow_rate && now - *judged < VERDICT_LASTS)
                 .map(|(rate, _)| Symptom::SlowReads { rate: rate as u64 });
             let took = sync_time(health);
+            // A disk that was found slow has not recovered just because the others stall too.
+            let was_slow = matches!(health.symptom, Some(Symptom::SlowSync { .. }));
+            let limit = if was_slow { SLOW_SYNC } else { slow_sync };
             let slow_sync =
-                (took >= slow_sync).then_some(Symptom::SlowSync { seconds: took.as_secs() });
+                (took >= limit).then_some(Symptom::SlowSync { seconds: took.as_secs() });
             let symptom = slow_port.or(slow_reads).or(slow_sync);
             if symptom.as_ref().map(discriminant) != health.symptom.as_ref().map(discriminant) {
                 match symptom {

@@ -332,12 +332,21 @@ impl Cluster {
 
     /// What a job will make of its input: as the last of its kind did, or else as it says itself.
     pub fn selectivity_of(&self, spec: &JobSpec) -> Selectivity {
+        self.selectivity_by(spec, |_| true)
+    }
+
+    /// The same, by only those earlier jobs that are like it.
+    pub fn selectivity_by(
+        &self,
+        spec: &JobSpec,
+        is_like: impl Fn(&Profile) -> bool,
+    ) -> Selectivity {
         let sane = |ratio: f64| if (0.0..1e3).contains(&ratio) { ratio } else { 0.0 };
         let said = Selectivity {
             shuffle: sane(spec.selectivity.shuffle),
             output: sane(spec.selectivity.output),
         };
-        let mut profiles = self.meta.profiles.of(spec).iter().rev();
+        let mut profiles = self.meta.profiles.of(spec).iter().rev().filter(|it| is_like(it));
         let last = profiles.find(|it| it.input_bytes > MIN_MEASURED_INPUT_BYTES as f64);
         last.map_or(said, |profile| profile.selectivity)
     }

@@ -76,8 +76,11 @@ impl Jobs {
         // twice too.
         let input_bytes =
             cluster.meta().files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
-        let Selectivity { shuffle, output } = cluster.selectivity_of(spec);
-        let needed = (input_bytes * 2.0 * (shuffle + output)) as u64;
+        let need = |it: Selectivity| (input_bytes * 2.0 * (it.shuffle + it.output)) as u64;
+        // A refused job is never measured, so a job with other options must not be all that refuses it.
+        let options = report::options(spec);
+        let needed = need(cluster.selectivity_of(spec))
+            .min(need(cluster.selectivity_by(spec, |it| it.options == options)));
         let rooms =
             cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
         let all_have_come = cluster.is_settled() && cluster.coming() == 0;

@@ -86,7 +86,7 @@ fn bytes_of(view: &MapView, files: &[u32]) -> u64 {
 }
 
 /// The options themselves may list the job's files, so its series stands for them if it has one.
-fn options(spec: &JobSpec) -> ContentHash {
+pub(in crate::job) fn options(spec: &JobSpec) -> ContentHash {
     let options = spec.series.ok_or(&spec.program.options);
     crate::meta::hash_of(&(options, spec.stages, spec.copies))
 }

@@ -8,7 +8,7 @@ pub(super) mod trace;
 
 pub(super) use account::observe;
 pub(crate) use forecast::forecast;
-pub(super) use forecast::profile;
+pub(super) use forecast::{options, profile};
 
 use super::RunningJob;
 use super::context::Context;
