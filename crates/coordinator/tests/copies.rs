@@ -505,6 +505,22 @@ fn options_from_before_a_cold_start_are_deleted_only_if_a_user_removes_their_out
 }
 
 #[test]
+fn an_output_has_no_more_copies_than_the_options_without_which_it_cannot_be_fetched() {
+    const OPTIONS: BlobId = BlobId(9);
+    for copies in 0..=2 {
+        let mut rig = Rig::with(None, Some(OPTIONS));
+        rig.join(OTHER, PARTS.into());
+        (0..copies).for_each(|nth| rig.join(SessionId(2 + nth), vec![OPTIONS]));
+        rig.ask_as_operator(Request::Datasets);
+        let listed = rig.sent.iter().find_map(|(_, sent)| match sent {
+            FromLeader::Reply(_, Ok(Reply::Datasets(list))) => Some(list[0].copies),
+            _ => None,
+        });
+        assert_eq!(listed, Some(copies as _));
+    }
+}
+
+#[test]
 fn a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time() {
     let mut rig = Rig::new(None);
     rig.join(OTHER, Vec::new());

@@ -12,6 +12,7 @@ use std::time::Duration;
 const OPERATOR: SessionId = SessionId(0);
 /// A blob that the catalog has never known.
 const FORGOTTEN: BlobId = BlobId(5);
+const NOT_ON_DISK: ContentHash = ContentHash([1; 32]);
 
 /// Schedulers that have been restarted once. The worker `old` is the one to be drained.
 struct Site {
@@ -52,7 +53,8 @@ impl Site {
         self.join("w", "a", &[]);
     }
 
-    /// Commits what the leader proposes, and finds sound whatever it has workers look at.
+    /// Commits what the leader proposes, and finds sound whatever it has workers look at, unless that
+    /// should have the hash [`NOT_ON_DISK`].
     fn happen(&mut self, event: Event) -> Option<Reply> {
         let mut reply = None;
         self.leader.handle(self.now, event);
@@ -63,7 +65,11 @@ impl Site {
                     Event::Applied(change)
                 }
                 Command::Send(worker, FromLeader::LookAt((number, copies))) => {
-                    let states = vec![CopyState::Read; copies.len()];
+                    let state = |copy: &AdoptedCopy| match copy.hash {
+                        Some(NOT_ON_DISK) => CopyState::Unsound,
+                        _ => CopyState::Read,
+                    };
+                    let states = copies.iter().map(state).collect();
                     Event::Received(worker, ToLeader::Looked((number, states)))
                 }
                 Command::Send(_, FromLeader::Reply(_, answer)) => {
@@ -181,4 +187,38 @@ fn a_worker_whose_machine_is_not_known_needs_adopted_copies_on_two_others() {
     assert!(!site.is_drained());
     site.join("third", "b", &[]);
     assert!(site.is_drained());
+}
+
+#[test]
+fn a_worker_is_not_drained_while_its_copy_may_be_the_only_right_one() {
+    let rewritten = vec![("old".into(), PlainFile::default(), ContentHash::default())];
+    for (unproved, is_drained) in [
+        (Unproved { differing: vec!["old".into()], ..Unproved::default() }, false),
+        (Unproved { rewritten, ..Unproved::default() }, false),
+        (Unproved { differing: vec!["w".into()], ..Unproved::default() }, true),
+    ] {
+        let mut site = Site::new(vec![DataFile { unproved, ..adopted_on(&["w"]).remove(0) }]);
+        site.join("old", "b", &[]);
+        site.drain();
+        assert_eq!(site.is_drained(), is_drained);
+        site.ask(Request::Remove("reads".into()));
+        assert!(site.is_drained());
+    }
+}
+
+#[test]
+fn a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another() {
+    for other_hash in [None, Some(ContentHash::default())] {
+        let with = |hash| vec![DataFile { hash, ..adopted_on(&["old", "w"]).remove(0) }];
+        let mut site = Site::new(with(Some(NOT_ON_DISK)));
+        let (owner, token, absences) = Default::default();
+        let dataset = Dataset { name: "trial".into(), files: with(other_hash), copies: 2 }.into();
+        site.log.apply(&Change::Add { dataset, owner, token, absences });
+        site.elect();
+        site.join("old", "b", &[]);
+        site.drain();
+        assert!(!site.is_drained());
+        site.ask(Request::Remove("reads".into()));
+        assert!(site.is_drained());
+    }
 }

@@ -6,10 +6,12 @@
 //! or does not come. A drain relies only on a good answer, for which the copy has been read.
 
 use super::Cluster;
-use crate::meta::Entry;
+use crate::meta::{Entry, hash_of};
 use crate::network::NodeId;
 use crate::tuning::*;
-use sluice_protocol::{AdoptedCopy, CopyState, DataFile, FromLeader, PlainFile, Time};
+use sluice_protocol::{
+    AdoptedCopy, ContentHash, CopyState, DataFile, FromLeader, PlainFile, Time, Unproved,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,11 +29,30 @@ pub(super) struct AdoptedCopies {
 
 #[derive(Default)]
 struct Looks {
-    /// The latest answer for each copy, and the order that it was given to.
-    answers: BTreeMap<PlainFile, (CopyState, Order)>,
-    unanswered: Option<(Order, Vec<PlainFile>)>,
+    /// The latest answer to each question, and the order that it was given to.
+    answers: BTreeMap<Question, (CopyState, Order)>,
+    unanswered: Option<(Order, Vec<Question>)>,
     /// Answers to orders up to this one are out of date.
     doubted: u64,
+}
+
+/// Stands for a copy and for what it should hold. Two data sets may expect different things of one
+/// copy, and the answer for one says nothing of the other.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Question(ContentHash);
+
+impl Question {
+    fn new(listed: &PlainFile, bytes: u64, hash: Option<ContentHash>) -> Question {
+        Question(hash_of(&(listed, bytes, hash)))
+    }
+
+    fn about(file: &DataFile, copy: &(String, PlainFile)) -> Question {
+        Question::new(&copy.1, file.bytes, expected_hash(file, copy))
+    }
+}
+
+fn expected_hash(file: &DataFile, copy: &(String, PlainFile)) -> Option<ContentHash> {
+    file.hash.filter(|_| file.proved_copies().contains(copy))
 }
 
 #[derive(Clone, Copy)]
@@ -55,32 +76,39 @@ impl AdoptedCopies {
     pub fn answered(&mut self, worker: NodeId, number: u64, verdicts: &[CopyState]) {
         let looks = self.by_worker.entry(worker).or_default();
         let answered = looks.unanswered.take_if(|(order, _)| order.number == number);
-        let Some((order, files)) = answered else { return };
+        let Some((order, questions)) = answered else { return };
         // Those that are still in the catalog have been asked about since.
         looks.answers.retain(|_, (_, earlier)| order.sent - earlier.sent < 4 * LOOK_EVERY);
-        looks.answers.extend(files.into_iter().zip(verdicts.iter().map(|it| (*it, order))));
+        looks.answers.extend(questions.into_iter().zip(verdicts.iter().map(|it| (*it, order))));
         self.due = Time(0);
     }
 }
 
 impl Cluster {
     /// Whether a worker is up, and nothing speaks against its copy.
-    pub fn counts_copy(&self, worker: NodeId, file: &PlainFile) -> bool {
+    pub fn counts_copy(&self, worker: NodeId, file: &DataFile, copy: &(String, PlainFile)) -> bool {
         let is_well = |looks: &Looks| {
-            looks.answers.get(file).is_none_or(|(state, _)| *state != CopyState::Unsound)
+            let answer = looks.answers.get(&Question::about(file, copy));
+            answer.is_none_or(|(state, _)| *state != CopyState::Unsound)
                 && looks.unanswered.as_ref().is_none_or(|it| self.now - it.0.sent < DISK_TIMEOUT)
         };
         self.workers[worker].up && self.adopted.by_worker.get(&worker).is_none_or(is_well)
     }
 
     /// Whether the worker has also found it sound, since it joined and since the last drain began.
-    fn is_sure_of_copy(&self, worker: NodeId, file: &PlainFile, must_be_read: bool) -> bool {
+    fn is_sure_of_copy(
+        &self,
+        worker: NodeId,
+        file: &DataFile,
+        copy: &(String, PlainFile),
+        must_be_read: bool,
+    ) -> bool {
         let is_current = |it: &Looks| {
-            it.answers.get(file).is_some_and(|(state, order)| {
+            it.answers.get(&Question::about(file, copy)).is_some_and(|(state, order)| {
                 order.number > it.doubted && (*state == CopyState::Read || !must_be_read)
             })
         };
-        self.counts_copy(worker, file)
+        self.counts_copy(worker, file, copy)
             && self.adopted.by_worker.get(&worker).is_some_and(is_current)
     }
 
@@ -101,16 +129,16 @@ impl Cluster {
 
     /// Whether a worker is draining, and all of its data has other copies. Adopted files are never copied,
     /// so the last holder of one is needed until its data set is removed. A copy on the same machine
-    /// would be switched off with it.
+    /// would be switched off with it. A copy that differs from the others may be the only right one.
     fn is_spare(&self, worker: NodeId, is_for_wiping: bool) -> bool {
         let Cluster { workers, replicas, meta, .. } = self;
-        let machine_of = |(name, copy): &(String, PlainFile)| {
-            let other = workers.find(name).filter(|id| !workers[*id].draining);
-            let other = other.filter(|id| self.is_sure_of_copy(*id, copy, is_for_wiping));
+        let machine_of = |file: &DataFile, copy: &(String, PlainFile)| {
+            let other = workers.find(&copy.0).filter(|id| !workers[*id].draining);
+            let other = other.filter(|id| self.is_sure_of_copy(*id, file, copy, is_for_wiping));
             other.map(|id| workers[id].machine.as_str())
         };
         let stays = |file: &DataFile| {
-            let mut machines = file.proved_copies().iter().filter_map(machine_of);
+            let mut machines = file.proved_copies().iter().filter_map(|it| machine_of(file, it));
             let own = match workers[worker].machine.as_str() {
                 // Its machine is not known, so it may be that of any one of the others.
                 "" if is_for_wiping => machines.next(),
@@ -119,7 +147,11 @@ impl Cluster {
             machines.any(|machine| Some(machine) != own)
         };
         let goes_with_it = |file: &DataFile| {
-            file.adopted_copies().any(|(name, _)| *name == workers[worker].name) && !stays(file)
+            let (own, Unproved { differing, rewritten, .. }) =
+                (&workers[worker].name, &file.unproved);
+            differing.contains(own)
+                || rewritten.iter().any(|(name, ..)| name == own)
+                || file.adopted_copies().any(|(name, _)| name == own) && !stays(file)
         };
         workers[worker].draining
             && replicas.held_by(worker).all(|(blob, _)| replicas.is_safe(blob, workers))
@@ -148,15 +180,15 @@ impl Cluster {
         let mut orders = BTreeMap::<NodeId, (usize, Vec<AdoptedCopy>)>::new();
         let (mut pause, mut copies) = (LOOK_EVERY / 5, 0);
         for file in meta.datasets.values().flat_map(Entry::kept_files) {
-            let holders = file.adopted_copies().enumerate().filter_map(|(at, (name, listed))| {
-                Some((workers.find(name).filter(|id| workers[*id].up)?, at, listed))
+            let holders = file.adopted_copies().filter_map(|copy| {
+                Some((workers.find(&copy.0).filter(|id| workers[*id].up)?, copy))
             });
-            let is_leaving = holders.clone().any(|(id, ..)| workers[id].draining);
+            let is_leaving = holders.clone().any(|(id, _)| workers[id].draining);
             let has_drain = file.adopted_copies().any(|(name, _)| meta.draining.contains(name));
-            for (id, at, listed) in holders {
+            for (id, copy @ (_, listed)) in holders {
                 copies += 1;
                 let looks = adopted.by_worker.entry(id).or_default();
-                if let Some((state, order)) = looks.answers.get(listed) {
+                if let Some((state, order)) = looks.answers.get(&Question::about(file, copy)) {
                     let is_sound = *state != CopyState::Unsound;
                     // For a worker that is down, perhaps for good, one good reading is enough.
                     let is_awaited = is_leaving || has_drain && *state != CopyState::Read;
@@ -170,7 +202,7 @@ impl Cluster {
                 let (size, order) = orders.entry(id).or_default();
                 if looks.unanswered.is_none() && *size < MAX_LOOK_BYTES {
                     *size += listed.path.len() + 64;
-                    let hash = file.hash.filter(|_| at < file.proved_copies().len());
+                    let hash = expected_hash(file, copy);
                     let drain = (has_drain && !workers[id].draining)
                         .then_some((*term, adopted.before_drain));
                     order.push(AdoptedCopy {
@@ -188,8 +220,9 @@ impl Cluster {
         for (worker, (_, copies)) in orders.into_iter().filter(|(_, it)| !it.1.is_empty()) {
             self.adopted.orders += 1;
             let order = Order { number: self.adopted.orders, sent: self.now };
-            let files = copies.iter().map(|it| it.listed.clone()).collect();
-            self.adopted.by_worker.entry(worker).or_default().unanswered = Some((order, files));
+            let asked =
+                copies.iter().map(|it| Question::new(&it.listed, it.bytes, it.hash)).collect();
+            self.adopted.by_worker.entry(worker).or_default().unanswered = Some((order, asked));
             self.send(worker, FromLeader::LookAt((order.number, copies)));
         }
     }

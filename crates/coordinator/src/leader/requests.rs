@@ -507,22 +507,27 @@ impl Leader {
         };
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(_) => {
-                Some(machines(&mut file.adopted_copies().filter_map(|(name, copy)| {
-                    workers.find(name).filter(|id| self.cluster.counts_copy(*id, copy))
-                })))
-            }
+            Location::Adopted(_) => Some(machines(&mut file.adopted_copies().filter_map(|copy| {
+                workers.find(&copy.0).filter(|id| self.cluster.counts_copy(*id, file, copy))
+            }))),
             Location::Blocks(blocks) => {
                 blocks.iter().map(|b| machines(&mut replicas.holders(b.blob).iter().copied())).min()
             }
         };
+        // An output cannot be fetched without its options.
+        let options = match &entry.origin {
+            Origin::Job { program, .. } => program.attachment(Attachment::OPTIONS),
+            _ => None,
+        };
+        let options = options.and_then(|it| self.cluster.meta().datasets.get(&it.dataset));
+        let needed = dataset.files.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
         let unproved = || dataset.files.iter().map(|file| &file.unproved);
         DatasetSummary {
             name: dataset.name.clone(),
             owner: owner.clone(),
             files: dataset.files.len() as u64,
             bytes: dataset.files.iter().map(|file| file.bytes).sum(),
-            copies: dataset.files.iter().filter_map(fewest).min().unwrap_or(0),
+            copies: needed.filter_map(fewest).min().unwrap_or(0),
             wanted_copies: dataset.copies,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),

@@ -1,0 +1,12 @@
+# A worker was shown as drained with the only whole copy of a file
+
+**How it showed.** An independent tester of the operator's tools found it. A first night found a file cut short on one worker and whole on another.
+The short one had answered first, so the whole one was marked as differing. Its worker was drained within seconds, and its disk could be wiped.
+
+**Cause.** A drain looked only at the copies that are proved or have yet to be hashed. Which copy is called the differing one depends on the order of the answers alone.
+
+**Fix.** A worker stays draining while it has a copy that differs, or one that was rewritten and has yet to be judged.
+
+**Test.** `a_worker_is_not_drained_while_its_copy_may_be_the_only_right_one`.
+
+**Cost.** A worker whose copy really is the wrong one also stays draining, and adoptions wait for it while it is down, until the file is adopted again or dropped.
