@@ -31,11 +31,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A damaged copy that a check of the input met was never repaired](bug-dropped-copy-is-never-repaired.md)
 - [A damaged index crashed the client](bug-damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](bug-damaged-log-silently-forgets-last-commit.md)
+- [A data set without hashes vouched for a rotten copy in one that has them](bug-one-data-set-vouches-for-another.md)
 - [A data set's own `_SUCCESS` was emptied on S3](bug-s3-data-set-file-named-success.md)
 - [A delivered file had zeros in place of one worker's parts](bug-delivery-with-a-hole.md)
 - [A delivery could not be stopped](bug-delivery-cannot-be-stopped.md)
 - [A disk that died under a flush was waited for](bug-disk-dies-under-a-flush.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](bug-download-waits-for-a-dead-disk.md)
+- [A drain fails the running job whose file only that worker can read](bug-drain-fails-the-job-that-needs-its-root.md)
 - [A drain relied on an adopted copy that had rotted](bug-drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](bug-drain-relies-on-rotten-blobs.md)
 - [A drained worker that still runs stands in for its replacement](bug-drained-worker-stands-in-for-its-replacement.md)
@@ -57,6 +59,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A folder's name could forge a line of `data ls`](bug-forged-line-in-the-list-of-data-sets.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
+- [A hung disk was taken for sound again while the other disks stalled](bug-stall-of-sound-disks-clears-a-hung-one.md)
 - [A job counted a half-published output on S3 as its input](bug-half-published-output-as-input.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
@@ -130,6 +133,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A revocation went to another cluster](bug-revoke-goes-to-another-cluster.md)
 - [A revocation without an answer was undone by `renew`](bug-own-revocation-is-undone-by-renew.md)
 - [A revoked credential was served just after a restore](bug-revoked-credential-just-after-a-restore.md)
+- [A right that was withdrawn after a restore from version 4 returns with a later restore](bug-withdrawal-under-another-secret-is-lost.md)
 - [A rollback expired outputs that were to be kept](bug-rollback-expires-outputs.md)
 - [A running job lost its reference](bug-reference-replaced-under-a-job.md)
 - [A sandbox outlived its killed worker](bug-sandbox-outlives-a-killed-worker.md)
@@ -170,6 +174,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A worker that kept restarting was given its lost work again](bug-crash-looping-worker.md)
 - [A worker that was never idle was never scrubbed](bug-busy-worker-is-never-scrubbed.md)
 - [A worker was drained though its machine had the only copy of an adopted file](bug-drain-relies-on-the-same-machine.md)
+- [A worker was shown as drained with the only whole copy of a file](bug-drained-with-a-copy-that-differs.md)
 - [A worker whose folders were removed while it ran never recovered](bug-removed-folders-stop-a-worker.md)
 - [A worker whose root was not mounted answered that it had no files](bug-adoption-skips-an-unmounted-root.md)
 - [A worker's death used up a try](bug-dying-worker-uses-up-a-stream-tasks-tries.md)
@@ -179,6 +184,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A wrong guess was counted at each return of its worker](bug-wrong-guess-returns-with-its-worker.md)
 - [A wrong guess was taken for bad input](bug-wrong-guess-taken-for-bad-input.md)
 - [A wrong path was waited for, if the job had several files](bug-wrong-path-of-several-files-waits.md)
+- [After a full disk, a revocation could revoke nothing](bug-full-disk-spoils-the-record-of-credentials.md)
 - [After the .deb, the installer no longer upgraded its own program](bug-deb-after-installer-keeps-the-old-program.md)
 - [An adopted file that gives its length as 0 was counted as empty](bug-file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](bug-adopted-file-rots-unnoticed.md)
@@ -187,6 +193,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An adoption left out a worker that was only draining](bug-adoption-skips-a-draining-worker.md)
 - [An adoption missed a linked disk that was mounted during its walk](bug-linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)
+- [An adoption waited for a disk that nothing named](bug-adoption-waits-for-an-unnamed-disk.md)
 - [An empty cluster overwrote the real logs](bug-empty-cluster-overwrites-real-log.md)
 - [An index of a file's first, unplaced reads hid all the others](bug-index-of-leading-unplaced-reads.md)
 - [An index of other reads was believed](bug-index-of-other-reads.md)
@@ -194,6 +201,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An old disk overruled a restored cluster](bug-old-disk-overrules-restored-cluster.md)
 - [An older copy under a vanished mount was adopted in its place](bug-older-copy-under-a-mount.md)
 - [An output folder lost its private mode and its group](bug-replaced-output-folder-loses-its-mode.md)
+- [An output's copies were counted without its options](bug-copies-of-an-output-leave-out-its-options.md)
 - [An overwrite that was undone deleted another command's output](bug-undone-overwrite-deletes-a-later-output.md)
 - [An upload asked a dead disk for a block's second copy, for ever](bug-upload-waits-for-a-dead-disk.md)
 - [An upload that version 4 had edited is refused when it is repeated](bug-old-upload-is-not-repeated.md)
@@ -244,6 +252,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One file put every worker out of the cluster](bug-one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](bug-one-flipped-bit-in-the-reference-cache.md)
 - [One job had every worker quarantined](bug-one-job-quarantines-every-worker.md)
+- [One job that expanded its input had all large jobs of its kind refused](bug-one-odd-job-has-others-refused.md)
 - [One outdated copy failed every job](bug-old-copy-on-one-worker.md)
 - [One read error deleted the last copy](bug-read-error-deletes-last-copy.md)
 - [One request took gigabytes](bug-one-request-takes-gigabytes.md)
@@ -278,6 +287,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Some wrong keys for S3 were waited for](bug-wrong-s3-key-waits.md)
 - [Tasks made the hidden folder again after Ctrl-C had removed it](bug-interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](bug-ten-analysts-use-up-the-leader.md)
+- [Tests missed the moment between a wave's exchanges](bug-tests-miss-the-moment-between-the-exchanges.md)
 - [The audit log called a read refused](bug-audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](bug-audit-report-lacks-the-last-refusal.md)
 - [The chunks of an upload to S3 differed in length](bug-s3-chunks-differ-in-length.md)
@@ -313,6 +323,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Without `_SUCCESS`, an edited object passed for Sluice's own](bug-s3-edited-leftover-is-overwritten.md)
 - [Without a cluster, `--overwrite` replaced an adopted output](bug-local-overwrite-replaces-an-adopted-output.md)
 - [Workers could not rejoin after mapping a file of many samples](bug-many-samples-many-splits-lock-workers-out.md)
+- [Workers lose the cluster once all schedulers have moved](bug-workers-lose-schedulers-that-have-all-moved.md)
 - [Workers that were long gone idled a new leader's slots](bug-gone-workers-idle-a-new-leaders-slots.md)
 - [`--overwrite` asked about input before the delivery, and not after it](bug-overwrite-asks-about-input-too-early.md)
 - [`--overwrite` deleted adopted files](bug-overwrite-deletes-adopted-input.md)

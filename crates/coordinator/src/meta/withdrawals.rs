@@ -271,6 +271,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the share is back")]
+    fn a_withdrawal_under_another_secret_is_made_again_after_a_restore() {
+        let old_backup = sharing(&["ada"]);
+        let mut new_backup = old_backup.clone();
+        new_backup.apply(&Change::Secret(7));
+        let mut lost = restored(&old_backup);
+        lost.apply(&Change::Unshare(with_bob("ada")));
+        let mut meta = restored(&new_backup);
+        meta.apply(&Change::WithdrawAgain(lost.withdrawals.missing_from(&[])));
+        assert!(!is_shared(&meta, "ada"), "the share is back");
+    }
+
+    #[test]
     fn no_right_returns_however_many_have_been_withdrawn_since() {
         let mut lost = sharing(&["ada", "eve"]);
         lost.apply(&Change::Secret(7));
