@@ -21,9 +21,16 @@ One of each is expected to fail.
 **Attack.** Another independent tester ran three random histories with 78 restores, and no restore deleted a blob. But a file got new ids while the workers to which its blobs had
 moved were down, and those blobs were deleted when they joined, so that a newer backup lost it. The last release did the same.
 
-That is still open, and `the_old_blobs_of_a_file_that_is_added_again_under_new_ids_are_only_set_aside` is expected to fail. A fix was tried, in which a file was not noted as removed
-while its data set had an equal one. It cured this case. But a file that was dropped and added again beside a job then kept its old blobs on the workers, which the simulator
-and a tester both found, so it was undone. A narrower rule, only for blobs from before the cold start that the same edit has replaced, was not tried.
+In a first fix, a file was not noted as removed while its data set had an equal one. That cured this case. But a file that was dropped and added again
+beside a job then kept its old blobs on the workers, which the simulator and a tester both found, so it was undone.
+
+**Second fix.** A file is not noted as removed if the very edit that took it out brought an upload of the same name, length and hash. If the edit had to wait for a job,
+its files are found by undoing the later edits, so the outcome is the same as without the job. The leader gives such an upload new ids only if an old blob dates
+from before the cold start, so the rule does not have to test that. Logs of version 4, in which every upload had new ids, replay as before.
+
+The tests are `the_old_blobs_of_a_file_that_is_added_again_under_new_ids_are_only_set_aside` in `copies`, and those in `meta/edits.rs`. With real processes, the newer
+backup now has the file. No blob is left behind by a drop and an upload beside a job, or by `--replace` there and back. Nobody else has attacked this fix.
 
 **Cost.** After a restore, removed blobs on a worker that missed their removal stay set aside until a purge. A file that has wholly lost a block from before
-the latest cold start is not mended for earlier backups, or for a job that already waits for it. Its other blocks are deleted. No format has changed.
+the latest cold start is not mended for earlier backups, or for a job that already waits for it. Its old blocks stay set aside until a purge, even if
+the file is removed later. No format has changed.

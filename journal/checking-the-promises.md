@@ -350,7 +350,7 @@ The pages say which were mended, and which were kept as a fix's cost.
 ## After their fixes, on be7c5991
 
 An independent check made each run once more, with the same limits. **All nine held,** and the recounted peak was never above the three slots.
-The programs have not changed since.
+Small fixes came later, which these runs do not cover.
 
 | Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
 |---|---|---|---|---|---|---|---|---|

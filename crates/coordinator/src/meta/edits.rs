@@ -4,7 +4,9 @@
 //! submission. A job reads its data sets as they were when it was accepted, under every leader. The
 //! catalog holds only the newest list of files, and with it what is needed to undo each edit that
 //! came after an unfinished job. When that job ends, the files that the edits took out are let go.
-//! An upload that is added again takes the place of its earlier self, and has the same blobs.
+//! An upload that is added again takes the place of its earlier self, and has the same blobs. It gets
+//! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
+//! and a backup may know where they are, so they are then only set aside.
 
 use super::limits::MAX_REMEMBERED_EDITS;
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
@@ -52,6 +54,20 @@ struct Undo {
     absences: Absences,
 }
 
+impl Undo {
+    /// Turns the list of files after its edit into the one before. Returns those that the edit added.
+    fn revert<'a>(&'a self, files: &mut Vec<&'a DataFile>) -> Vec<&'a DataFile> {
+        let added = files.split_off(files.len() - self.added);
+        let mut kept = std::mem::take(files).into_iter();
+        for (place, file) in &self.removed {
+            let before = kept.by_ref().take(place - files.len());
+            files.extend(before.chain([file]));
+        }
+        files.extend(kept);
+        added
+    }
+}
+
 impl Entry {
     /// The files that only unfinished jobs still have.
     pub fn retired_files(&self) -> impl Iterator<Item = &DataFile> {
@@ -77,16 +93,24 @@ impl Entry {
     pub fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
         let mut files = Vec::from_iter(&self.dataset.files);
         let is_later = |undo: &&Undo| job.is_some_and(|job| job <= undo.last_job);
-        for Undo { removed, added, .. } in self.history.undo.iter().rev().take_while(is_later) {
-            files.truncate(files.len() - added);
-            let mut kept = std::mem::take(&mut files).into_iter();
-            for (place, file) in removed {
-                let before = kept.by_ref().take(place - files.len());
-                files.extend(before.chain([file]));
-            }
-            files.extend(kept);
+        for undo in self.history.undo.iter().rev().take_while(is_later) {
+            undo.revert(&mut files);
         }
         files
+    }
+
+    /// For each edit that can be undone, the names of the files that it only uploaded again.
+    fn uploaded_again(&self) -> VecDeque<BTreeSet<String>> {
+        let (mut files, mut all) = (Vec::from_iter(&self.dataset.files), VecDeque::new());
+        for undo in self.history.undo.iter().rev() {
+            let added = undo.revert(&mut files).into_iter();
+            let uploads = added.filter(|it| matches!(it.location, Location::Blocks(_)));
+            let uploads = BTreeSet::from_iter(uploads.map(|it| (&it.name, it.bytes, it.hash)));
+            let removed = undo.removed.iter().map(|(_, file)| file);
+            let again = removed.filter(|it| uploads.contains(&(&it.name, it.bytes, it.hash)));
+            all.push_front(again.map(|it| it.name.clone()).collect());
+        }
+        all
     }
 
     /// The workers whose files those may lack.
@@ -269,13 +293,83 @@ impl MetaState {
         }
         let reader = self.first_reader(name);
         let Some(entry) = self.datasets.get_mut(name) else { return };
-        let undo = &mut entry.history.undo;
-        let unneeded = undo.partition_point(|it| reader.is_none_or(|job| job > it.last_job));
-        let files = undo.drain(..unneeded).flat_map(|it| it.removed).map(|(_, file)| file);
-        let mut files = Vec::from_iter(files);
+        let is_unneeded = |it: &Undo| reader.is_none_or(|job| job > it.last_job);
+        let unneeded = entry.history.undo.partition_point(is_unneeded);
+        // Version 4, whose logs have no secret, gave every upload new blobs. So does an on-demand file.
+        let spares = unneeded > 0 && self.withdrawals.has_secret() && !Attachment::is_dataset(name);
+        let mut spared = if spares { entry.uploaded_again() } else { VecDeque::new() };
+        let mut files = Vec::new();
+        for undo in entry.history.undo.drain(..unneeded) {
+            let spared = spared.pop_front().unwrap_or_default();
+            let removed = undo.removed.into_iter().map(|(_, file)| file);
+            files.extend(removed.filter(|file| !spared.contains(&file.name)));
+        }
         let first_blob = |file: &DataFile| blocks([file]).next().map(|(_, block)| block.blob);
         let kept = BTreeSet::from_iter(entry.kept_files().map(first_blob));
         files.retain(|file| !kept.contains(&first_blob(file)));
         self.note_removed(&files);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meta::{Change, Ending};
+
+    /// A file of one block, as its content and its blob.
+    type Upload = (&'static str, u64);
+
+    fn file(name: &str, (content, blob): Upload) -> DataFile {
+        let hash = ContentHash::of(content.as_bytes());
+        let block = Block { blob: BlobId(blob), hash, range: 0..9, holders: Vec::new() };
+        DataFile::new(name.into(), 9, Some(hash), Location::Blocks(vec![block]))
+    }
+
+    /// The file `a` is `("old", 1)`, and each edit replaces or drops it. Returns the blobs that are then
+    /// noted as removed, which must not depend on which edits had to wait for a job.
+    fn removed_by(edits: &[Option<Upload>], start: &MetaState) -> Vec<u64> {
+        let dataset = |files| Dataset { name: "reads".into(), files, copies: 2 };
+        let input = vec![Input::Dataset("reads".into())];
+        let spec = Arc::new(JobSpec::new("reader", Program::new("sort", ""), input));
+        let with_a_job_before = |first_beside: usize| {
+            let (mut meta, (owner, token, absences)) = (start.clone(), Default::default());
+            let files = vec![file("a", ("old", 1)), file("b", ("other", 9))];
+            meta.apply(&Change::Add { dataset: dataset(files).into(), owner, token, absences });
+            for (number, upload) in edits.iter().enumerate() {
+                if number == first_beside {
+                    meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+                }
+                let added = dataset(Vec::from_iter(upload.map(|it| file("a", it))));
+                let remove = Vec::from_iter(upload.is_none().then(|| "a".into()));
+                let (edit, token) = (Edit { remove, replace: true }, number.to_string());
+                let (owner, request, absences) = Default::default();
+                let edit = DatasetEdit { added, owner, edit, token, request, absences };
+                meta.apply(&Change::Edit(edit.into()));
+            }
+            meta.end(JobId(1), &Ending::Cancelled, &JobReport::default(), 0, &None);
+            Vec::from_iter((1..10).filter(|blob| meta.was_removed(BlobId(*blob))))
+        };
+        let removed = with_a_job_before(edits.len());
+        (0..edits.len()).for_each(|it| assert_eq!(with_a_job_before(it), removed, "edit {it}"));
+        removed
+    }
+
+    #[test]
+    fn only_a_file_that_the_same_edit_uploads_again_is_not_noted_as_removed() {
+        let mut meta = MetaState::default();
+        meta.apply(&Change::Secret(7));
+        let [same, renewed, new] = [("old", 1), ("old", 2), ("new", 3)].map(Some);
+        assert!(removed_by(&[renewed], &meta).is_empty());
+        assert!(removed_by(&[same, renewed], &meta).is_empty());
+        assert_eq!(removed_by(&[renewed, None], &meta), [2]);
+        assert_eq!(removed_by(&[renewed, new], &meta), [2]);
+        assert_eq!(removed_by(&[same, None], &meta), [1]);
+        assert_eq!(removed_by(&[None, renewed], &meta), [1]);
+        assert_eq!(removed_by(&[new, renewed], &meta), [1, 3]);
+    }
+
+    #[test]
+    fn a_log_of_version_4_still_removes_the_blobs_that_an_equal_upload_replaced() {
+        assert_eq!(removed_by(&[Some(("old", 2))], &MetaState::default()), [1]);
     }
 }
