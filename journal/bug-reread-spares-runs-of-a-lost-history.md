@@ -15,5 +15,4 @@ skip up to 10^12 numbers, so a lost history falls that close less than once in a
 
 **Cost.** The pileups of a checked file are made anew if one cold start lies between the check and their job, and another between that and the job that asks.
 
-**What is left.** A restore or a rollback forgets a check that was made since. Retiring everything at each cold start would cure that, but would have
-every restart of the schedulers cost a whole night's reading. `a_reread_outlasts_a_restore_from_before_it` is expected to fail.
+That a lost history may also take the check itself with it is [another bug](bug-restore-forgets-a-reread.md).

@@ -124,6 +124,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A report of a refused write passed for a quotation](bug-stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](bug-heavy-request-ends-its-session.md)
 - [A restore deleted the options of a newer output](bug-restore-deletes-options-of-newer-output.md)
+- [A restore forgot a check with `--reuse none`](bug-restore-forgets-a-reread.md)
 - [A restore gave back adopted files that an operator had taken away](bug-removed-adoption-returns-with-a-restore.md)
 - [A restore let a revoked credential back in](bug-restore-readmits-revoked-credential.md)
 - [A restore retired a worker again](bug-restore-retires-a-worker-again.md)

@@ -427,7 +427,8 @@ impl MetaState {
                 Some(Change::ColdStart { term, job_gap: 0, id_offset: 0, mark: 0 })
             }
             (None, None) => Some(Change::Found(rng.random())),
-            (Some(_), _) => is_cold.then(|| Change::ColdStart {
+            (Some(_), _) if !is_cold => self.missing_reread(),
+            (Some(_), _) => Some(Change::ColdStart {
                 term,
                 // Job numbers stay below 2^53, where JSON is exact, for thousands of cold starts.
                 job_gap: 10_000 * rng.random_range(1..100_000_000),

@@ -4,8 +4,10 @@
 //! files by its end is retired: kept runs, even on workers that were down, and the files' places in
 //! every base. A user retires only what she could have kept: an operator's reread counts for all, an
 //! owner's for all who read her files, and any other for her own jobs.
+//!
+//! A restore forgets the rereads since its backup, so it counts as an operator's reread of every file.
 
-use super::MetaState;
+use super::{Change, MetaState};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{FileKey, JobId, Reread};
 use std::collections::BTreeMap;
@@ -54,6 +56,15 @@ impl Rereads {
 }
 
 impl MetaState {
+    /// The change that retires all that was made before a restore, unless that is done. It follows the
+    /// cold start, so its number is no job's, and is far from those of the history that was lost.
+    pub(super) fn missing_reread(&self) -> Option<Change> {
+        let job = JobId(self.last_job);
+        let is_missing =
+            self.is_just_restored() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
+        is_missing.then(|| Change::Reread(FilesReread { job, analyst: None, files: None }.into()))
+    }
+
     pub(super) fn note_reread(&mut self, FilesReread { job, analyst, files }: &FilesReread) {
         let reread = Reread { newest: JobId(self.last_job), by: *job };
         let user =
@@ -93,15 +104,32 @@ mod tests {
         assert!(!allows(&meta, "bob", 2, 4) && allows(&meta, "eve", 2, 4));
     }
 
+    /// Job 6 reads a file afresh. The schedulers then go back to job 4, from a backup or on their disks.
+    fn lose_a_reread(is_restored: bool) {
+        let key = FileKey::in_catalog("ada", ContentHash::default());
+        let earlier = MetaState { cluster: Some(1), last_job: 4, ..MetaState::default() };
+        let mut meta = MetaState { last_job: 6, ..earlier.clone() };
+        meta.note_reread(&FilesReread::new(JobId(6), None, vec![key]));
+        meta = if is_restored { MetaState::default() } else { earlier.clone() };
+        while let Some(step) = meta.next_step_to_serve(1, 1, Some(&earlier), &mut rand::rng()) {
+            meta.apply(&step);
+        }
+        let (reread, next) = (meta.rereads.latest("ada", None, &[key]), JobId(meta.last_job + 1));
+        assert!(!reread.allows(JobId(4)), "the reread is forgotten");
+        // The lost history may have made a cold start of its own.
+        assert!([5, 1 << 50].iter().all(|job| !reread.allows_run(JobId(*job), next)));
+        assert!(reread.allows_run(next, JobId(next.0 + 1)));
+    }
+
+    #[test]
+    fn a_reread_outlasts_a_restore_from_before_it() {
+        lose_a_reread(true);
+    }
+
+    /// This is expected to fail: see the README's known issues.
     #[test]
     #[should_panic = "the reread is forgotten"]
-    fn a_reread_outlasts_a_restore_from_before_it() {
-        let key = FileKey::in_catalog("ada", ContentHash::default());
-        let backup = MetaState { last_job: 4, ..MetaState::default() };
-        let mut meta = MetaState { last_job: 5, ..backup.clone() };
-        meta.note_reread(&FilesReread::new(JobId(5), None, vec![key]));
-        meta.restore(&backup);
-        let reread = meta.rereads.latest("ada", None, &[key]);
-        assert!(!reread.allows(JobId(4)), "the reread is forgotten");
+    fn a_reread_outlasts_a_rollback_to_before_it() {
+        lose_a_reread(false);
     }
 }

@@ -23,7 +23,7 @@ fn reads_back(sandbox: &Sandbox, dataset: &str, expected: &[u8]) {
 }
 
 /// Destroys every scheduler's disk, and starts them again from a backup. The workers keep running.
-fn wipe_and_restore(sandbox: &Sandbox, backup: &str) {
+pub fn wipe_and_restore(sandbox: &Sandbox, backup: &str) {
     sandbox.signal("scheduler", Signal::KILL);
     for id in 1..=3 {
         fs::remove_dir_all(sandbox.path(&format!("cluster/scheduler-{id}"))).unwrap();

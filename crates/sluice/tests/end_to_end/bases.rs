@@ -1,6 +1,7 @@
 //! Jobs that build on an earlier output. Whatever they take from it, their output is what one machine
 //! makes from scratch.
 
+use crate::backup::wipe_and_restore;
 use crate::integrity::{cluster_with_own_disks, tamper};
 use crate::kept::write_reads;
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
@@ -175,5 +176,22 @@ fn reading_a_file_afresh_retires_every_older_base_and_the_pileups_of_a_worker_th
     sandbox.restart();
     let after = night("");
     assert_eq!((after.base, after.reused_bytes, night(other).base), (None, 0, None));
+    assert!(night("").base.is_some());
+}
+
+#[test]
+fn a_restore_retires_every_base_and_pileup_since_it_may_have_forgotten_a_check() {
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
+    write_reads(&sandbox, "cohort/s.sam", "", &[(7, "C", "")]);
+    let night = |options| count_as(&sandbox, options, "cohort", "cohort");
+    assert_eq!(["", ""].map(|it| night(it).base.is_some()), [false, true]);
+    sandbox.ok("admin backup before");
+    wipe_and_restore(&sandbox, "before");
+    until("all have joined", || sandbox.workers_up() == 3);
+
+    sandbox.ok("data get job-2 -o old");
+    assert!(sandbox.vcf("old") == sandbox.vcf("here"), "a retired base is not fetched as it was");
+    let after = night("");
+    assert_eq!((after.base, after.reused_bytes), (None, 0));
     assert!(night("").base.is_some());
 }
