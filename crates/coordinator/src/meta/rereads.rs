@@ -5,7 +5,8 @@
 //! every base. A user retires only what she could have kept: an operator's reread counts for all, an
 //! owner's for all who read her files, and any other for her own jobs.
 //!
-//! A restore forgets the rereads since its backup, so it counts as an operator's reread of every file.
+//! A restore or a rollback forgets the latest rereads, and a rollback cannot be told from a restart. So
+//! every cold start counts as an operator's reread of every file.
 
 use super::{Change, MetaState};
 use serde::{Deserialize, Serialize};
@@ -56,12 +57,12 @@ impl Rereads {
 }
 
 impl MetaState {
-    /// The change that retires all that was made before a restore, unless that is done. It follows the
-    /// cold start, so its number is no job's, and is far from those of the history that was lost.
+    /// The change that retires all that was made before the latest cold start, unless that is done.
+    /// It follows that, so its number is far from those of a history that was lost.
     pub(super) fn missing_reread(&self) -> Option<Change> {
         let job = JobId(self.last_job);
         let is_missing =
-            self.is_just_restored() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
+            self.are_rights_in_doubt() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
         is_missing.then(|| Change::Reread(FilesReread { job, analyst: None, files: None }.into()))
     }
 
@@ -126,9 +127,7 @@ mod tests {
         lose_a_reread(true);
     }
 
-    /// This is expected to fail: see the README's known issues.
     #[test]
-    #[should_panic = "the reread is forgotten"]
     fn a_reread_outlasts_a_rollback_to_before_it() {
         lose_a_reread(false);
     }
