@@ -13,4 +13,9 @@ synced, so nothing is confirmed that a power cut could take.
 **Test.** `a_worker_whose_syncs_hang_as_it_first_joins_is_named` slows the syncs first, and so meets that moment every time. Without the fix it fails,
 and its job's report has the same marks as the one from CI: a straggler on that worker, four mappers of five, and no sick worker. The test that failed is unchanged.
 
-**Cost.** None. A first blob that arrives before those syncs have ended repeats them.
+**Attack.** An independent tester traced the order of syncs under slow and failing syncs, cut the power 20 times, replayed both tests over 600 times, and found no regression.
+It found older faults: [a stall that clears a verdict](bug-stall-of-sound-disks-clears-a-hung-one.md), [an adoption that names no disk](bug-adoption-waits-for-an-unnamed-disk.md), and
+a worker that never synced its membership if it was killed during its first join. A store without blobs now syncs it in each process, which
+`the_membership_is_made_durable_before_the_first_blob_even_after_a_restart` shows. A file system that is frozen before the first join still goes unnamed, and jobs go round that worker.
+
+**Cost.** A first blob that arrives before those syncs have ended repeats them. With syncs of 3 s on all new workers, one first upload took 52 s instead of 39 s.

@@ -21,7 +21,7 @@ pub struct Store(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     folder: Folder,
     cluster: OnceLock<u128>,
-    /// Whether the mark of that cluster has yet to be synced.
+    /// Whether the mark of that cluster may have yet to be synced.
     is_membership_unsynced: AtomicBool,
     /// The durable blobs. Never held while the disk is touched.
     pub index: Mutex<BTreeSet<BlobId>>,
@@ -60,12 +60,14 @@ impl Store {
             sync_folder(&folder.blobs)?;
         }
         let cluster = folder.cluster()?.map_or_else(OnceLock::new, OnceLock::from);
+        // The last process may have died before it had synced the mark, but then it named no blob.
+        let is_membership_unsynced = AtomicBool::new(index.is_empty());
         let store = Store(Arc::new(Shared {
             damaged: Mutex::default(),
             on_change: OnceLock::new(),
             folder,
             cluster,
-            is_membership_unsynced: AtomicBool::new(false),
+            is_membership_unsynced,
             index: Mutex::new(index),
             publishing: Mutex::default(),
             make_room: OnceLock::new(),

@@ -281,6 +281,22 @@ fn a_folder_has_one_process_and_one_cluster() {
     assert!(disk.store.join(42).is_ok() && disk.store.join(43).is_err());
 }
 
+#[test]
+fn the_membership_is_made_durable_before_the_first_blob_even_after_a_restart() {
+    for is_restarted in [false, true] {
+        let disk = Disk::new();
+        disk.store.join(42).unwrap();
+        let disk = if is_restarted { disk.restart() } else { disk };
+        // The mark is written again when it is synced, so its return shows that sync.
+        let mut paths = fs::read_dir(disk.folder.path()).unwrap().map(|it| it.unwrap().path());
+        let mark =
+            paths.find(|it| it.to_string_lossy().ends_with(&format!("{:032x}", 42))).unwrap();
+        fs::remove_file(&mark).unwrap();
+        disk.put(ID, b"word");
+        assert!(mark.exists());
+    }
+}
+
 /// Stores a blob of four chunks, damages it, and has that found.
 fn damaged_by(change: impl FnOnce(&mut Vec<u8>)) -> Disk {
     let disk = Disk::new();

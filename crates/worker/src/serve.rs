@@ -250,10 +250,10 @@ impl Node {
         if store.cluster() != Some(cluster) {
             let joined = spawn_blocking(move || store.join(cluster)).await?;
             joined.map_err(|error| io::Error::new(ErrorKind::PermissionDenied, error))?;
-            // If this fails or is slow, the first blob does it again.
-            let store = self.worker.store.clone();
-            spawn_blocking(move || store.sync_membership());
         }
+        // If this fails or is slow, the first blob does it again.
+        let store = self.worker.store.clone();
+        spawn_blocking(move || store.sync_membership());
         Ok(session)
     }
 
