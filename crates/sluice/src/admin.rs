@@ -157,6 +157,7 @@ pub enum ClusterCommand {
 pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Result<Outcome> {
     match command {
         ClusterCommand::Up { dir, shape } => {
+            let _lock = LocalCluster::lock(&dir)?;
             let (program, is_new) = (std::env::current_exe()?, !LocalCluster::is_in(&dir));
             let mut cluster = match is_new {
                 true => LocalCluster::create(&dir, &program, &shape)?,

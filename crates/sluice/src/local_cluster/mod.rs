@@ -66,6 +66,18 @@ impl Node {
 }
 
 impl LocalCluster {
+    /// Makes `dir` if it is missing, and keeps others from starting a cluster there while the file is open.
+    /// A start that fails deletes what it takes for its own.
+    pub fn lock(dir: &Path) -> Result<File> {
+        let shown = dir.display();
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {shown}"))?;
+        let folder = File::open(dir).with_context(|| format!("cannot open {shown}"))?;
+        // Some file systems cannot lock a folder.
+        let is_taken = matches!(folder.try_lock(), Err(WouldBlock));
+        ensure!(!is_taken, "another `cluster up` is at work in {shown}");
+        Ok(folder)
+    }
+
     /// Lays out a cluster of `program` in a new or empty folder, and starts nothing.
     pub fn create(dir: &Path, program: &Path, shape: &Shape) -> Result<LocalCluster> {
         let shown = dir.display();

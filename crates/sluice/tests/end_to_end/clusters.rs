@@ -30,6 +30,16 @@ fn a_folder_with_other_things_in_it_is_never_taken_or_deleted() {
 }
 
 #[test]
+fn up_leaves_a_folder_alone_in_which_another_up_is_at_work() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("mkdir cluster");
+    let other = std::fs::File::open(sandbox.path("cluster")).unwrap();
+    other.lock().unwrap();
+    sandbox.fails("cluster up --dir cluster --threads 1", "another `cluster up`");
+    assert!(sandbox.names("cluster").is_empty());
+}
+
+#[test]
 fn up_starts_the_cluster_that_its_folder_holds() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("text", "word");
