@@ -60,6 +60,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A follower with a stalled disk served a revoked credential over HTTP](bug-stalled-follower-serves-a-revoked-credential.md)
 - [A full audit log of different entries slowed every scheduler](bug-full-audit-log-slows-every-scheduler.md)
 - [A hung disk was taken for sound again while the other disks stalled](bug-stall-of-sound-disks-clears-a-hung-one.md)
+- [A job committed while its large options were on one machine](bug-commit-with-one-copy-of-the-options.md)
 - [A job counted a half-published output on S3 as its input](bug-half-published-output-as-input.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
@@ -243,6 +244,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Mates that did not overlap lost bases](bug-mates-that-do-not-overlap-lose-bases.md)
 - [Mates without names were confused between two files of one name](bug-nameless-mates-of-namesakes.md)
 - [Nodes and `cluster down` still destroyed some files of their users](bug-nodes-take-over-files-of-their-names.md)
+- [Of two `cluster up` for one folder, the slower deleted the other's cluster](bug-second-cluster-up-deletes-the-first.md)
 - [On one machine an object on S3 lost its path](bug-s3-input-loses-its-path.md)
 - [On two Debian nodes, a job under Slurm never ended](bug-slurm-on-two-debian-nodes.md)
 - [One analyst's shares broke everybody's list](bug-one-analysts-shares-break-the-list.md)

@@ -995,6 +995,29 @@ fn a_job_whose_attachment_is_out_of_reach_says_what_it_waits_for() {
     assert!(world.run(ms(30_000), says_so), "{:?}", world.client(client).status);
 }
 
+#[test]
+fn a_job_commits_only_when_its_attachment_is_on_two_machines() {
+    for seed in 0..10 {
+        let mut world = cluster(seed);
+        let client = submit_with_attachment(&mut world);
+        let attachment = world.checker.promised.values().next().unwrap()[0];
+        let reducer = |world: &World| {
+            let has_part = |it: &Worker| it.disk.blobs.iter().any(|blob| *blob != attachment);
+            (0..WORKERS).find(|at| world.nodes[*at].worker.as_ref().is_some_and(has_part))
+        };
+        assert!(world.run(ms(60_000), |world| reducer(world).is_some()));
+        let reducer = reducer(&world).unwrap();
+        for other in (0..WORKERS).filter(|at| *at != reducer) {
+            if world.worker(other).disk.blobs.remove(&attachment) {
+                world.kill(other);
+            }
+        }
+        assert_eq!(world.refusal(client), None);
+        assert_eq!(world.status(client).state, JobState::Committed);
+        assert!(world.machines_with(attachment).len() >= 2, "seed {seed}");
+    }
+}
+
 /// Uploads many blocks, and destroys the first worker. Returns the blocks that can be repaired
 /// without the second.
 fn lose_a_worker(world: &mut World) -> Vec<BlobId> {

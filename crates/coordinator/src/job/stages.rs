@@ -38,7 +38,8 @@ pub(super) struct Stages {
     base_digest: u64,
     /// When to go over all waves next. Until then the open ones are left alone.
     check_waves_at: Time,
-    /// The last part to become durable, if the job would have committed but for unproved copies.
+    /// The last part to become durable, if the job would have committed but for unproved copies, or
+    /// for too few copies of an attachment.
     held: Option<Partition>,
     /// How often the job has gone round a stalled sender: for remote reads by their ends, and for the
     /// rest in all. There is a limit, so that it also ends where every disk is slow.
@@ -92,7 +93,12 @@ impl Stages {
         let Some(last) = self.list.last_mut() else { return };
         let Some(durable) = last.changes.newly_durable.take() else { return };
         match commit::verify(&self.map, last, cx.job, cx.cluster, durable) {
-            Verdict::Verified(_) if !self.map.compare_copies(cx) => self.held = Some(durable),
+            Verdict::Verified(_)
+                if !self.map.compare_copies(cx)
+                    || !cx.cluster.are_attachments_durable(&cx.job.spec) =>
+            {
+                self.held = Some(durable)
+            }
             Verdict::Verified(output) => cx.job.conclude(Conclusion::Commit(output)),
             Verdict::WrongTotals(part) => last.reject(cx, &part),
             Verdict::NotYet => {}

@@ -113,6 +113,18 @@ impl Attachments {
     }
 }
 
+impl Cluster {
+    /// Whether a job's attachments are on as many machines as its output needs. It cannot be fetched
+    /// without them.
+    pub(crate) fn are_attachments_durable(&self, spec: &JobSpec) -> bool {
+        let (replicas, workers) = (self.replicas(), self.workers());
+        let mut blocks = spec.program.attachments.iter().flat_map(|it| &it.block);
+        blocks.all(|it| {
+            replicas.is_safe(it.blob, workers) || replicas.has_copies(it.blob, spec.copies, workers)
+        })
+    }
+}
+
 /// Who wants each file of the running jobs, whether or not they hold it yet.
 fn demands(cluster: &Cluster, is_mapping: impl Fn(JobId) -> bool) -> BTreeMap<String, Demand> {
     let mut demands = BTreeMap::<String, Demand>::new();
@@ -127,10 +139,10 @@ fn demands(cluster: &Cluster, is_mapping: impl Fn(JobId) -> bool) -> BTreeMap<St
         }
         for Attachment { dataset, .. } in &record.spec.program.attachments {
             // Any worker may be asked to map. After that, further copies would only take slots from
-            // the job's own transfers, unless they go to reducers.
-            let is_mapping = is_mapping(job);
+            // the job's own transfers, unless they go to reducers, or the commit needs them.
+            let is_for_all = is_mapping(job) || !cluster.are_attachments_durable(&record.spec);
             let workers =
-                cluster.workers().iter().filter(|(_, it)| is_mapping || it.partitions > 0);
+                cluster.workers().iter().filter(|(_, it)| is_for_all || it.partitions > 0);
             want(dataset, job, &mut workers.map(|(id, _)| id));
         }
     }

@@ -45,6 +45,9 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
         {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }
+        _ if job.stages.map.is_complete() && !cluster.are_attachments_durable(&job.core.spec) => {
+            Some("waiting for a further copy of the job's attachments".into())
+        }
         _ if job.stages.map.awaits_client() => Some(format!(
             "waiting for `sluice wait {}` to hash the input where it was submitted, since the workers \
              have other copies",
