@@ -103,6 +103,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A new worker counted as up, but did nothing until its membership was synced](bug-worker-is-idle-until-its-membership-is-synced.md)
 - [A node that was restarted at once found its folder in use](bug-restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](bug-region-list-swallows-numbered-contig.md)
+- [A page of zeros in a text file gave a wrong answer](bug-page-of-zeros-in-text.md)
 - [A partial partition took time that grew with the square of the workers](bug-partial-partition-stalls-a-job.md)
 - [A pause in writing kept transfers from ever ending](bug-a-pause-in-writing-breaks-transfers.md)
 - [A paused backup could replace a newer one](bug-paused-backup-replaces-a-newer-one.md)

@@ -30,6 +30,11 @@ pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
     let name = list.display();
     let text = fs::read_to_string(list)
         .with_context(|| format!("cannot read {name}; give --input-list a text file of paths"))?;
+    // A page that reads as zeros could otherwise hide paths in a comment.
+    ensure!(
+        !text.contains('\0'),
+        "{name} holds a zero byte, so it is damaged or is not plain text; write one path on each line"
+    );
     let lines = text
         .lines()
         .map(|line| line.trim_start_matches('\u{feff}').trim())

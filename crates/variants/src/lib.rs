@@ -28,6 +28,7 @@ mod rows;
 mod selection;
 mod stages;
 mod window;
+mod zeros;
 
 pub use bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
 pub use options::Variants;

@@ -43,6 +43,14 @@ fn mistakes_in_folders_and_lists_are_refused() {
     sandbox.fails("run wordcount -o out texts", "texts/two");
 }
 
+#[test]
+fn zeros_in_a_comment_of_a_list_are_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.write("one", "word");
+    sandbox.write("list", "one\n# The second ba\0\0\0\0\0\0\0\0ee\n");
+    sandbox.fails("run wordcount -o out --input-list list", "zero byte");
+}
+
 /// Writes `ref.fa`, and at this path a file with a read of each of two groups.
 pub fn write_lane(sandbox: &Sandbox, path: &str) {
     let read = |group| format!("r\t0\tc\t1\t60\t1M\t*\t0\t0\tC\t*\tRG:Z:{group}\n").repeat(3);

@@ -6,6 +6,7 @@ use super::read_builder::ReadBuilder;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use crate::count::{Counter, Mate, Read};
 use crate::job::Counting;
+use crate::zeros::ZERO_IN_TEXT;
 use sluice_mapreduce::{Emit, RecordBoundaries, Result};
 use std::str::FromStr;
 
@@ -52,13 +53,17 @@ pub fn map(
     Ok(split.exact_boundaries())
 }
 
-/// The bytes from `offset` through the next newline.
+/// The bytes from `offset` through the next newline, among which there must be no zero.
 fn line<'s>(file: &'s mut SplitReader<'_>, offset: u64) -> Result<&'s [u8]> {
     let mut searched = 0;
     loop {
         let more =
             &file.read_at_least(offset, searched + 1 + searched.max(STEP_BYTES))?[searched..];
-        match memchr::memchr(b'\n', more) {
+        match memchr::memchr2(b'\n', 0, more) {
+            Some(at) if more[at] == 0 => {
+                let place = format_args!("byte {}", offset + (searched + at) as u64);
+                return Err(file.bad_input(place, ZERO_IN_TEXT, RESTORE_ADVICE));
+            }
             Some(at) => return file.read_exact(offset, searched + at + 1),
             None if more.is_empty() => return Err(file.truncated(file.split.file_bytes)),
             None => searched += more.len(),

@@ -3,6 +3,7 @@
 use super::packed::Packer;
 use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, HEADER_BYTES};
 use crate::selection::BYTE_ORDER_MARK;
+use crate::zeros::refuse_zeros;
 use libdeflater::Decompressor;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -44,6 +45,7 @@ fn parse(mut text: impl BufRead, packer: &mut Packer<'_>) -> Result<(), String> 
                 let mut header = Vec::new();
                 let mut limited = (&mut text).take(MAX_HEADER_LINE_BYTES);
                 limited.read_until(b'\n', &mut header).map_err(failed)?;
+                refuse_zeros(&header).map_err(at)?;
                 let name = name_in(&header).ok_or_else(|| at("a sequence has no readable name"))?;
                 if !packer.begin_contig(name) {
                     return Err(at(&format!("a second sequence is named {name}")));
@@ -83,6 +85,7 @@ fn read_line(text: &mut impl BufRead, mut add: impl FnMut(&[u8])) -> io::Result<
         let buffer = text.fill_buf()?;
         let end = memchr::memchr(b'\n', buffer);
         let part = &buffer[..end.map_or(buffer.len(), |end| end + 1)];
+        refuse_zeros(part).map_err(io::Error::other)?;
         let (letters, taken) = (part.trim_ascii_end(), part.len());
         if !letters.is_empty() {
             // What looked like the line's ending at the end of the last buffer was inside it.

@@ -19,8 +19,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Names this layout in the cache. Change it whenever the layout changes.
-pub const RECIPE: &str = "packed reference 1";
+/// Names this layout in the cache. Change it whenever the layout changes, or more files are refused.
+pub const RECIPE: &str = "packed reference 2";
 
 /// Byte `i` of a packed block holds the bases `i`, `i + PLANE`, `i + 2 * PLANE` and `i + 3 *
 /// PLANE`. Neighbouring bases are then at the same bits of neighbouring bytes, which suits vectors.

@@ -14,6 +14,7 @@ pub use sample_sheet::SampleSheet;
 pub use sites::Sites;
 
 use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
+use crate::zeros::refuse_zeros;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
@@ -96,6 +97,8 @@ fn for_each_line_or_comment(
             let line = line.trim_start_matches(BYTE_ORDER_MARK);
             if !line.trim().is_empty() {
                 let at = |problem| Failure::Input(format!("{name}: line {number}: {problem}"));
+                refuse_zeros(line.as_bytes())
+                    .map_err(|problem| at(format!("{problem}; check it")))?;
                 visit(line).map_err(at)?;
             }
         }

@@ -2,6 +2,7 @@
 
 use super::BYTE_ORDER_MARK;
 use crate::input::ReadGroup;
+use crate::zeros::refuse_zeros;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result, tails};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -38,6 +39,7 @@ impl SampleSheet {
             Failure::Input(format!("{}: {problem}; {advice}", path.display()))
         };
         let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
+        refuse_zeros(text.as_bytes()).map_err(|problem| bad(problem.into()))?;
         let text = text.replace(BYTE_ORDER_MARK, "");
         let delimiter = if text.lines().next().is_some_and(|titles| titles.contains('\t')) {
             b'\t'

@@ -175,3 +175,39 @@ fn a_reference_outside_the_roots_is_refused() {
     bench.shell(&format!("ln -sf {} ref.fa", elsewhere.path("ref.fa").display()));
     bench.refuses("", &["s.bam"], &["ref.fa", "roots"]);
 }
+
+#[test]
+fn zeros_anywhere_in_a_sam_file_are_refused_however_it_is_split() {
+    let mut bench = bench!();
+    let whole = format!("{SMALL_HEADER}@CO\tcomment\n{}", sam_lines(&[READ; 3])).into_bytes();
+    // So many join a line to the same place in the next.
+    let line_bytes = sam_lines(&[READ]).len();
+    for (at, bytes) in (4..whole.len() - 1).flat_map(|at| [(at, 1), (at, line_bytes)]) {
+        let mut damaged = whole.clone();
+        damaged[at..(at + bytes).min(whole.len() - 1)].fill(0);
+        bench.write("s.sam", damaged);
+        bench.split_bytes = [None, Some(20)][at % 2];
+        bench.refuses("", &["s.sam"], &["s.sam"]);
+    }
+}
+
+#[test]
+fn zeros_in_the_file_of_an_option_are_refused_even_where_nothing_else_is_read() {
+    let bench = bench!();
+    for (options, name, text) in [
+        ("--sites @f", "f", "one\t1\t.\tA\tC\t.\t.\tAF=?\n"),
+        ("--sites @f", "f", "##source=?\none\t1\t.\tA\tC\n"),
+        ("--regions @f", "f", "one\t0\t5\tgene?"),
+        ("--genotypes --sexes @f", "f", "# ?\ns M\n"),
+        ("--genotypes --ploidy-file @f", "f", "# ?\none 1 5 M 1\n"),
+        ("--sample-sheet @f", "f", "sample,read_group,note\ns,x,?\n"),
+        ("", "ref.fa", ">one\nAC?T\n"),
+        ("", "ref.fa", ">one ?\nACGT\n"),
+    ] {
+        bench.write(name, text.replace('?', "N"));
+        bench.job(options).unwrap();
+        bench.write(name, text.replace('?', "\0"));
+        let failure = bench.job(options).err().expect(text);
+        assert_mentions(&failure.to_string(), &[&format!("/{name}: "), "zero byte"]);
+    }
+}
