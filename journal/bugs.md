@@ -76,6 +76,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job waited for its base's last holder, which hung](bug-base-with-one-hung-holder.md)
 - [A job was refused when an upgraded client repeated it](bug-upgraded-client-cannot-repeat-a-job.md)
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
+- [A job without a cluster counted a part of a folder that was replaced as it began](bug-local-run-counts-part-of-a-replaced-folder.md)
 - [A job without room for a second copy never ended](bug-no-room-for-the-second-copy.md)
 - [A join took noise over a sound chunk whose hash was damaged](bug-join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)

@@ -127,6 +127,27 @@ pub fn inputs(arguments: &[PathBuf]) -> Result<Vec<Input>> {
         .collect()
 }
 
+/// Fails if a file among these [`inputs`] has been replaced or written since it was listed. Like
+/// `chmod`, a writer that sets the time back passes, so a reader still needs a check of its own.
+pub fn check_as_listed(inputs: &[Input]) -> Result<()> {
+    for input in inputs {
+        let Input::File(file @ DataFile { location: Location::Shared(listed), .. }) = input else {
+            continue;
+        };
+        // An object on S3 has none.
+        let Some(id) = file.ids.get(FileId::CLIENT) else { continue };
+        let path = Path::new(&listed.path);
+        let now = LocalFile::new(path.into(), &path.metadata().map_err(at(path))?);
+        if (now.inode.1, now.bytes, now.modified_ns) != (id.inode, file.bytes, listed.modified_ns) {
+            return Err(Error::Local(format!(
+                "{} changed after the job had listed it; run again once it is complete",
+                listed.path
+            )));
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn text(path: &Path) -> Result<&str> {
     path.to_str().ok_or_else(|| {
         Error::Local(format!("{}: the name is not UTF-8; rename it", path.display()))

@@ -50,7 +50,7 @@ pub use contact::Contact;
 pub use destination::{Destination, StagingFolder};
 pub use early_upload::EarlyUpload;
 pub use error::{Error, Result};
-pub use input::{LocalFile, inputs};
+pub use input::{LocalFile, check_as_listed, inputs};
 pub use marks::delivered_among;
 pub use s3_input::{cached_copy, copy_objects};
 pub use sluice_storage::{is_s3, wait_out_outages};

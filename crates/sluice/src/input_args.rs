@@ -5,21 +5,34 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Adds the lines of `lists` to `inputs`, and replaces each folder with those of its files that
-/// have one of `extensions`, or with all if there are none.
-pub fn expand(
+/// have one of `extensions`, or with all if there are none. Returns those paths, and what `stamp`
+/// has noted of them.
+pub fn expand<T>(
     mut inputs: Vec<PathBuf>,
     lists: &[PathBuf],
     extensions: &[&str],
-) -> Result<Vec<PathBuf>> {
+    stamp: impl FnOnce(&[PathBuf]) -> Result<T>,
+) -> Result<(Vec<PathBuf>, T)> {
     for list in lists {
         inputs.extend(read_list(list)?);
     }
+    let paths = expand_folders(&inputs, extensions)?;
+    let stamps = stamp(&paths)?;
+    // If a folder was replaced in between, the stamps are of only some of the new one's files.
+    ensure!(
+        expand_folders(&inputs, extensions)? == paths,
+        "a folder among the inputs changed while it was listed; run again once it is complete"
+    );
+    Ok((paths, stamps))
+}
+
+fn expand_folders(inputs: &[PathBuf], extensions: &[&str]) -> Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
     for input in inputs {
         if input.is_dir() {
-            expanded.extend(files_in(&input, extensions)?);
+            expanded.extend(files_in(input, extensions)?);
         } else {
-            expanded.push(input);
+            expanded.push(input.clone());
         }
     }
     Ok(expanded)
@@ -67,4 +80,14 @@ fn files_in(folder: &Path, extensions: &[&str]) -> Result<Vec<PathBuf>> {
     );
     files.sort();
     Ok(files)
+}
+
+#[test]
+fn a_folder_that_has_other_files_by_the_time_of_the_stamps_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name| Ok(fs::write(folder.path().join(name), "")?);
+    let expand_while_writing = |name| expand(vec![folder.path().into()], &[], &[], |_| write(name));
+    write("part-0").unwrap();
+    expand_while_writing(".hidden").unwrap();
+    assert!(expand_while_writing("part-1").unwrap_err().to_string().contains("changed"));
 }

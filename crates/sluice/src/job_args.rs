@@ -217,9 +217,10 @@ impl Submission {
         let (kind, matches) =
             all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
         let mut args = JobArgs::from_arg_matches(matches)?;
-        args.inputs =
-            input_args::expand(args.inputs, &args.input_list, registry.extensions(kind)?)?;
-        let inputs = sluice_client::inputs(&args.inputs)?;
+        let (extensions, inputs) = (registry.extensions(kind)?, std::mem::take(&mut args.inputs));
+        let stamp = |paths: &[PathBuf]| Ok(sluice_client::inputs(paths)?);
+        let (paths, inputs) = input_args::expand(inputs, &args.input_list, extensions, stamp)?;
+        args.inputs = paths;
         let files = inputs.iter().filter_map(|input| match input {
             Input::File(file) if !sluice_client::is_s3(&file.name) => {
                 Some(PathBuf::from(&file.name))

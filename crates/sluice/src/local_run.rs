@@ -6,7 +6,7 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use sluice_client::{LocalFile, copy_objects};
+use sluice_client::{LocalFile, check_as_listed, copy_objects};
 use sluice_mapreduce::{Failure, LocalOptions, Registry, Workspace, run_locally_as};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
@@ -37,6 +37,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     let progress = Progress::new();
     let (sender, made) = tokio::sync::oneshot::channel();
     let shown = progress.clone();
+    check_as_listed(&submission.inputs)?;
     let published = staging.publish(move |folder| {
         // A job knows each file by the name that it would have on a cluster.
         let named = urls.into_iter().zip(files).map(|(url, LocalFile { path, .. })| {
@@ -46,6 +47,9 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         let output = run_locally_as(&*job, &Vec::from_iter(named), &options, &|more| {
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
+        // The run vouches only for the time since it opened the files, and their folder may have
+        // been replaced just before that.
+        check_as_listed(&submission.inputs).map_err(|error| Failure::Fatal(error.to_string()))?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let pool =
             pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;

@@ -154,6 +154,26 @@ fn ctrl_c_is_heard_while_a_job_is_prepared() {
     run.ends_with(130);
 }
 
+/// The pipe is opened after the folder was listed, and holds the job up until it is written.
+#[test]
+fn a_folder_that_is_replaced_while_a_local_job_is_prepared_fails_it() {
+    let sandbox = Sandbox::new();
+    for path in ["lanes/1.sam", "newer/1.sam", "newer/2.sam"] {
+        write_lane(&sandbox, path);
+    }
+    sandbox.shell("mkfifo sheet; touch -r lanes/1.sam newer/1.sam");
+    let run_during = |out: &str, script: &str| {
+        let job = format!("run variants --reference ref.fa --sample-sheet sheet -o {out} lanes");
+        let run = sandbox.start(&job);
+        sandbox.shell(&format!("{{ {script}; echo sample,read_group; echo one,x; }} > sheet"));
+        run
+    };
+    run_during("whole", "chmod 600 lanes/1.sam; ln lanes/1.sam link").ends_with(0);
+    let answer = run_during("short", "mv lanes older; mv newer lanes").ends_with(1);
+    assert!(answer["error"].to_string().contains("lanes/1.sam changed"), "{answer}");
+    assert!(!sandbox.path("short").exists());
+}
+
 #[test]
 fn kept_pileups_do_not_hide_a_group_that_only_the_reads_have() {
     let sandbox = Sandbox::new();
