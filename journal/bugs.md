@@ -293,6 +293,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Tasks made the hidden folder again after Ctrl-C had removed it](bug-interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](bug-ten-analysts-use-up-the-leader.md)
 - [Tests missed the moment between a wave's exchanges](bug-tests-miss-the-moment-between-the-exchanges.md)
+- [The Python client took failures for successes in a process that ignores SIGCHLD](bug-python-takes-failure-for-success.md)
 - [The audit log called a read refused](bug-audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](bug-audit-report-lacks-the-last-refusal.md)
 - [The chunks of an upload to S3 differed in length](bug-s3-chunks-differ-in-length.md)

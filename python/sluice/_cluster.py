@@ -177,7 +177,8 @@ class Cluster:
             raise SluiceError(f"`sluice {verb[0]}` ended with status {child.returncode}: {said}") from None
         for job in jobs:
             object.__setattr__(job, "_cluster_id", job._cluster_id or answer.get("cluster_id"))
-        if child.returncode != 0:
+        # In a process that ignores SIGCHLD, every child seems to end with status 0.
+        if child.returncode != 0 or "error_kind" in answer:
             raise error_in(answer)
         for warning in _warnings_in(verb[0], answer, streams[1]):
             warnings.warn(warning, stacklevel=3)

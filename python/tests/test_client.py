@@ -197,6 +197,12 @@ class Client(unittest.TestCase):
         table = sluice.read_output("marked", "wordcount")
         self.assertEqual(rows(table), [("be", 2), ("not", 1), ("or", 1), ("to", 2)])
 
+    def test_failures_are_raised_in_a_process_that_ignores_its_children(self):
+        self.addCleanup(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+        self.cluster.put("taken", "text")
+        self.assertRaises(sluice.Conflict, self.cluster.put, "taken", "cohort/reference.fa")
+        self.assertRaises(sluice.JobFailed, self.cluster.submit("sort", "text").wait, progress=None)
+
     def test_failures_say_what_is_wrong(self):
         with self.assertRaises(sluice.NotFound) as caught:
             self.cluster.job(999_999).status()
