@@ -218,6 +218,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Another file with the same times was taken for the old one](bug-another-file-with-the-same-times.md)
 - [CRAM under a false `M5`: no fix is possible](bug-cram-under-a-false-m5.md)
 - [CRAM's mate flags were not derived](bug-cram-mate-flags-not-derived.md)
+- [Commands that started together with one reference on S3 failed each other](bug-two-commands-spoil-a-cached-s3-reference.md)
 - [Conditional completions failed on stores other than the one in the tests](bug-conditional-completion-on-other-stores.md)
 - [Contigs with odd names lost their rows](bug-odd-contig-names.md)
 - [Copies that were damaged in different chunks were not joined](bug-copies-damaged-in-different-chunks.md)

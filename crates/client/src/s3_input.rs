@@ -8,7 +8,8 @@ use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile,
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
@@ -127,8 +128,24 @@ fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
         hasher.update(&content);
         file.write_all(&content).map_err(at(&path))?;
     }
-    fs::write(&hash_path, hasher.finish().0).map_err(at(&hash_path))?;
-    let kept = file.as_file().sync_all().and_then(|()| Ok(file.persist(&path)?));
-    kept.map_err(at(&path))?;
+    let content = Rendering { bytes: object.bytes, hash: hasher.finish() };
+    fs::write(&hash_path, content.hash.0).map_err(at(&hash_path))?;
+    put_in_place(file, &path, content).map_err(at(&path))?;
     Ok(path)
+}
+
+/// Gives a download its name, unless a sound copy has that by now. Another command may be reading
+/// that copy, and would take its replacement for a change. A lock would let a paused command hold
+/// up all others.
+fn put_in_place(download: NamedTempFile, path: &Path, content: Rendering) -> io::Result<()> {
+    download.as_file().sync_all()?;
+    let Err(refused) = download.persist_noclobber(path) else { return Ok(()) };
+    let is_sound = || consists_of(path, std::slice::from_ref(&content)).unwrap_or(false);
+    let inode = || path.metadata().ok().map(|it| it.ino());
+    // Another command may replace a damaged copy while this one reads it.
+    let first = inode();
+    if !(is_sound() || inode() != first && is_sound()) {
+        refused.file.persist(path)?;
+    }
+    Ok(())
 }

@@ -991,6 +991,32 @@ fn a_damaged_copy_of_an_object_is_downloaded_again_and_a_sound_one_is_not() {
     }
 }
 
+/// Another command may be packing that copy, and fails if it is so much as touched.
+#[test]
+fn a_slower_download_leaves_alone_the_copy_that_another_command_has_made() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    crate::inputs::write_lane(&sandbox, "reads.sam");
+    s3(&sandbox, "s3 /ref.fa -T ref.fa");
+    let job = "run variants --reference s3://lab/ref.fa reads.sam --overwrite -o";
+    // At first there is no copy, and then a damaged one.
+    for _ in 0..2 {
+        let (slower, resume) =
+            held_at(&mut sandbox, &server, &format!("{job} slower"), ["GET ", "/ref.fa"]);
+        sandbox.ok(&format!("{job} faster"));
+        let copies = "find cache/sluice/s3/*/ -type f -printf '%f %i %C@\\n'";
+        let made = sandbox.shell(&format!("{copies} | grep ^ref.fa"));
+        drop(resume);
+        slower.ends_with(0);
+        assert_eq!(sandbox.shell(copies), made);
+        assert_eq!(sandbox.vcf("slower"), sandbox.vcf("faster"));
+        sandbox.shell("echo damage >> cache/sluice/s3/*/ref.fa");
+    }
+}
+
 #[test]
 fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     if !has_tool(&format!("{WEED} version")) {
