@@ -72,31 +72,59 @@ impl Destination {
         &self.path
     }
 
-    /// Whether publishing may delete anything.
+    /// Whether publishing may delete anything. A folder that cannot be read just now may be full.
     pub(crate) fn may_replace(&self) -> bool {
-        let is_full = || fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some());
+        let is_full = || match fs::read_dir(&self.path) {
+            Ok(mut entries) => entries.next().is_some(),
+            Err(error) => !is_absent(&error),
+        };
         self.overwrite && (is_s3(&self.path) || is_full())
+    }
+
+    /// The folder that publishing would delete, and all that lies below it. An error fails this,
+    /// since what it hides may be input.
+    fn old_contents(&self) -> Result<Vec<(fs::Metadata, PathBuf)>> {
+        let is_at_risk = self.may_replace() && !is_s3(&self.path);
+        let mut unread = Vec::from_iter(is_at_risk.then(|| self.path.clone()));
+        let mut contents = Vec::new();
+        let is_staged = |path: &Path| {
+            let mut steps = path.iter().skip(self.path.iter().count());
+            steps.any(|it| it.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes()))
+        };
+        while let Some(path) = unread.pop() {
+            let listed = path.symlink_metadata().and_then(|found| {
+                let is_folder = found.is_dir();
+                contents.push((found, path.clone()));
+                let entries = is_folder.then(|| fs::read_dir(&path)).transpose()?;
+                entries.into_iter().flatten().try_for_each(|it| it.map(|it| unread.push(it.path())))
+            });
+            match listed {
+                // Another command may be replacing the folder.
+                Err(error) if is_absent(&error) => {}
+                // What an interrupted job has left may have any permissions.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && is_staged(&path) => {}
+                listed => listed.map_err(at(&path))?,
+            }
+        }
+        Ok(contents)
     }
 
     /// Refuses if publishing would delete one of these files or folders, under whatever name.
     pub fn spare(&self, inputs: impl IntoIterator<Item: AsRef<Path>>) -> Result<()> {
-        let inode = |found: fs::Metadata| (found.dev(), found.ino());
+        let inode = |found: &fs::Metadata| (found.dev(), found.ino());
         let (mut doomed, mut by_length) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
-        if self.may_replace() && !is_s3(&self.path) {
-            let paths = walk(&self.path).unwrap_or_else(|_| vec![self.path.clone()]);
-            let found = paths.into_iter().filter_map(|it| Some((it.symlink_metadata().ok()?, it)));
-            // A file with a second name outlasts the folder, unless it is given by the first.
-            for (found, path) in found.filter(|(it, _)| it.is_dir() || it.nlink() == 1) {
-                if found.is_file() && found.len() > 0 {
-                    by_length.entry(found.len()).or_default().push((found.dev(), path));
-                }
-                doomed.insert(inode(found));
+        let contents = self.old_contents()?;
+        // A file with a second name outlasts the folder, unless it is given by the first.
+        for (found, path) in contents.iter().filter(|(it, _)| it.is_dir() || it.nlink() == 1) {
+            if found.is_file() && found.len() > 0 {
+                by_length.entry(found.len()).or_default().push((found.dev(), path));
             }
+            doomed.insert(inode(found));
         }
-        let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(it)));
+        let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(&it)));
         // Through an overlay or a network mount, the same file has another device or inode.
         let key = |it: &FileStamp| (it.bytes, it.modified_ns, it.changed_ns);
-        let mut stamps = if doomed.is_empty() { Vec::new() } else { self.doomed_files() };
+        let mut stamps = doomed_stamps(&contents);
         stamps.sort_by_key(key);
         let has_doomed_stamp = |path: &Path| {
             let Ok(found) = path.metadata() else { return false };
@@ -135,9 +163,7 @@ impl Destination {
     /// Refuses if publishing would delete files that are noted as adopted,
     /// unless by the cluster that has been `asked`.
     pub fn spare_adopted(&self, asked: Option<u128>) -> Result<()> {
-        let is_at_risk = self.may_replace() && !is_s3(&self.path);
-        let paths = if is_at_risk { walk(&self.path).unwrap_or_default() } else { Vec::new() };
-        for path in &paths {
+        for (_, path) in &self.old_contents()? {
             if let Some((_, name)) = adoption_notes::read(path).filter(|it| Some(it.0) != asked) {
                 return Err(self.refuse(format!(
                     "holds files that a cluster has adopted as data:{name}; run this on that cluster \
@@ -150,14 +176,8 @@ impl Destination {
     }
 
     /// The files that publishing would delete, as the cluster may know them under another path.
-    pub(crate) fn doomed_files(&self) -> Vec<FileStamp> {
-        let stamp = |path: PathBuf| {
-            let found =
-                path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() == 1)?;
-            LocalFile::new(path, &found).stamp()
-        };
-        let paths = if is_s3(&self.path) { None } else { walk(&self.path).ok() };
-        paths.into_iter().flatten().filter_map(stamp).collect()
+    pub(crate) fn doomed_files(&self) -> Result<Vec<FileStamp>> {
+        Ok(doomed_stamps(&self.old_contents()?))
     }
 
     /// Like [`Destination::spare`], for all files below a folder, which may be relative to a root of the workers.
@@ -542,6 +562,17 @@ impl Drop for StagingFolder {
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
         let _ = remove_tree(doomed).or_else(|_| remove_tree(doomed));
     }
+}
+
+/// The stamps of those of a folder's contents that are files, and have no second name.
+fn doomed_stamps(contents: &[(fs::Metadata, PathBuf)]) -> Vec<FileStamp> {
+    let files = contents.iter().filter(|(it, _)| it.is_file() && it.nlink() == 1);
+    files.filter_map(|(found, path)| LocalFile::new(path.clone(), found).stamp()).collect()
+}
+
+/// Whether an error proves that nothing is at the path.
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 /// Whether an open folder has this name.

@@ -249,7 +249,7 @@ impl Client {
         destination: &crate::Destination,
     ) -> Result<Vec<String>> {
         let path = destination.path().to_string_lossy().into_owned();
-        let request = Request::InputPaths((job, path, destination.doomed_files()));
+        let request = Request::InputPaths((job, path, destination.doomed_files()?));
         expect!(self.ask(request).await?, Reply::Paths(paths) => paths)
     }
 

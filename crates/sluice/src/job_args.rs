@@ -264,8 +264,9 @@ impl Submission {
     pub async fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
         let run = RunArgs::from_arg_matches(&self.matches)?;
         let spare_inputs = |destination: &Destination| {
-            let paths = self.paths();
-            destination.spare(paths.filter(|path| path.exists() || sluice_client::is_s3(path)))?;
+            let may_exist = |path: &&PathBuf| path.try_exists().unwrap_or(true);
+            destination
+                .spare(self.paths().filter(|it| may_exist(it) || sluice_client::is_s3(it)))?;
             // A prefix on S3 stands for these.
             destination.spare(self.inputs.iter().filter_map(|input| match input {
                 Input::File(file) if sluice_client::is_s3(&file.name) => Some(&file.name),

@@ -515,3 +515,26 @@ if os.getxattr("team/out", access) == acl(4005):
     let said = sandbox.shell("python3 acl.py");
     assert!(said.is_empty(), "the output is open to another user: {said}");
 }
+
+/// Each of the first calls of each kind fails in turn, as on NFS.
+#[test]
+fn a_passing_error_in_reading_the_old_folder_does_not_let_overwrite_delete_the_input() {
+    if !crate::sandbox::has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "one two two");
+    sandbox.ok("run wordcount -o words text");
+    let before = sandbox.parts("words");
+    for call in ["openat", "getdents64"] {
+        for nth in 1..=6 {
+            sandbox.shell(&format!(
+                "strace -f -o trace-{call}-{nth} -P \"$(realpath words)\" -e trace={call} \
+                 -e inject={call}:error=ESTALE:when={nth} \
+                 sluice run wordcount --threads 1 -o words --overwrite words || true"
+            ));
+            assert_eq!(sandbox.parts("words"), before, "{call} {nth}");
+        }
+        sandbox.shell(&format!("grep -q INJECTED trace-{call}-1"));
+    }
+}
