@@ -256,6 +256,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One bad machine used up all tries](bug-one-bad-machine-uses-all-tries.md)
 - [One deleted scratch file failed a job](bug-one-lost-scratch-file-fails-a-staged-job.md)
 - [One error in reading the old folder let `--overwrite` delete the job's input](bug-overwrite-guard-opens-on-a-read-error.md)
+- [One failed `stat` published an output on S3 without one of its files](bug-s3-output-lacks-a-file-after-a-stat-error.md)
 - [One file put every worker out of the cluster](bug-one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](bug-one-flipped-bit-in-the-reference-cache.md)
 - [One job had every worker quarantined](bug-one-job-quarantines-every-worker.md)

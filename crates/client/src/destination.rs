@@ -420,7 +420,7 @@ impl StagingFolder {
             let name = crate::input::text(path.strip_prefix(&folder).unwrap_or(path))?;
             Ok(name.to_owned())
         };
-        let files = paths.iter().filter(|path| path.is_file()).map(describe);
+        let files = files_among(&paths).map_err(at(&folder))?.into_iter().map(describe);
         let uploads = s3.begin(files.collect::<Result<_>>()?)?;
         let send = move |(name, upload): (String, _)| {
             let file = File::open(folder.join(&name)).map_err(at(&folder))?;
@@ -621,6 +621,12 @@ fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
         listed += 1;
     }
     Ok(paths)
+}
+
+/// The ordinary files among these paths. `Path::is_file` would leave out one that it cannot look at.
+pub(crate) fn files_among(paths: &[PathBuf]) -> io::Result<Vec<&PathBuf>> {
+    let if_file = |path| fs::metadata(path).map(|it| it.is_file().then_some(path)).transpose();
+    paths.iter().filter_map(if_file).collect()
 }
 
 fn sync_all(paths: &[PathBuf]) -> io::Result<()> {

@@ -7,6 +7,7 @@
 //! the output.
 
 use crate::adoption_notes;
+use crate::destination::files_among;
 use crate::open_files::OpenFiles;
 use rayon::prelude::*;
 use rustix::fs::{
@@ -43,7 +44,7 @@ pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBu
         let is_set = fsetxattr(&file, ATTRIBUTE, mark.as_bytes(), XattrFlags::empty()).is_ok();
         Ok(if is_set { String::new() } else { mark + "\n" })
     };
-    let files = paths.par_iter().filter(|path| path.is_file());
+    let files = files_among(paths)?.into_par_iter();
     let list = files.map(mark).collect::<io::Result<String>>()?;
     // A data set may have a file of that name. It is then delivered without marks.
     let path = folder.join(LIST);

@@ -1017,6 +1017,31 @@ fn a_slower_download_leaves_alone_the_copy_that_another_command_has_made() {
     }
 }
 
+/// A first run shows which call is the last look at the part before its upload. In later runs
+/// that may come a call or two later.
+#[test]
+fn a_file_that_cannot_be_looked_at_is_not_left_out_of_an_output() {
+    if !has_tool(&format!("{WEED} version")) || !has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.write("text", "word");
+    let script = r#"
+        run() {
+            strace -f -o trace -e trace=statx "${@:2}" \
+                sluice run wordcount --threads 1 -o s3://lab/$1 text >&2
+        }
+        run whole
+        nth=$(awk '/statx\(/ { ++calls[$1] } /output.part-/ { nth = calls[$1] } END { print nth }' trace)
+        for try in 0 1 2; do run out$try -e inject=statx:error=EIO:when=$((nth + try)) || true; done"#;
+    sandbox.shell(script);
+    let keys = keys(&sandbox, "out");
+    for folder in keys.iter().filter_map(|key| key.strip_suffix("/_SUCCESS")) {
+        assert!(keys.contains(&format!("{folder}/part-00000.tsv")), "{keys:?}");
+    }
+}
+
 #[test]
 fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     if !has_tool(&format!("{WEED} version")) {
