@@ -199,6 +199,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An adoption took the name of another's reference](bug-adoption-takes-anothers-reference-name.md)
 - [An adoption waited for a disk that nothing named](bug-adoption-waits-for-an-unnamed-disk.md)
 - [An empty cluster overwrote the real logs](bug-empty-cluster-overwrites-real-log.md)
+- [An error in reading a folder's permissions opened the output that replaced it](bug-unread-permissions-of-an-output-folder.md)
 - [An index of a file's first, unplaced reads hid all the others](bug-index-of-leading-unplaced-reads.md)
 - [An index of other reads was believed](bug-index-of-other-reads.md)
 - [An index was believed of a file on which it had not been proved](bug-index-of-the-clients-copy.md)

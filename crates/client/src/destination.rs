@@ -571,7 +571,7 @@ fn doomed_stamps(contents: &[(fs::Metadata, PathBuf)]) -> Vec<FileStamp> {
 }
 
 /// Whether an error proves that nothing is at the path.
-fn is_absent(error: &io::Error) -> bool {
+pub(crate) fn is_absent(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 

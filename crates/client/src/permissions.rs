@@ -1,6 +1,8 @@
 //! An output takes the place of the folder that `-o` names, and must be open to no more people than that.
 
+use crate::destination::is_absent;
 use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::io::Errno;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
@@ -14,7 +16,11 @@ const SET_GROUP: u32 = 0o2000;
 /// Gives the folder `new`, with these `paths` in it, the group, the access lists and the mode of the
 /// folder `old`, if there is one.
 pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<()> {
-    let Some(before) = old.symlink_metadata().ok().filter(|it| it.is_dir()) else { return Ok(()) };
+    let before = match old.symlink_metadata() {
+        Ok(found) if found.is_dir() => found,
+        Err(error) if !is_absent(&error) => return Err(error),
+        _ => return Ok(()),
+    };
     let (made, mut mode) = (new.metadata()?, before.mode() & 0o7777 | 0o700);
     if before.uid() != made.uid() {
         // Nobody else can open her output further than her umask does.
@@ -29,7 +35,7 @@ pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<(
         paths.iter().try_for_each(|path| chown(path, None, Some(before.gid())))?;
     }
     for name in ACCESS_LISTS {
-        match (attribute(old, name), attribute(new, name)) {
+        match (attribute(old, name)?, attribute(new, name)?) {
             (list, inherited) if list == inherited => {}
             (Some(list), _) => {
                 // It may name a user who does not exist in this container.
@@ -49,8 +55,11 @@ pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<(
     Ok(())
 }
 
-fn attribute(path: &Path, name: &str) -> Option<Vec<u8>> {
+fn attribute(path: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
     let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
-    let bytes = getxattr(path, name, &mut value[..]).ok()?;
-    Some(value[..bytes].into())
+    match getxattr(path, name, &mut value[..]) {
+        // File systems have many ways to say that they have no such list, but these are not among them.
+        Err(fault @ (Errno::IO | Errno::STALE | Errno::TIMEDOUT)) => Err(fault.into()),
+        found => Ok(found.ok().map(|bytes| value[..bytes].into())),
+    }
 }

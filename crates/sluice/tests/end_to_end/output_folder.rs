@@ -519,7 +519,7 @@ if os.getxattr("team/out", access) == acl(4005):
 /// Each of the first calls of each kind fails in turn, as on NFS.
 #[test]
 fn a_passing_error_in_reading_the_old_folder_does_not_let_overwrite_delete_the_input() {
-    if !crate::sandbox::has_tool("strace -o /dev/null true") {
+    if !has_tool("strace -o /dev/null true") {
         return;
     }
     let sandbox = Sandbox::new();
@@ -536,5 +536,23 @@ fn a_passing_error_in_reading_the_old_folder_does_not_let_overwrite_delete_the_i
             assert_eq!(sandbox.parts("words"), before, "{call} {nth}");
         }
         sandbox.shell(&format!("grep -q INJECTED trace-{call}-1"));
+    }
+}
+
+#[test]
+fn an_error_in_reading_a_folders_permissions_publishes_nothing_in_its_place() {
+    if !has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("text", "secret");
+    for call in ["statx", "getxattr"] {
+        sandbox.shell(&format!(
+            "mkdir -m 700 {call}
+            strace -f -o trace -P \"$(realpath {call})\" -e trace={call} -e inject={call}:error=EIO \
+                sluice run wordcount -o {call} text || true
+            grep -q INJECTED trace"
+        ));
+        assert!(sandbox.names(call).is_empty(), "{call}");
     }
 }
