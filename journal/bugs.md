@@ -78,6 +78,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
 - [A job without a cluster counted a part of a folder that was replaced as it began](bug-local-run-counts-part-of-a-replaced-folder.md)
 - [A job without room for a second copy never ended](bug-no-room-for-the-second-copy.md)
+- [A job's scratch files stayed after one failed removal](bug-scratch-stays-after-one-failed-removal.md)
 - [A join took noise over a sound chunk whose hash was damaged](bug-join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](bug-kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](bug-killed-client-leaves-s3-upload.md)
@@ -142,6 +143,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A running job lost its reference](bug-reference-replaced-under-a-job.md)
 - [A sandbox outlived its killed worker](bug-sandbox-outlives-a-killed-worker.md)
 - [A scheduler exited when its disk was full](bug-scheduler-exits-on-a-full-disk.md)
+- [A scheduler with an empty folder lets a revoked scheduler in](bug-new-scheduler-lets-a-revoked-one-in.md)
 - [A scheduler's folder could be read by every user of its machine](bug-scheduler-folder-is-public.md)
 - [A second damaged log replaced the first](bug-second-damaged-log-replaces-the-first.md)
 - [A shared path outside one worker's roots failed the job](bug-shared-path-outside-one-workers-roots.md)

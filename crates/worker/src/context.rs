@@ -91,8 +91,38 @@ pub fn is_own(name: &str) -> bool {
             .any(|prefix| name.strip_prefix(prefix).is_some_and(is_random))
 }
 
+/// The disk's fault may pass, so what cannot be removed is tried again, for about an hour.
 fn remove_scratch(path: &Path) {
     if let Err(error) = remove_tree(path) {
         tracing::warn!(path = %path.display(), %error, "cannot remove a job's files");
+        let path = path.to_owned();
+        let is_gone_after = move |doublings: u32| {
+            std::thread::sleep(Duration::from_secs(1 << doublings));
+            remove_tree(&path).is_ok()
+        };
+        _ = std::thread::Builder::new().spawn(move || (0..12).any(is_gone_after));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_folder_that_could_not_be_removed_goes_when_the_fault_has_passed() {
+        let top = tempfile::tempdir().unwrap();
+        let [scratch, mended] = ["scratch", "mended"].map(|name| top.path().join(name));
+        fs::create_dir_all(mended.join("job")).unwrap();
+        // A link to itself fails every call below it, until it is replaced.
+        std::os::unix::fs::symlink(&scratch, &scratch).unwrap();
+        remove_scratch(&scratch.join("job"));
+        std::os::unix::fs::symlink(&mended, top.path().join("next")).unwrap();
+        fs::rename(top.path().join("next"), &scratch).unwrap();
+        let is_gone = |_| {
+            std::thread::sleep(Duration::from_millis(100));
+            !mended.join("job").exists()
+        };
+        assert!((0..1200).any(is_gone));
     }
 }
