@@ -308,6 +308,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The leader took its own delay for a session's silence](bug-decoding-counts-as-silence.md)
 - [The leader's metrics failed until a worker had joined](bug-metrics-fail-without-a-worker.md)
 - [The new limits on stream programs gave short answers](bug-stream-limits-gave-short-answers.md)
+- [The newest removals can be forgotten first](bug-newest-removals-are-forgotten.md)
 - [The operator's guide prescribed a rolling upgrade that cannot work](bug-guide-prescribes-a-rolling-upgrade.md)
 - [The repeat of an adopting edit was refused](bug-repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](bug-upload-called-lost-too-soon.md)

@@ -962,6 +962,21 @@ mod tests {
         meta
     }
 
+    /// This is expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "it is forgotten at once"]
+    fn the_latest_removals_are_remembered_though_older_ones_have_higher_ids() {
+        let file = |id| {
+            let (blob, hash) = (BlobId(id), ContentHash::default());
+            let block = Block { blob, hash, range: 0..9, holders: Vec::new() };
+            DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))
+        };
+        let mut meta = MetaState::default();
+        let older = (0..REMEMBERED_REMOVALS as u64).map(|nth| (1 << 62) + 2 * nth);
+        older.chain([1 << 61, (1 << 61) + 2]).for_each(|id| meta.note_removed(&[file(id)]));
+        assert!(meta.was_removed(BlobId(1 << 61)), "it is forgotten at once");
+    }
+
     #[test]
     fn the_latest_jobs_are_remembered_however_many_outputs_are_kept() {
         let mut meta = with_many_outputs();
