@@ -62,6 +62,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A hung disk was taken for sound again while the other disks stalled](bug-stall-of-sound-disks-clears-a-hung-one.md)
 - [A job committed while its large options were on one machine](bug-commit-with-one-copy-of-the-options.md)
 - [A job counted a half-published output on S3 as its input](bug-half-published-output-as-input.md)
+- [A job counted a half-published prefix whose listing had spanned the start of an overwrite](bug-s3-listing-spans-an-overwrite.md)
 - [A job counted whole files of two versions](bug-whole-files-of-two-versions.md)
 - [A job did not say that it was waiting for S3](bug-status-is-silent-while-s3-hangs.md)
 - [A job did without a slow worker, though the only other had a stale mount](bug-silent-worker-avoided-beside-a-stale-mount.md)

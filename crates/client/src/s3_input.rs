@@ -3,7 +3,7 @@
 use crate::error::{Error, Result, at};
 use crate::input::text;
 use crate::read_back::consists_of;
-use crate::s3_output::{half_published, is_being_published};
+use crate::s3_output::{changed_between, half_published, is_being_published};
 use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile, Rendering};
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
@@ -36,14 +36,22 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
         if found.len() > MAX_OBJECTS {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
         }
-        let is_read = |folder: &&str| folder.strip_prefix(&prefix).is_none_or(is_data);
+        // The pages of a listing are of different moments, and a delivery may have begun between them.
+        let again = object.list(MAX_OBJECTS + 1)?;
+        let is_read = |url: &str| url.strip_prefix(&prefix).is_none_or(is_data);
         // An output may have a folder of its own, as that of Parquet has.
         let above = url.trim_end_matches('/').rsplit_once('/').map(|it| it.0);
         let claimed = || above.filter(|it| !found.is_empty() && is_being_published(it));
-        if let Some(folder) = half_published(&found).find(is_read).or_else(claimed) {
+        let unended = half_published(&found).chain(half_published(&again)).find(|it| is_read(it));
+        if let Some(folder) = unended.or_else(claimed) {
             return Err(Error::Local(format!(
                 "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite. \
                  If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
+            )));
+        }
+        if let Some(folder) = changed_between([&found, &again], is_read) {
+            return Err(Error::Local(format!(
+                "{folder} changed while it was listed; run again once it is complete"
             )));
         }
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));

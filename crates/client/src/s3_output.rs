@@ -506,7 +506,23 @@ pub(crate) fn half_published(listed: &[ObjectInfo]) -> impl Iterator<Item = &str
         .map(|(prefix, _)| prefix)
 }
 
-/// The same for a prefix that is not listed, as far as its claim shows it to someone who may read that.
+/// A prefix with a `_SUCCESS` whose objects differ between two listings, of those that `is_read`.
+pub(crate) fn changed_between(
+    listings: [&[ObjectInfo]; 2],
+    is_read: impl Fn(&str) -> bool,
+) -> Option<&str> {
+    let names = listings.into_iter().flatten().filter_map(|it| it.url.rsplit_once('/'));
+    let outputs = BTreeSet::from_iter(names.filter(|it| it.1 == SUCCESS).map(|it| it.0));
+    let [first, second] = listings
+        .map(|all| BTreeSet::from_iter(all.iter().map(|it| (it.url.as_str(), it.bytes, &it.etag))));
+    first.symmetric_difference(&second).find_map(|&(url, ..)| {
+        let read = url.strip_suffix(SUCCESS).filter(|it| it.ends_with('/')).unwrap_or(url);
+        let mut folders = url.rmatch_indices('/').map(|(at, _)| &url[..at]);
+        folders.find(|folder| outputs.contains(folder)).filter(|_| is_read(read))
+    })
+}
+
+/// The same as [`half_published`] for a prefix that is not listed, as far as its claim shows it to someone who may read that.
 pub(crate) fn is_being_published(prefix: &str) -> bool {
     let has = |name| Some(Object::parse(prefix).ok()?.join(name).ok()?.find().ok()?.is_some());
     has(CLAIM) == Some(true) && has(SUCCESS) == Some(false)

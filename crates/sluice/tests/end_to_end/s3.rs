@@ -1042,6 +1042,44 @@ fn a_file_that_cannot_be_looked_at_is_not_left_out_of_an_output() {
     }
 }
 
+/// The store gives two names to a page. Before the second, it does what an `--overwrite` would have done.
+#[test]
+fn an_output_that_is_overwritten_between_two_pages_of_its_listing_is_no_input() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    let (port, due) = (server.ports[6], Arc::new(Mutex::new(Vec::<String>::new())));
+    let change = move |what: &str| {
+        let (method, key) = what.split_once(' ').unwrap();
+        let head = format!("{method} /lab/{key} HTTP/1.1\r\nHost: 127.0.0.1");
+        let answer = ask(port, &format!("{head}\r\nContent-Length: 4\r\n\r\nword"));
+        assert!(answer.starts_with("HTTP/1.1 20"), "{answer}");
+    };
+    let changes = due.clone();
+    gateway(&mut sandbox, &server, move |request, _| {
+        if request.contains("continuation-token") {
+            changes.lock().unwrap().drain(..).for_each(|it| change(&it));
+        }
+        ask(port, &request.replacen("list-type=2", "list-type=2&max-keys=2", 1))
+    });
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    let job_during = |prefix: &str, changes: &[&str]| {
+        for name in ["_SUCCESS", "b", "c", "d"] {
+            change(&format!("PUT {prefix}/{name}"));
+        }
+        let below = |it: &&str| it.replace(' ', &format!(" {prefix}/"));
+        *due.lock().unwrap() = changes.iter().map(below).collect();
+        format!("run wordcount -o {prefix} s3://lab/{prefix}")
+    };
+    let vouchers = format!("PUT .sluice-{0}/vouchers-{0}", sluice_client::new_token());
+    sandbox.ok(&job_during("uploading", &[&vouchers]));
+    assert_eq!(sandbox.parts("uploading"), b"word\t3\n");
+    sandbox.fails(&job_during("killed", &[&vouchers, "DELETE _SUCCESS", "DELETE d"]), "not ended");
+    sandbox.fails(&job_during("replaced", &["PUT a", "DELETE d"]), "changed while it was listed");
+}
+
 #[test]
 fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     if !has_tool(&format!("{WEED} version")) {
