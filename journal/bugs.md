@@ -181,6 +181,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A worker that kept restarting was given its lost work again](bug-crash-looping-worker.md)
 - [A worker that was never idle was never scrubbed](bug-busy-worker-is-never-scrubbed.md)
 - [A worker was drained though its machine had the only copy of an adopted file](bug-drain-relies-on-the-same-machine.md)
+- [A worker was shown as drained while an adoption was hashing its files](bug-drained-in-the-middle-of-an-adoption.md)
 - [A worker was shown as drained with the only whole copy of a file](bug-drained-with-a-copy-that-differs.md)
 - [A worker whose folders were removed while it ran never recovered](bug-removed-folders-stop-a-worker.md)
 - [A worker whose root was not mounted answered that it had no files](bug-adoption-skips-an-unmounted-root.md)

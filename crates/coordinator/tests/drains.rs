@@ -191,9 +191,11 @@ fn a_worker_whose_machine_is_not_known_needs_adopted_copies_on_two_others() {
 
 #[test]
 fn a_worker_is_not_drained_while_its_copy_may_be_the_only_right_one() {
+    let copies = vec![("old".into(), PlainFile::default())];
     let rewritten = vec![("old".into(), PlainFile::default(), ContentHash::default())];
     for (unproved, is_drained) in [
         (Unproved { differing: vec!["old".into()], ..Unproved::default() }, false),
+        (Unproved { copies, ..Unproved::default() }, false),
         (Unproved { rewritten, ..Unproved::default() }, false),
         (Unproved { differing: vec!["w".into()], ..Unproved::default() }, true),
     ] {
@@ -220,5 +222,21 @@ fn a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another() {
         assert!(!site.is_drained());
         site.ask(Request::Remove("reads".into()));
         assert!(site.is_drained());
+    }
+}
+
+#[test]
+fn a_worker_is_not_drained_while_an_adoption_waits_for_its_files() {
+    for is_lazy in [false, true] {
+        let mut site = Site::new(Vec::new());
+        site.join("old", "b", &[]);
+        site.drain();
+        assert!(site.is_drained());
+        let (name, token, folder) = ("cohort".into(), "once".into(), "reads".into());
+        let options = AdoptOptions { is_lazy, ..AdoptOptions::default() };
+        // The workers never answer.
+        let adopt = Request::Adopt { name, token, folder, options, edit: None };
+        site.happen(Event::Received(OPERATOR, ToLeader::Request(2, adopt)));
+        assert!(!site.is_drained(), "lazy: {is_lazy}");
     }
 }

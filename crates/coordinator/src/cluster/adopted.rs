@@ -129,7 +129,8 @@ impl Cluster {
 
     /// Whether a worker is draining, and all of its data has other copies. Adopted files are never copied,
     /// so the last holder of one is needed until its data set is removed. A copy on the same machine
-    /// would be switched off with it. A copy that differs from the others may be the only right one.
+    /// would be switched off with it. A copy that differs from the others, or has yet to be compared
+    /// with them, may be the only right one.
     fn is_spare(&self, worker: NodeId, is_for_wiping: bool) -> bool {
         let Cluster { workers, replicas, meta, .. } = self;
         let machine_of = |file: &DataFile, copy: &(String, PlainFile)| {
@@ -147,9 +148,10 @@ impl Cluster {
             machines.any(|machine| Some(machine) != own)
         };
         let goes_with_it = |file: &DataFile| {
-            let (own, Unproved { differing, rewritten, .. }) =
+            let (own, Unproved { copies, differing, rewritten, .. }) =
                 (&workers[worker].name, &file.unproved);
             differing.contains(own)
+                || is_for_wiping && copies.iter().any(|(name, _)| name == own)
                 || rewritten.iter().any(|(name, ..)| name == own)
                 || file.adopted_copies().any(|(name, _)| name == own) && !stays(file)
         };

@@ -77,6 +77,11 @@ impl Adoption {
         }
     }
 
+    /// Whether it may yet add files of this worker's.
+    pub fn has_asked(&self, worker: NodeId) -> bool {
+        self.awaited.contains_key(&worker) || self.answered.contains(&worker)
+    }
+
     /// Whether the workers may be looking in a folder that is not among these.
     pub fn has_lost_a_folder(&self, now: &Option<Vec<String>>) -> bool {
         now.as_ref()

@@ -11,7 +11,7 @@ use crate::meta::limits::{check_job, check_name, check_request, size_of};
 use crate::meta::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };
-use crate::network::Flow;
+use crate::network::{Flow, NodeId};
 use crate::transfers::switch_probe::Probe;
 use serde::Serialize;
 use sluice_protocol::*;
@@ -542,6 +542,16 @@ impl Leader {
         }
     }
 
+    /// Whether an adoption that is under way may find files on a worker which the catalog lacks.
+    fn is_being_listed(&self, id: NodeId) -> bool {
+        let worker = &self.cluster.workers()[id];
+        let has_asked = |it: &Operation| matches!(it, Operation::Adoption(it) if it.has_asked(id));
+        let growing = self.cluster.meta().datasets.values().filter(|entry| entry.is_growing());
+        let mut lazy = growing.filter_map(|entry| entry.adoption.as_ref());
+        self.operations.values().any(has_asked)
+            || worker.up && lazy.any(|it| !it.answered.contains(&worker.name))
+    }
+
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
         let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
@@ -550,7 +560,9 @@ impl Leader {
             address: worker.address.clone(),
             up: worker.up,
             draining: worker.draining,
-            drained: cluster.is_drained_of_data(id) && !self.jobs.depend_on(id),
+            drained: cluster.is_drained_of_data(id)
+                && !self.jobs.depend_on(id)
+                && !self.is_being_listed(id),
             threads: worker.threads,
             mapping: worker.mapping,
             speed: worker.speed(),
