@@ -77,6 +77,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job waited for its base's last holder, which hung](bug-base-with-one-hung-holder.md)
 - [A job was refused when an upgraded client repeated it](bug-upgraded-client-cannot-repeat-a-job.md)
 - [A job with regions reported the read counters of whole files](bug-regions-reuse-wrong-read-counters.md)
+- [A job without a cluster counted a mixture if its input folder was replaced and put back](bug-local-run-reads-a-folder-that-is-put-back.md)
 - [A job without a cluster counted a part of a folder that was replaced as it began](bug-local-run-counts-part-of-a-replaced-folder.md)
 - [A job without room for a second copy never ended](bug-no-room-for-the-second-copy.md)
 - [A job's scratch files stayed after one failed removal](bug-scratch-stays-after-one-failed-removal.md)

@@ -63,6 +63,11 @@ impl InputFile {
     /// Each task opens the file for itself, so there may be more files than descriptors.
     pub fn open(&self) -> Result<OpenFile<'_>> {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
+        // Its folder may have been replaced, and be put back before the last check.
+        let now = file.metadata().map_err(|error| unreadable(&self.name, error))?;
+        if now.ino() != self.stamp.identity.1 || Stamp::of(&now).times != self.stamp.times {
+            return Err(self.changed());
+        }
         Ok(OpenFile {
             name: &self.name,
             inode: self.stamp.identity,
@@ -89,10 +94,14 @@ impl InputFile {
         {
             return Ok(());
         }
-        Err(Failure::Fatal(format!(
+        Err(self.changed())
+    }
+
+    fn changed(&self) -> Failure {
+        Failure::Fatal(format!(
             "{} changed while the job read it; run again once it is complete",
             self.name
-        )))
+        ))
     }
 }
 
@@ -130,6 +139,22 @@ fn unreadable(name: &str, error: io::Error) -> Failure {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_is_replaced_is_not_read_even_if_it_is_put_back_in_time() {
+        let top = tempfile::tempdir().unwrap();
+        let [current, other] = ["current", "other"].map(|name| top.path().join(name));
+        for folder in [&current, &other] {
+            std::fs::create_dir(folder)
+                .and_then(|()| std::fs::write(folder.join("a"), "word"))
+                .unwrap();
+        }
+        let files = open_all(&[("a".into(), current.join("a"))]).unwrap();
+        assert!(files[0].open().is_ok());
+        std::fs::rename(&current, top.path().join("aside")).unwrap();
+        std::fs::rename(&other, &current).unwrap();
+        assert!(files[0].open().is_err());
+    }
 
     #[test]
     fn a_write_that_keeps_the_length_and_the_time_is_a_change() {

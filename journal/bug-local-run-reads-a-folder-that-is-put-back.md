@@ -1,0 +1,12 @@
+# A job without a cluster counted a mixture if its input folder was replaced and put back
+
+**How it showed.** An independent tester found it while attacking a related fix. A link `current` was switched to another folder during the maps, and then back.
+The job ended with status 0, and had read two files of one folder and four of the other.
+
+**Cause.** Each task opens its file by the path. The files were checked only before and after the job, and renaming a folder or a link moves no time of theirs.
+
+**Fix.** A task fails the job unless the file that it has opened has the inode and the times that were listed.
+
+**Test.** `a_file_that_is_replaced_is_not_read_even_if_it_is_put_back_in_time`.
+
+**Cost.** One `fstat` for each task.
