@@ -76,6 +76,15 @@ fn a_disk_whose_sync_hangs_stays_sick_when_the_others_stall() {
 }
 
 #[test]
+fn a_disk_that_is_no_slower_than_the_median_is_not_kept_sick_beside_one_that_hangs() {
+    let mut site = Site::new();
+    (1..=5).for_each(|seconds| site.pass_a_second([seconds, 0, 0]));
+    assert_eq!(site.sick(), ["w0"]);
+    (1..=20).for_each(|seconds| site.pass_a_second([5, seconds, seconds.min(5)]));
+    assert_eq!(site.sick(), ["w1"]);
+}
+
+#[test]
 fn a_job_with_other_options_does_not_have_one_refused_that_would_fit() {
     let spec = |token: &str, options: &str| {
         let location = Location::Shared(PlainFile { path: "/reads".into(), ..Default::default() });

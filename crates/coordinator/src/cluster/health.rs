@@ -41,6 +41,8 @@ pub(super) struct WorkerHealth {
     quarantines: u32,
     /// How long it last said that its syncs take, and when it said so.
     slow_sync: Option<(Duration, Time)>,
+    /// Whether that was longer than the time before, as it is while one sync does not return.
+    is_sync_stuck: bool,
     /// The reads that have yet to be judged.
     reads: Reads,
     /// The bytes a second of those that were judged last, and when that was.
@@ -304,7 +306,9 @@ impl Cluster {
     }
 
     pub(super) fn note_slow_sync(&mut self, worker: NodeId, took: Duration) {
-        self.workers[worker].health.slow_sync = Some((took, self.now));
+        let health = &mut self.workers[worker].health;
+        let before = health.slow_sync.replace((took, self.now));
+        health.is_sync_stuck = before.is_some_and(|(before, _)| took > before);
     }
 
     /// Adds to what is known of a worker's reads, and judges them once they say enough.
@@ -362,9 +366,9 @@ impl Cluster {
                 .filter(|(rate, judged)| *rate < slow_rate && now - *judged < VERDICT_LASTS)
                 .map(|(rate, _)| Symptom::SlowReads { rate: rate as u64 });
             let took = sync_time(health);
-            // A disk that was found slow has not recovered just because the others stall too.
+            // A disk whose sync is still stuck has not recovered just because the others stall too.
             let was_slow = matches!(health.symptom, Some(Symptom::SlowSync { .. }));
-            let limit = if was_slow { SLOW_SYNC } else { slow_sync };
+            let limit = if was_slow && health.is_sync_stuck { SLOW_SYNC } else { slow_sync };
             let slow_sync =
                 (took >= limit).then_some(Symptom::SlowSync { seconds: took.as_secs() });
             let symptom = slow_port.or(slow_reads).or(slow_sync);
