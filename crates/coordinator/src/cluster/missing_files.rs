@@ -31,6 +31,16 @@ impl Cluster {
             && !lacked.any(|(name, ..)| program.on_demand.iter().any(|it| it.dataset == name))
     }
 
+    /// Whether a job's attachments are on as many machines as its output needs. It cannot be fetched
+    /// without them.
+    pub fn are_attachments_durable(&self, spec: &JobSpec) -> bool {
+        let (replicas, workers) = (self.replicas(), self.workers());
+        let mut blocks = spec.program.attachments.iter().flat_map(|it| &it.block);
+        blocks.all(|it| {
+            replicas.is_safe(it.blob, workers) || replicas.has_copies(it.blob, spec.copies, workers)
+        })
+    }
+
     /// Whether a worker can be left with tasks of a program.
     pub fn can_work_on(&self, worker: NodeId, program: &Program) -> bool {
         self.workers[worker].can_work(self.now) && self.workers[worker].can_run(program)

@@ -113,18 +113,6 @@ impl Attachments {
     }
 }
 
-impl Cluster {
-    /// Whether a job's attachments are on as many machines as its output needs. It cannot be fetched
-    /// without them.
-    pub(crate) fn are_attachments_durable(&self, spec: &JobSpec) -> bool {
-        let (replicas, workers) = (self.replicas(), self.workers());
-        let mut blocks = spec.program.attachments.iter().flat_map(|it| &it.block);
-        blocks.all(|it| {
-            replicas.is_safe(it.blob, workers) || replicas.has_copies(it.blob, spec.copies, workers)
-        })
-    }
-}
-
 /// Who wants each file of the running jobs, whether or not they hold it yet.
 fn demands(cluster: &Cluster, is_mapping: impl Fn(JobId) -> bool) -> BTreeMap<String, Demand> {
     let mut demands = BTreeMap::<String, Demand>::new();
