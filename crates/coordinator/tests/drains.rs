@@ -233,8 +233,11 @@ fn a_worker_is_not_drained_while_an_adoption_waits_for_its_files() {
         site.drain();
         assert!(site.is_drained());
         let (name, token, folder) = ("cohort".into(), "once".into(), "reads".into());
-        let options =
-            AdoptOptions { is_lazy, only: ["a".into()].into(), ..AdoptOptions::default() };
+        let options = AdoptOptions {
+            is_lazy,
+            only: std::sync::Arc::new(["a".into()].into()),
+            ..AdoptOptions::default()
+        };
         // The workers never answer.
         let adopt = Request::Adopt { name, token, folder, options, edit: None };
         site.happen(Event::Received(OPERATOR, ToLeader::Request(2, adopt)));

@@ -78,9 +78,12 @@ impl Jobs {
             cluster.meta().files(spec)?.iter().map(|file| file.bytes as f64).sum::<f64>();
         let need = |it: Selectivity| (input_bytes * 2.0 * (it.shuffle + it.output)) as u64;
         // A refused job is never measured, so a job with other options must not be all that refuses it.
-        let options = report::options(spec);
+        // The hash does not cover large options.
+        let is_known =
+            spec.series.is_some() || spec.program.attachment(Attachment::OPTIONS).is_none();
+        let options = is_known.then(|| report::options(spec));
         let needed = need(cluster.selectivity_of(spec))
-            .min(need(cluster.selectivity_by(spec, |it| it.options == options)));
+            .min(need(cluster.selectivity_by(spec, |it| Some(it.options) == options)));
         let rooms =
             cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
         let all_have_come = cluster.is_settled() && cluster.coming() == 0;
