@@ -37,6 +37,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A delivery could not be stopped](bug-delivery-cannot-be-stopped.md)
 - [A disk that died under a flush was waited for](bug-disk-dies-under-a-flush.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](bug-download-waits-for-a-dead-disk.md)
+- [A drain did not end if the workers had tens of thousands of adopted files](bug-drain-never-ends-with-many-files.md)
 - [A drain fails the running job whose file only that worker can read](bug-drain-fails-the-job-that-needs-its-root.md)
 - [A drain relied on an adopted copy that had rotted](bug-drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](bug-drain-relies-on-rotten-blobs.md)

@@ -244,3 +244,16 @@ fn a_worker_is_not_drained_while_an_adoption_waits_for_its_files() {
         assert!(!site.is_drained(), "lazy: {is_lazy}");
     }
 }
+
+#[test]
+fn a_drain_ends_though_the_other_copies_do_not_fit_into_a_few_orders() {
+    let file = |number: u32| {
+        let copy = PlainFile { path: format!("/{number:01000}"), ..PlainFile::default() };
+        let copies = Location::Adopted(vec![("old".into(), copy.clone()), ("w".into(), copy)]);
+        DataFile::new(number.to_string(), 9, Some(ContentHash::default()), copies)
+    };
+    let mut site = Site::new((0..3000).map(file).collect());
+    site.join("old", "b", &[]);
+    site.drain();
+    assert!(site.is_drained());
+}

@@ -179,7 +179,7 @@ impl Cluster {
         if *now < adopted.due.max(adopted.earliest) {
             return;
         }
-        let mut orders = BTreeMap::<NodeId, (usize, Vec<AdoptedCopy>)>::new();
+        let mut due = BTreeMap::<NodeId, Vec<_>>::new();
         let (mut pause, mut copies) = (LOOK_EVERY / 5, 0);
         for file in meta.datasets.values().flat_map(Entry::kept_files) {
             let holders = file.adopted_copies().filter_map(|copy| {
@@ -187,10 +187,11 @@ impl Cluster {
             });
             let is_leaving = holders.clone().any(|(id, _)| workers[id].draining);
             let has_drain = file.adopted_copies().any(|(name, _)| meta.draining.contains(name));
-            for (id, copy @ (_, listed)) in holders {
+            for (id, copy) in holders {
                 copies += 1;
                 let looks = adopted.by_worker.entry(id).or_default();
-                if let Some((state, order)) = looks.answers.get(&Question::about(file, copy)) {
+                let answer = looks.answers.get(&Question::about(file, copy));
+                if let Some((state, order)) = answer {
                     let is_sound = *state != CopyState::Unsound;
                     // For a worker that is down, perhaps for good, one good reading is enough.
                     let is_awaited = is_leaving || has_drain && *state != CopyState::Read;
@@ -201,25 +202,32 @@ impl Cluster {
                         continue;
                     }
                 }
-                let (size, order) = orders.entry(id).or_default();
-                if looks.unanswered.is_none() && *size < MAX_LOOK_BYTES {
-                    *size += listed.path.len() + 64;
-                    let hash = expected_hash(file, copy);
+                if looks.unanswered.is_none() {
+                    let last_asked = answer.map_or(0, |(_, order)| order.number);
                     let drain = (has_drain && !workers[id].draining)
                         .then_some((*term, adopted.before_drain));
-                    order.push(AdoptedCopy {
-                        listed: listed.clone(),
-                        bytes: file.bytes,
-                        hash,
-                        drain,
-                    });
+                    due.entry(id).or_default().push((last_asked, file, copy, drain));
                 }
             }
         }
+        // An order has room for only so many, so those come first that have waited longest.
+        let orders = Vec::from_iter(due.into_iter().map(|(worker, mut due)| {
+            due.sort_by_key(|(last_asked, ..)| *last_asked);
+            let (mut size, mut order) = (0, Vec::new());
+            for (_, file, copy @ (_, listed), drain) in due {
+                let hash = expected_hash(file, copy);
+                order.push(AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash, drain });
+                size += listed.path.len() + 64;
+                if size >= MAX_LOOK_BYTES {
+                    break;
+                }
+            }
+            (worker, order)
+        }));
         // However many files there are, this takes a small part of the leader's time.
         adopted.earliest = *now + Duration::from_millis(100) + Duration::from_micros(20) * copies;
         adopted.due = *now + if meta.draining.is_empty() { pause } else { LOOK_AGAIN_AFTER };
-        for (worker, (_, copies)) in orders.into_iter().filter(|(_, it)| !it.1.is_empty()) {
+        for (worker, copies) in orders {
             self.adopted.orders += 1;
             let order = Order { number: self.adopted.orders, sent: self.now };
             let asked =
