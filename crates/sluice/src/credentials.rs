@@ -151,6 +151,15 @@ async fn revoke(
 ) -> Result<Outcome> {
     let mut credentials = authority.issued()?;
     credentials.retain(|it| Identity::from(it).label() == holder);
+    // The record may have lost its end.
+    if let Some(file) = credentials.first().map(|it| authority.path_of(&Identity::from(it)))
+        && let Ok(present) = describe_credential(&file)
+        && Identity::from(&present).label() == holder
+        && !credentials.contains(&present)
+        && authority.has_issued(&file).unwrap_or(false)
+    {
+        credentials.push(present);
+    }
     if credentials.is_empty() && holder.ends_with(".pem") {
         credentials.push(describe_credential(holder.as_ref())?);
         ensure!(authority.has_issued(holder.as_ref())?, "{holder} is of another authority");

@@ -145,3 +145,12 @@ fn credentials_can_be_made_below_a_folder_that_may_not_be_searched() {
         unshare --user sluice cluster init secrets --schedulers a"#,
     );
 }
+
+#[test]
+fn a_holders_present_credential_is_revoked_though_the_record_has_lost_its_end() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    (0..2).for_each(|_| _ = sandbox.ok("credentials issue cluster/credentials --user zed"));
+    sandbox.shell("truncate -s -15 cluster/credentials/issued.txt");
+    let answer = sandbox.ok("credentials revoke cluster/credentials client-zed");
+    assert_eq!(answer["revoked"].as_array().unwrap().len(), 2);
+}
