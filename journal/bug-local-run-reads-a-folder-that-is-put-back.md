@@ -5,8 +5,9 @@ The job ended with status 0, and had read two files of one folder and four of th
 
 **Cause.** Each task opens its file by the path. The files were checked only before and after the job, and renaming a folder or a link moves no time of theirs.
 
-**Fix.** A task fails the job unless the file that it has opened has the inode and the times that were listed.
+**Fix.** A task fails the job unless the file that it has opened has the inode and the times that the job noted at its start. The same tester then showed a switch between the
+listing and that start, which was undone during the reduce. So the job also fails unless it has read the very inodes that were listed.
 
-**Test.** `a_file_that_is_replaced_is_not_read_even_if_it_is_put_back_in_time`.
+**Test.** `a_file_that_is_replaced_is_not_read_even_if_it_is_put_back_in_time`, and `a_local_job_that_opens_another_folder_than_it_listed_fails_though_that_is_put_back`.
 
 **Cost.** One `fstat` for each task.

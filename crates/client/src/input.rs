@@ -129,7 +129,8 @@ pub fn inputs(arguments: &[PathBuf]) -> Result<Vec<Input>> {
 
 /// Fails if a file among these [`inputs`] has been replaced or written since it was listed. Like
 /// `chmod`, a writer that sets the time back passes, so a reader still needs a check of its own.
-pub fn check_as_listed(inputs: &[Input]) -> Result<()> {
+/// It also fails unless each one's inode `is_read`.
+pub fn check_as_listed(inputs: &[Input], is_read: impl Fn(u64) -> bool) -> Result<()> {
     for input in inputs {
         let Input::File(file @ DataFile { location: Location::Shared(listed), .. }) = input else {
             continue;
@@ -138,7 +139,9 @@ pub fn check_as_listed(inputs: &[Input]) -> Result<()> {
         let Some(id) = file.ids.get(FileId::CLIENT) else { continue };
         let path = Path::new(&listed.path);
         let now = LocalFile::new(path.into(), &path.metadata().map_err(at(path))?);
-        if (now.inode.1, now.bytes, now.modified_ns) != (id.inode, file.bytes, listed.modified_ns) {
+        if (now.inode.1, now.bytes, now.modified_ns) != (id.inode, file.bytes, listed.modified_ns)
+            || !is_read(id.inode)
+        {
             return Err(Error::Local(format!(
                 "{} changed after the job had listed it; run again once it is complete",
                 listed.path

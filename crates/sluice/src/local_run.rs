@@ -37,7 +37,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     let progress = Progress::new();
     let (sender, made) = tokio::sync::oneshot::channel();
     let shown = progress.clone();
-    check_as_listed(&submission.inputs)?;
+    check_as_listed(&submission.inputs, |_| true)?;
     let published = staging.publish(move |folder| {
         // A job knows each file by the name that it would have on a cluster.
         let named = urls.into_iter().zip(files).map(|(url, LocalFile { path, .. })| {
@@ -48,8 +48,9 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
             shown.bytes("mapped", mapped.fetch_add(more, Relaxed) + more, input_bytes);
         })?;
         // The run vouches only for the time since it opened the files, and their folder may have
-        // been replaced just before that.
-        check_as_listed(&submission.inputs).map_err(|error| Failure::Fatal(error.to_string()))?;
+        // been replaced just before that, and even be back by now.
+        check_as_listed(&submission.inputs, |inode| output.inodes.contains(&inode))
+            .map_err(|error| Failure::Fatal(error.to_string()))?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let pool =
             pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;

@@ -60,12 +60,16 @@ pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
 }
 
 impl InputFile {
+    pub fn inode(&self) -> u64 {
+        self.stamp.identity.1
+    }
+
     /// Each task opens the file for itself, so there may be more files than descriptors.
     pub fn open(&self) -> Result<OpenFile<'_>> {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
         // Its folder may have been replaced, and be put back before the last check.
         let now = file.metadata().map_err(|error| unreadable(&self.name, error))?;
-        if now.ino() != self.stamp.identity.1 || Stamp::of(&now).times != self.stamp.times {
+        if now.ino() != self.inode() || Stamp::of(&now).times != self.stamp.times {
             return Err(self.changed());
         }
         Ok(OpenFile {

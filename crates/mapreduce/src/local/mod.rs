@@ -14,6 +14,7 @@ use crate::{
 };
 use executor::Executor;
 use sluice_protocol::MapOutputId;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -54,6 +55,8 @@ pub struct LocalOutput {
     pub run_bytes: u64,
     /// What came of its [cautions](Job::cautions).
     pub warnings: Vec<String>,
+    /// The inodes of the files that it has read.
+    pub inodes: BTreeSet<u64>,
 }
 
 /// Runs a job over `files`. Each call of `progress` tells of so many more bytes of input mapped.
@@ -99,7 +102,8 @@ pub fn run_locally_as(
     let run_bytes = flushed.iter().map(Run::bytes).sum();
     // Freeing a large file's pages takes long enough to be worth sharing out.
     executor.each(flushed, |run| Ok(run.bytes()))?;
-    Ok(LocalOutput { parts, accumulators, run_bytes, warnings })
+    let inodes = files.iter().map(files::InputFile::inode).collect();
+    Ok(LocalOutput { parts, accumulators, run_bytes, warnings, inodes })
 }
 
 impl Executor<'_> {

@@ -1,6 +1,6 @@
 //! A job's input may be given as files, as a folder or as a list.
 
-use crate::sandbox::{Sandbox, VARIANTS};
+use crate::sandbox::{Sandbox, VARIANTS, has_tool};
 use std::fs;
 
 #[test]
@@ -172,6 +172,28 @@ fn a_folder_that_is_replaced_while_a_local_job_is_prepared_fails_it() {
     let answer = run_during("short", "mv lanes older; mv newer lanes").ends_with(1);
     assert!(answer["error"].to_string().contains("lanes/1.sam changed"), "{answer}");
     assert!(!sandbox.path("short").exists());
+}
+
+/// The job is held up just after it has checked its listing. If the machine is too slow to meet that
+/// moment, the job is refused for another reason, or is right.
+#[test]
+fn a_local_job_that_opens_another_folder_than_it_listed_fails_though_that_is_put_back() {
+    if !has_tool("strace true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let answer = sandbox.shell(
+        r#"mkdir old new; echo old >old/1; for n in 1 2 3; do echo new >new/$n; done; ln -s old current
+        file=$(pwd -P)/current/1
+        strace -f -o trace -e trace=statx -P $file -e inject=statx:delay_exit=1000000 \
+            sluice run stream --threads 1 --mapper cat --reducer 'cat; sleep 3.017' -o out current >said 2>&1 &
+        await() { until "$@" || ! kill -0 $! 2>/dev/null; do sleep 0.05; done; }
+        is_reducing() { grep -qsxz '3[.]017' /proc/[0-9]*/cmdline; }
+        await grep -qs "$file.*= 0" trace; ln -sfn new current
+        await is_reducing; ln -sfn old current
+        if wait $!; then cat out/part*; else cat said; fi"#,
+    );
+    assert!(answer.trim() == "old" || answer.contains("changed"), "{answer}");
 }
 
 #[test]
