@@ -9,4 +9,6 @@ worker's listing, and without the sync a power cut could make a later adoption m
 
 **Test.** `a_disk_whose_syncs_hold_up_an_adoption_is_named`.
 
+**Attack.** Another independent tester saw syncs that hang or take 20 s named during adoptions, and found nothing wrong.
+
 **Cost.** A worker syncs one byte every two seconds while it lists a folder.

@@ -9,4 +9,6 @@ The output of a job with a long list of sites could then no longer be fetched, a
 
 **Test.** `an_output_has_no_more_copies_than_the_options_without_which_it_cannot_be_fetched`.
 
+**Attack.** Another independent tester saw an output without its options shown with no copy, and found nothing wrong.
+
 **Cost.** None.

@@ -34,3 +34,6 @@ backup now has the file. No blob is left behind by a drop and an upload beside a
 **Cost.** After a restore, removed blobs on a worker that missed their removal stay set aside until a purge. A file that has wholly lost a block from before
 the latest cold start is not mended for earlier backups, or for a job that already waits for it. Its old blocks stay set aside until a purge, even if
 the file is removed later. No format has changed.
+
+An independent tester attacked the narrower fix: a file was uploaded again beside a job, three times at once, across an election, before a drain and after an upgrade.
+Both backups kept it each time, and a purge left no blob.

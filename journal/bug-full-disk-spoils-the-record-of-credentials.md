@@ -10,4 +10,7 @@ No credential exists for it, since the record is synced first. New lines always 
 
 **Test.** `a_record_that_was_cut_short_does_not_hide_the_next_credential`.
 
+**Attack.** Another independent tester tried a full disk at four places in a line, and 60 issues at once, and no line was lost. But a line that was cut from outside was now passed over,
+so that its credential escaped a revocation. `revoke` therefore also takes the holder's present file, as `a_holders_present_credential_is_revoked_though_the_record_has_lost_its_end` shows.
+
 **Cost.** None.

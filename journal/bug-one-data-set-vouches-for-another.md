@@ -9,4 +9,6 @@ holder was drained. It was shown as drained, and `data ls` went on counting two 
 
 **Test.** `a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another`, with a second data set that has no hash, and with one that has the hash of the rotten content.
 
-**Cost.** The leader hashes a few dozen bytes to look an answer up. A worker is asked once more about a copy when that has been proved.
+**Attack.** Another independent tester found that this made [an older stall of drains](bug-drain-never-ends-with-many-files.md) likelier.
+
+**Cost.** The leader hashes a few dozen bytes to look an answer up, so `data ls` over 160,000 copies takes 133 ms instead of 16 ms. A worker is asked once more about a copy when that has been proved.

@@ -10,4 +10,6 @@ replaced. An argument that cannot be looked at is no longer left out of the chec
 
 **Test.** `a_passing_error_in_reading_the_old_folder_does_not_let_overwrite_delete_the_input` in `end_to_end`.
 
+**Attack.** In about 2,500 runs with injected errors, another independent tester lost no input and opened no private folder. The old programs did so 13 times in 1,431.
+
 **Cost.** Such an error fails a command that might have been harmless. An empty folder that its user may not read is now refused with `--overwrite`, as it was without.

@@ -9,4 +9,6 @@ raised nothing for a job that had failed.
 
 **Test.** `test_failures_are_raised_in_a_process_that_ignores_its_children` in `python/tests`.
 
+**Attack.** Another independent tester made 18 calls, some of which fail, and had the same results with SIGCHLD ignored as without.
+
 **Cost.** None.

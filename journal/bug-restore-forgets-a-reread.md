@@ -12,6 +12,9 @@ Nothing is deleted, and an output that is no longer a base is fetched as ever.
 **Tests.** Those that begin with `a_reread_outlasts` in `meta/rereads.rs`, and `bases::a_restore_retires_every_base_and_pileup_since_it_may_have_forgotten_a_check`.
 Nobody else has attacked this fix.
 
+**Attack.** An independent tester compared 835 outputs with one machine's, through cold starts, elections, rollbacks, restores and an upgrade. All were equal, and elections kept the bases.
+A restart of the schedulers in turn with no pause at all counts as a cold start, so the guide now says to wait. A job that spans a cold start cannot be a base either.
+
 **Cost.** The first night after most schedulers have been down at once reads every file, even if no check was ever made. That includes every restart of a cluster with
 one scheduler. `sluice plan` may still count the retired pileups. No format has changed.
 

@@ -10,4 +10,7 @@ Elsewhere objects may still come and go, so that a prefix which keeps growing ca
 
 **Test.** `an_output_that_is_overwritten_between_two_pages_of_its_listing_is_no_input` in `end_to_end`.
 
+**Attack.** Another independent tester found growing prefixes, Spark's temporary files and odd names still accepted. By its reading, the check does not cover an input that is
+a folder inside an output, such as `variants.parquet/`, if that has over 1,000 parts.
+
 **Cost.** Listing an input prefix takes twice the requests and the time. A job is refused if an output below its prefix, even one of Spark, is completed or changed between the two listings.

@@ -9,4 +9,6 @@ with `_SUCCESS` and status 0.
 
 **Test.** `a_file_that_cannot_be_looked_at_is_not_left_out_of_an_output` in `end_to_end`.
 
+**Attack.** Another independent tester injected errors into 538 deliveries to S3. None had status 0 or `_SUCCESS` with a file missing.
+
 **Cost.** Such an error fails the delivery, which must be repeated.

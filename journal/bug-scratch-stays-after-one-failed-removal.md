@@ -8,4 +8,6 @@
 
 **Test.** `a_folder_that_could_not_be_removed_goes_when_the_fault_has_passed`.
 
+**Attack.** Another independent tester kept 300 folders from being removed. They were gone within 35 s of the fault's end, and so were their threads.
+
 **Cost.** A sleeping thread for each such folder.

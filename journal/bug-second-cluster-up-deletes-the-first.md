@@ -9,4 +9,6 @@ folder with the running cluster's data. Two that started a stopped cluster toget
 
 **Test.** `up_leaves_a_folder_alone_in_which_another_up_is_at_work`.
 
+**Attack.** Another independent tester raced up to four `cluster up` ten times, and killed one midway. Exactly one won each race, no node kept the lock, and the data stayed.
+
 **Cost.** None.

@@ -8,5 +8,7 @@
 
 **Test.** `a_slower_download_leaves_alone_the_copy_that_another_command_has_made` in `end_to_end`.
 
+**Attack.** Another independent tester ran six commands at once on a cache that was new, damaged or incomplete. None of 120 failed, against 90 before.
+
 **Cost.** Commands that start together still each download the object, and the slower ones read the first copy once to check it. If the copy is damaged, and a command is paused between
 its last look at it and the rename, it can still replace another's new copy. That other command may then fail as before, and passes when it is repeated.

@@ -9,4 +9,6 @@ output folder failed with `EIO`, the output took its place with the permissions 
 
 **Test.** `an_error_in_reading_a_folders_permissions_publishes_nothing_in_its_place` in `end_to_end`.
 
+**Attack.** In about 2,500 runs with injected errors, another independent tester lost no input and opened no private folder. The old programs did so 13 times in 1,431.
+
 **Cost.** Such an error fails the delivery, which must be repeated.

@@ -97,7 +97,7 @@ fn lose_a_mapper_between_the_exchanges(scenario: &Scenario) -> bool {
 /// With few sites, that moment lasts a tenth of a second, and a busy machine can miss it. A run that
 /// does so must be right too, but then another has to meet it.
 fn until_a_mapper_is_lost(run: impl Fn() -> bool) {
-    assert!((0..5).any(|_| run()), "no run lost a mapper between the exchanges");
+    assert!((0..10).any(|_| run()), "no run lost a mapper between the exchanges");
 }
 
 /// Waits for job 1, fetches its output into `out`, and returns its report.
