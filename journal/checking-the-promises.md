@@ -366,6 +366,40 @@ Small fixes came later, which these runs do not cover.
 
 In the ninth run, 18 cuts of the power (seed 190009) lost nothing of 167 confirmations.
 
+## An independent tester, on 423b4b70
+
+An independent tester made the nine runs with the seeds 205001 to 205009, with 1,149 fault commands, 1,234 jobs, 42,669 transfers and 18 cuts of the power.
+Six held at once, two were repeated because they had no S3 server, and one because a stray kill from outside hit a client.
+The tester's own further loads had 9,443 faults and 6,748 jobs, with no wrong answer and no transfer beyond the slots.
+Of 121 promises 90 held, 26 were broken by known issues and 7 by **the tester's five new finds** (only S1 by nothing else), and X12 and V2 to V4 were not tried; **two other testers found 16 more bugs.**
+
+## After their fixes, on 9a2615e0
+
+An independent check made each run once on commit 9a2615e0, "Record the attacks on the latest fixes, and what they leave open", with the seed 215000 and the same limits, on a busy machine.
+**All nine held,** and the recounted peak was never above the three slots.
+
+| Run | Seed | Fault commands | Of those, under load | Calls | Jobs | Folders compared | Transfers | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `rollback` | 215001 | 246 | 224 | 1,981 | 236 | 395 | 4,631 | held |
+| `restore`, five schedulers | 215002 | 242 | 206 | 1,945 | 217 | 399 | 4,539 | held |
+| `plain` | 215003 | 248 | 242 | 1,324 | 136 | 401 | 5,631 | held |
+| `nightly` | 215004 | 266 | 262 | 1,741 | 168 | 424 | 4,981 | held |
+| `waves` | 215005 | 47 | 39 | 2,748 | 14 | 35 | 1,926 | held |
+| `delivery` | 215006 | 85 | 33 | 249 | 14 | 31 | 857 | held |
+| `disk` | 215007 | 13 | 9 | 1,943 | 220 | 719 | 9,051 | held |
+| `partition` | 215008 | 12 | 8 | 2,096 | 247 | 788 | 8,939 | held |
+| Total | | 1,159 | 1,023 | 14,027 | 1,252 | 3,192 | 40,555 | |
+
+In the ninth run, 18 cuts of the power (seed 215009) lost nothing of 204 confirmations.
+
+The 145 scripts that first showed the bugs of e0185c3 were also run once each. **144 held, and one did not.** Those that held are 32 of 33 for lost data, and all 38 for
+wrong answers, 30 for what one user can do to others, 22 for faults, 14 for transfers and 8 for requests.
+
+The one is that of [a repair with syncs of 4 s](bug-slow-syncs-stop-repair.md). It allows 165 s for the second copy, which had taken 137 s before. That bug has not returned:
+when the scene was set again to time each blob, the bytes were sent once, and the repair ended after 169 s. But its receiver is a restarted worker without blobs, and such a worker now
+[syncs its membership again](bug-worker-is-idle-until-its-membership-is-synced.md) before it names the first. That is eight more syncs there, or 32 s. Side by side, the first blob
+was named after 18 s on 423b4b70, and after 49 s on this commit. So the data set has only one copy for that much longer.
+
 ## What these runs do not show
 
 They judge only the promises for which the list names "the check" or "the power cuts". The others rest on the project's own tests, and
