@@ -18,4 +18,5 @@ It found older faults: [a stall that clears a verdict](bug-stall-of-sound-disks-
 a worker that never synced its membership if it was killed during its first join. A store without blobs now syncs it in each process, which
 `the_membership_is_made_durable_before_the_first_blob_even_after_a_restart` shows. A file system that is frozen before the first join still goes unnamed, and jobs go round that worker.
 
-**Cost.** A first blob that arrives before those syncs have ended repeats them. With syncs of 3 s on all new workers, one first upload took 52 s instead of 39 s.
+**Cost.** A first blob that arrives before those syncs have ended repeats them. One after another, the eight syncs of a restarted worker delayed a repair by 32 s where each took 4 s,
+as an independent check found. They now run at the same time, and cost as much as one.

@@ -398,7 +398,8 @@ wrong answers, 30 for what one user can do to others, 22 for faults, 14 for tran
 The one is that of [a repair with syncs of 4 s](bug-slow-syncs-stop-repair.md). It allows 165 s for the second copy, which had taken 137 s before. That bug has not returned:
 when the scene was set again to time each blob, the bytes were sent once, and the repair ended after 169 s. But its receiver is a restarted worker without blobs, and such a worker now
 [syncs its membership again](bug-worker-is-idle-until-its-membership-is-synced.md) before it names the first. That is eight more syncs there, or 32 s. Side by side, the first blob
-was named after 18 s on 423b4b70, and after 49 s on this commit. So the data set has only one copy for that much longer.
+was named after 18 s on 423b4b70, and after 49 s on this commit. So the data set had only one copy for that much longer.
+Those syncs have since been made to run at the same time.
 
 ## What these runs do not show
 

@@ -5,6 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 /// How long a worker that has been killed may still hold the lock.
@@ -126,21 +127,26 @@ impl Folder {
 
     /// Makes the membership durable, and with it the folders that blobs will be put in.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
-        self.mark_cluster(cluster)?.sync_all()?;
-        sync_folder(&self.path)?;
+        let own = [self.mark_cluster(cluster)?, File::open(&self.path)?];
         // Any of these may be as new as the folder itself. If we may not open one, then we did
         // not create it.
-        let mut parents = self.path.ancestors().skip(1).map_while(|parent| File::open(parent).ok());
-        parents.try_for_each(|parent| match parent.sync_all() {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
-                ) =>
-            {
-                Ok(())
-            }
-            synced => synced,
+        let parents = self.path.ancestors().skip(1).map_while(|parent| File::open(parent).ok());
+        let all = own.into_iter().map(|it| (it, true)).chain(parents.map(|it| (it, false)));
+        let all = Vec::from_iter(all);
+        let sync = |(file, is_own): &(File, bool)| match file
+            .sync_all()
+            .map_err(|it| (it.kind(), it))
+        {
+            Err((ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem, _)) if !is_own => Ok(()),
+            synced => synced.map_err(|(_, error)| error),
+        };
+        // The first blob waits for these, and one after another they would keep it long on a slow disk.
+        thread::scope(|scope| {
+            let begin = |it| thread::Builder::new().spawn_scoped(scope, move || sync(it)).ok();
+            let begun = Vec::from_iter(all.iter().map(begin));
+            all.iter().zip(begun).try_for_each(|(it, thread)| {
+                thread.and_then(|thread| thread.join().ok()).unwrap_or_else(|| sync(it))
+            })
         })
     }
 
