@@ -9,4 +9,6 @@ as drained at once, and was switched off. The adoption then took it for retired,
 
 **Test.** `a_worker_is_not_drained_while_an_adoption_waits_for_its_files`.
 
+**Attack.** Another independent tester began drains before, during and after a first night, also across a restart of the scheduler. Each ended in about 4 s.
+
 **Cost.** A drained worker that still runs is shown as `draining` during each adoption.

@@ -12,4 +12,4 @@ The short one had answered first, so the whole one was marked as differing. Its 
 **Attack.** Another independent tester found a second way: a worker that went down before its copy was hashed was shown as drained, though nothing had compared that copy.
 It no longer is, and the test covers that. Adoptions still take it for retired, since they delete nothing.
 
-**Cost.** One that is gone for good with such a copy is shown as `down` until the file is adopted again. A worker whose copy really is the wrong one also stays draining, and adoptions wait for it while it is down, until the file is adopted again or dropped.
+**Cost.** A copy that is deleted before it is hashed, or belongs to an adoption that has failed, holds the drain until its file is added again or its data set is removed. A worker that is gone for good with such a copy is shown as `down` until the file is adopted again. A worker whose copy really is the wrong one also stays draining, and adoptions wait for it while it is down, until the file is adopted again or dropped.

@@ -13,4 +13,6 @@ No credential exists for it, since the record is synced first. New lines always 
 **Attack.** Another independent tester tried a full disk at four places in a line, and 60 issues at once, and no line was lost. But a line that was cut from outside was now passed over,
 so that its credential escaped a revocation. `revoke` therefore also takes the holder's present file, as `a_holders_present_credential_is_revoked_though_the_record_has_lost_its_end` shows.
 
+A third tester found what is left: if a line is cut from outside and its holder is then issued another credential, the lost one escapes a revocation.
+
 **Cost.** None.

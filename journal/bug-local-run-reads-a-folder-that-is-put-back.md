@@ -10,4 +10,6 @@ listing and that start, which was undone during the reduce. So the job also fail
 
 **Test.** `a_file_that_is_replaced_is_not_read_even_if_it_is_put_back_in_time`, and `a_local_job_that_opens_another_folder_than_it_listed_fails_though_that_is_put_back`.
 
+**Attack.** Another independent tester made about 50 local runs on overlays, tmpfs, bind mounts, links and S3 input, and all matched the last release.
+
 **Cost.** One `fstat` for each task.

@@ -9,7 +9,7 @@ refused for want of disk on an idle cluster. A refused job is never measured, so
 
 **Test.** `a_job_with_other_options_does_not_have_one_refused_that_would_fit`.
 
-**Attack.** Another independent tester found that all options of over 8 KiB counted as the same. A job with such options, and no series, is now judged by its own guess.
+**Attack.** Another independent tester found that all options of over 8 KiB counted as the same. A job with such options, and no series, is now refused only if its own guess agrees too.
 That tester's script shows it; the suites have no test of that case.
 
 **Cost.** A job with new options whose own guess is too low is now let in, and waits for room.

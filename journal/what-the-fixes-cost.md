@@ -27,11 +27,15 @@ Another, with 12109059 on seed 502, gave 26.85 and 26.50 s for `congested`, 63.6
 A third, with 716609d7 on seed 503, gave 26.76 and 26.90 s for `congested`, 63.36 and 63.79 s for `congested-400`, 29.54 and 57.01 s for `first-night`,
 2.78 and 2.76 s for `second-night`, and 0.33 and 0.30 s for `kernel`. CPU then differed by +15%, +13%, -1%, -13% and +2%, and control traffic by 10% at most.
 
-The last, with 9716c27e on seed 505, has the check of every delivered file, the record of a first night's reads, and the earlier racing of stuck maps.
+A fourth, with 9716c27e on seed 505, has the check of every delivered file, the record of a first night's reads, and the earlier racing of stuck maps.
 It gave 26.47 s (26.46 to 27.10) and 26.46 s (26.40 to 26.48) for `congested`, 29.67 s (29.32 to 29.75) and 57.13 s (57.01 to 58.46) for `first-night`, and
 2.68 s (2.67 to 2.69) and 2.68 s (2.67 to 2.85) for `second-night`. CPU differed by +6%, +24% and +9%, and control traffic by +21%, +53% and +22%.
 Every answer was right, and no run had more transfers than slots.
 
-A few small fixes came after 9716c27e and are in none of these figures. None of them changes the planner or the exchange.
+The last, with 9a2615e0 on seed 506, had a busy host in its first two pairs of runs. It gave 31.07 s (29.66 to 33.57) and 58.59 s (56.78 to 64.34) for `first-night`, and
+2.99 s (2.74 to 5.10) and 2.73 s (2.72 to 5.14) for `second-night`. Control traffic was up by 76% and 18%. Every answer was right, within the slots.
+No benchmark shows the largest of the late costs: after most schedulers have been down at once, [the next night reads every file](bug-restore-forgets-a-reread.md).
+
+A few small fixes came after 9a2615e0 and are in none of these figures. None of them changes the planner or the exchange.
 None of these benchmarks uses `stream`, `--regions`, `--count-mates-once`, `--overwrite` or a network file system,
 which all became slower. What each fix costs in time, availability, formats or protocol is on [its own page](bugs.md).

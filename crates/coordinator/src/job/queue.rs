@@ -81,9 +81,10 @@ impl Jobs {
         // The hash does not cover large options.
         let is_known =
             spec.series.is_some() || spec.program.attachment(Attachment::OPTIONS).is_none();
-        let options = is_known.then(|| report::options(spec));
+        let options = report::options(spec);
         let needed = need(cluster.selectivity_of(spec))
-            .min(need(cluster.selectivity_by(spec, |it| Some(it.options) == options)));
+            .min(need(cluster.selectivity_by(spec, |it| it.options == options)))
+            .min(need(cluster.selectivity_by(spec, |it| is_known && it.options == options)));
         let rooms =
             cluster.workers().schedulable(cluster.now()).map(|(_, worker)| worker.free_bytes);
         let all_have_come = cluster.is_settled() && cluster.coming() == 0;
