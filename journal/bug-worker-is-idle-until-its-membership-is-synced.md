@@ -19,4 +19,6 @@ a worker that never synced its membership if it was killed during its first join
 `the_membership_is_made_durable_before_the_first_blob_even_after_a_restart` shows. A file system that is frozen before the first join still goes unnamed, and jobs go round that worker.
 
 **Cost.** A first blob that arrives before those syncs have ended repeats them. One after another, the eight syncs of a restarted worker delayed a repair by 32 s where each took 4 s,
-as an independent check found. They now run at the same time, and cost as much as one.
+as an independent check found. They now run at the same time, and cost as much as one. Another independent check then found that a worker short of descriptors skipped
+some of them. That is now an error, as `a_membership_is_not_taken_for_synced_if_a_folder_above_could_not_be_opened` shows. While syncs hang, each new session of a worker
+without blobs leaves a waiting thread and a descriptor for each folder.

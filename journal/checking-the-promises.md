@@ -399,7 +399,11 @@ The one is that of [a repair with syncs of 4 s](bug-slow-syncs-stop-repair.md). 
 when the scene was set again to time each blob, the bytes were sent once, and the repair ended after 169 s. But its receiver is a restarted worker without blobs, and such a worker now
 [syncs its membership again](bug-worker-is-idle-until-its-membership-is-synced.md) before it names the first. That is eight more syncs there, or 32 s. Side by side, the first blob
 was named after 18 s on 423b4b70, and after 49 s on this commit. So the data set had only one copy for that much longer.
-Those syncs have since been made to run at the same time.
+Those syncs have since been made to run at the same time, and that repair takes 142 s.
+
+On 07597f57, which has that change, an independent check made the nine runs once more, with the seeds 225001 to 225009. **All nine held,** with 1,166 fault commands, 1,414 jobs
+and 45,826 transfers, and 18 cuts of the power lost nothing of 165 confirmations. Of the 145 scripts, 143 held on a very busy machine. One set no scene. In the other, an analyst who
+fills her quota with lazy adoptions got no answer to the 85th, as had happened once under load on 423b4b70. That was not traced.
 
 ## What these runs do not show
 

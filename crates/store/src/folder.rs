@@ -127,12 +127,22 @@ impl Folder {
 
     /// Makes the membership durable, and with it the folders that blobs will be put in.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
-        let own = [self.mark_cluster(cluster)?, File::open(&self.path)?];
+        let mut all = vec![(self.mark_cluster(cluster)?, true), (File::open(&self.path)?, true)];
         // Any of these may be as new as the folder itself. If we may not open one, then we did
         // not create it.
-        let parents = self.path.ancestors().skip(1).map_while(|parent| File::open(parent).ok());
-        let all = own.into_iter().map(|it| (it, true)).chain(parents.map(|it| (it, false)));
-        let all = Vec::from_iter(all);
+        for parent in self.path.ancestors().skip(1).map(File::open) {
+            match parent {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::PermissionDenied | ErrorKind::NotFound
+                    ) =>
+                {
+                    break;
+                }
+                parent => all.push((parent?, false)),
+            }
+        }
         let sync = |(file, is_own): &(File, bool)| match file
             .sync_all()
             .map_err(|it| (it.kind(), it))
