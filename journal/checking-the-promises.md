@@ -403,7 +403,7 @@ Those syncs have since been made to run at the same time, and that repair takes 
 
 On 07597f57, which has that change, an independent check made the nine runs once more, with the seeds 225001 to 225009. **All nine held,** with 1,166 fault commands, 1,414 jobs
 and 45,826 transfers, and 18 cuts of the power lost nothing of 165 confirmations. Of the 145 scripts, 143 held on a very busy machine. One set no scene. In the other, an analyst who
-fills her quota with lazy adoptions got no answer to the 85th, as had happened once under load on 423b4b70. That was not traced.
+fills her quota with lazy adoptions got no answer to the 85th, as had happened once under load on 423b4b70. That was not traced. Both held when they were run again on a quieter machine.
 
 ## What these runs do not show
 
