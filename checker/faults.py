@@ -1,6 +1,6 @@
 """The faults. Each function breaks something, waits, and mends it.
 
-Together they stay within what docs/guarantees.md assumes. Faults of the schedulers come one at a
+Together they stay within what docs/reference/guarantees.md assumes. Faults of the schedulers come one at a
 time, and only one worker of a run, the first, ever loses data.
 """
 

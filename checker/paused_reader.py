@@ -2,7 +2,7 @@
 
     python3 -m checker.paused_reader FOLDER [--programs DIR]
 
-No time is judged. See journal/bug-storage-reads-outlive-their-slot.md.
+No time is judged. See journal/bugs/storage-reads-outlive-their-slot.md.
 """
 
 import argparse

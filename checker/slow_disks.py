@@ -3,7 +3,7 @@
     python3 -m checker.slow_disks FOLDER [--programs DIR] [CASE...]
 
 Each prints its times beside its limit. journal/slow-disks.md says where the cases come from, and
-journal/bug-slow-disks-miss-their-limit.md how their limits are reckoned.
+journal/bugs/slow-disks-miss-their-limit.md how their limits are reckoned.
 """
 
 import argparse

@@ -102,7 +102,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Where the tests' time went](time-of-the-tests.md)
 
 **Bugs and checks**
-- [Every bug of the last round](bugs.md), with its cause, its fix and its test
+- [Every bug of the last round](bugs/README.md), with its cause, its fix and its test
 - [What those fixes cost](what-the-fixes-cost.md): a first night takes twice as long
 - [Checking the promises](checking-the-promises.md)
 - [Tests that were made strict again](strict-tests.md)

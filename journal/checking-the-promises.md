@@ -119,7 +119,7 @@ started after a rollback told the repeat of an upload that no worker had one of 
   that crashes has set none. In 93 runs of those scripts, with up to three runnable processes for each core, every one set its scene at the first try.
 - `make test` has the run with a lasting partition. It held in four more runs on the busy machine, in which no call took over 12 s.
 - The run with a stalling disk was repeated four times too, and **broke B10 and L9** in one, where an upload stood for 97 s. In another a
-  call took 76 s. That was [a bug](bug-upload-waits-for-a-large-sync.md). It has been fixed, and `make test` now has this run.
+  call took 76 s. That was [a bug](bugs/upload-waits-for-a-large-sync.md). It has been fixed, and `make test` now has this run.
 
 ## The repeat on 997775d5
 
@@ -143,11 +143,11 @@ In the ninth run, 18 cuts of the power (seed 120009) lost nothing of 195 confirm
 The tutorial's commands ran as printed. A cluster that 12c2300b had made, with uploads, edits, adoptions, shares and seven outputs, was killed
 and started with the new program, and then restored from the old program's backup. Both times its data sets and shares were listed as before, and
 its uploads and outputs were read back byte for byte. A new count equalled the old one. From the old disks, an unfinished job also ended
-rightly, and repeats with old tokens succeeded. `--overwrite` refuses a folder that 12c2300b delivered, as [documented](../docs/command-line.md).
+rightly, and repeats with old tokens succeeded. `--overwrite` refuses a folder that 12c2300b delivered, as [documented](../docs/reference/command-line.md).
 
 **T6 no longer holds as listed,** for a client whose machine falls silent. That is the recorded cost of
-[keeping the bound on slow links](bug-crawling-port-outlasts-the-margin.md), and the documents now allow it, but the list says "about 2 s". The
-other cost, [after an election](bug-both-ends-paused-on-a-slow-link.md), goes against B11, since slots are idle while bytes wait.
+[keeping the bound on slow links](bugs/crawling-port-outlasts-the-margin.md), and the documents now allow it, but the list says "about 2 s". The
+other cost, [after an election](bugs/both-ends-paused-on-a-slow-link.md), goes against B11, since slots are idle while bytes wait.
 These times are from a lab with five workers and three slots of 8 Mbit/s, one for each program:
 
 | Case | 12c2300b | 997775d5 |
@@ -265,7 +265,7 @@ In the ninth run, 18 cuts of the power (seed 160011) lost nothing of 167 confirm
 
 Three lesser things were seen too:
 
-- One worker of four without `--allow-stream` failed a `stream` job. That is [fixed](bug-one-worker-refuses-stream-jobs.md).
+- One worker of four without `--allow-stream` failed a `stream` job. That is [fixed](bugs/one-worker-refuses-stream-jobs.md).
 - An empty output folder of mode 700, or an overwritten one, came back with the mode that the umask gives.
 - A job with `--copies 3`, on three workers of which one was drained, still waited after three times its `--input-timeout`. It said why.
   That is meant, since the limit is for input and for room, and the guarantees now say so. In a repeat the job committed once the worker was undrained.
@@ -291,8 +291,8 @@ A second independent check took up what that one had left, but for Spark, on a m
 
 | promise | case |
 |---|---|
-| X9 | [A follower whose disk stalled](bug-stalled-follower-serves-a-revoked-credential.md) went on serving a revoked credential over HTTP. |
-| O3 | [SIGUSR1, SIGXFSZ and their like](bug-other-signals-leave-the-hidden-folder.md) left the hidden folder behind. |
+| X9 | [A follower whose disk stalled](bugs/stalled-follower-serves-a-revoked-credential.md) went on serving a revoked credential over HTTP. |
+| O3 | [SIGUSR1, SIGXFSZ and their like](bugs/other-signals-leave-the-hidden-folder.md) left the hidden folder behind. |
 
 These held. Each is one way in, and no proof. No hand-made request of the control protocol was sent, and X2, X12 and X13 were not probed.
 
@@ -329,16 +329,16 @@ The three cases that broke a promise on 7f6023c8 were run again, and held: the r
 
 The last five commits that changed the programs were read, and each was tried briefly by hand. **None broke.** Their pages say what was run. Each is one way in, and no proof.
 
-- [A node waits for its predecessor's lock](bug-restart-meets-a-dying-predecessor.md), and two live nodes in one folder are still refused.
-- `--overwrite` spares [an input on FUSE](bug-overwrite-through-an-overlay.md), and [an output that was adopted by a relative path](bug-relative-lazy-adoption-leaves-no-note.md).
-- [A mate without a name](bug-nameless-reads-lose-bases.md) is refused, and CRAM that has dropped the names of linked mates is still counted.
-- [Interrupted tasks](bug-interrupted-tasks-remake-the-hidden-folder.md) leave no hidden folder.
-- [A hangup](bug-other-signals-leave-the-hidden-folder.md) ends a command that waits for S3.
+- [A node waits for its predecessor's lock](bugs/restart-meets-a-dying-predecessor.md), and two live nodes in one folder are still refused.
+- `--overwrite` spares [an input on FUSE](bugs/overwrite-through-an-overlay.md), and [an output that was adopted by a relative path](bugs/relative-lazy-adoption-leaves-no-note.md).
+- [A mate without a name](bugs/nameless-reads-lose-bases.md) is refused, and CRAM that has dropped the names of linked mates is still counted.
+- [Interrupted tasks](bugs/interrupted-tasks-remake-the-hidden-folder.md) leave no hidden folder.
+- [A hangup](bugs/other-signals-leave-the-hidden-folder.md) ends a command that waits for S3.
 
 ## Independent testers, on ce109aad
 
 Four testers who had written none of the code each took a part: the core, the clients and connectors, and in two halves the operator's tools. They read the code behind the promises,
-and ran their own loads and checkers on the unchanged programs. **They found 21 new bugs,** several of which lose data or give a wrong answer with status 0, and an error in the guide. Each has [a page](bugs.md) that says who found it.
+and ran their own loads and checkers on the unchanged programs. **They found 21 new bugs,** several of which lose data or give a wrong answer with status 0, and an error in the guide. Each has [a page](bugs/README.md) that says who found it.
 
 The tester of the core also judged every promise. The nine runs of this check held (seeds 180001 to 180009, with 1,141 fault commands, 1,211 jobs, 39,826 transfers and 18 cuts of the power).
 Her own load had 3,092 faults and 3,831 jobs, with no wrong output, no loss, and no more transfers than slots. 94 promises held, many on one probe without load.
@@ -395,9 +395,9 @@ In the ninth run, 18 cuts of the power (seed 215009) lost nothing of 204 confirm
 The 145 scripts that first showed the bugs of e0185c3 were also run once each. **144 held, and one did not.** Those that held are 32 of 33 for lost data, and all 38 for
 wrong answers, 30 for what one user can do to others, 22 for faults, 14 for transfers and 8 for requests.
 
-The one is that of [a repair with syncs of 4 s](bug-slow-syncs-stop-repair.md). It allows 165 s for the second copy, which had taken 137 s before. That bug has not returned:
+The one is that of [a repair with syncs of 4 s](bugs/slow-syncs-stop-repair.md). It allows 165 s for the second copy, which had taken 137 s before. That bug has not returned:
 when the scene was set again to time each blob, the bytes were sent once, and the repair ended after 169 s. But its receiver is a restarted worker without blobs, and such a worker now
-[syncs its membership again](bug-worker-is-idle-until-its-membership-is-synced.md) before it names the first. That is eight more syncs there, or 32 s. Side by side, the first blob
+[syncs its membership again](bugs/worker-is-idle-until-its-membership-is-synced.md) before it names the first. That is eight more syncs there, or 32 s. Side by side, the first blob
 was named after 18 s on 423b4b70, and after 49 s on this commit. So the data set had only one copy for that much longer.
 Those syncs have since been made to run at the same time, and that repair takes 142 s.
 

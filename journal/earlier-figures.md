@@ -1,6 +1,6 @@
 # The figures of earlier engines
 
-These were our published figures up to `ddf294e`. [The present ones](../docs/performance.md) have replaced them. Unless a row says
+These were our published figures up to `ddf294e`. [The present ones](../docs/reference/performance.md) have replaced them. Unless a row says
 otherwise, their times end at the commit. Tm is the time that the mapping alone needs, and the *bound* is the later of Tm and the time
 that the engine's own bytes need on the switch. The runs are in `docs/results/staged.jsonl` and `benchmarks.jsonl`.
 
@@ -36,7 +36,7 @@ the output's second copy.
 gives both sums. Messages to and from the schedulers are in neither.
 
 **Delivery does not cross the switch.** The workers write the output folder to shared storage, which
-in this benchmark is [not behind the switch](../docs/delivery.md#storage-behind-the-switch). The old engine
+in this benchmark is [not behind the switch](../docs/guide/delivery.md#storage-behind-the-switch). The old engine
 sent the output through one port, and had delivered it after 115.8 s in one run of seed 1.
 
 For comparison, our `dynamic` rival hands out blocks and pulls map output as Hadoop and Spark do. It
@@ -44,7 +44,7 @@ took 90.4 s in [one run](congested-benchmarks.md) of seed 1, with one stage (`b7
 
 ## Faults, single copies and 400 workers
 
-These [variations of `congested`](../docs/lab.md#benchmarks) ran at `c91d3ba`, with encryption. Every run
+These [variations of `congested`](../docs/internals/lab.md#benchmarks) ran at `c91d3ba`, with encryption. Every run
 that started gave the right answer and kept its peak within the slots.
 
 **Two labs ran side by side, on 16 cores each, and the host was overloaded.** The other half was
@@ -155,5 +155,5 @@ engines had one stage. Unless a row says otherwise, it gives the best and the wo
 | `spark`, against [warm, tuned Spark](spark-rival.md) (`fed9e2b`) | 2 times as fast | 2.12 to 2.18 | 32 |
 
 On separate machines the jobs took only 9 to 13 s, and each transfer took 10 ms more than its bytes
-did. With [our slots](../docs/spark.md), an unchanged Spark job took 0.65 of its time where it overran the
+did. With [our slots](../docs/operate/spark.md), an unchanged Spark job took 0.65 of its time where it overran the
 switch, and 1.06 where it did not, in one run on a busy machine.

@@ -45,7 +45,7 @@ This is the one choice that we made after seeing a result on another genome: 150
 
 ## The result
 
-These are indels on genomes and seeds that the fit did not see. [The counting rules](../docs/counting.md#genotypes) have the conditions and the SNVs.
+These are indels on genomes and seeds that the fit did not see. [The counting rules](../docs/guide/counting.md#genotypes) have the conditions and the SNVs.
 
 | | right: before | now | bcftools | `1/1` called `0/1`: before | now | bcftools | wrong with `GQ` ≥ 20: before | now | bcftools |
 |---|---|---|---|---|---|---|---|---|---|

@@ -53,7 +53,7 @@ receiver's reset, and no socket was left.
   socket would close this for `SIGSTOP`, but not surely for a frozen virtual machine, and would put a signal handler in
   a library. It was not built then.
 
-Both were taken up later: [the late write](bug-late-write-after-a-pause.md) and [the slow link](bug-both-ends-paused-on-a-slow-link.md).
+Both were taken up later: [the late write](bugs/late-write-after-a-pause.md) and [the slow link](bugs/both-ends-paused-on-a-slow-link.md).
 
 **The order of bad news.** At first an end whose disk failed reset the connection and then reported. But the other
 end's `Broken` could then reach the leader first, which would retry and in the end blame the network. It now reports, and

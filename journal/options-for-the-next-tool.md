@@ -4,7 +4,7 @@
 and plink2 read every genotype as missing. Three kinds of data also came out badly: short fragments
 had too much depth, introns had the depth of the reads that skip them, and a cohort at 1× had few
 rows. Each remedy is an option, and none may make the answer depend on the plan. The rules are in
-[docs/counting.md](../docs/counting.md).
+[docs/counting.md](../docs/guide/counting.md).
 
 ## Overlapping mates
 
@@ -19,7 +19,7 @@ built the last two.
 | Stop the earlier mate where the later one begins | Needs only `FLAG` and `PNEXT`, and was our first rule. But the later mate is nearly always the reverse, so it biased the strands. |
 | **Cut the pair in the middle of its template** | Needs `TLEN` too, which both mates have. Each keeps its better half. |
 
-Pairs have since been [brought together by name](bug-mates-that-do-not-overlap-lose-bases.md) after all, since a rule for single records loses bases.
+Pairs have since been [brought together by name](bugs/mates-that-do-not-overlap-lose-bases.md) after all, since a rule for single records loses bases.
 
 We had thought that a cut in the middle needs `MC`. It does only if it must never lose a base: with mates of one length, the template's
 middle is the overlap's middle. We measured both rules on 150-base reads of 230-base fragments, aligned by bwa, at 1,064 alleles:

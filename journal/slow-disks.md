@@ -123,10 +123,10 @@ The two large jobs now take what the arithmetic says: one round to map, two to c
 of copies they would miss. To meet the limits a worker would have to keep new parts in its own memory. A real kernel's cache does
 that already, so it would serve only the lab, and we did not build it.
 
-The last round of copies and the two limits were [dealt with later](bug-slow-disks-miss-their-limit.md).
+The last round of copies and the two limits were [dealt with later](bugs/slow-disks-miss-their-limit.md).
 
 ## Left
 
 A receiver whose disk takes over 750 ms to *write* 256 kB still breaks a transfer of more than 2 MB,
 because the sender's kernel gives up on a closed window, as P4 needs it to. Since
-[transfers are resumed](bug-a-pause-in-writing-breaks-transfers.md), that costs only time. 
+[transfers are resumed](bugs/a-pause-in-writing-breaks-transfers.md), that costs only time. 

@@ -2,8 +2,8 @@
 
 | test | what was done |
 |---|---|
-| The simulator's client accepted any refusal that spoke of "this token", in three places. | It accepts none. They hid [a bug](bug-lost-answer-then-refused.md). |
-| The torture test ignored the data sets of first nights. | Such a data set may be listed only if its job was accepted, or its outcome is unknown. That hid [a bug](bug-first-night-leaves-its-data-set.md) too. |
+| The simulator's client accepted any refusal that spoke of "this token", in three places. | It accepts none. They hid [a bug](bugs/lost-answer-then-refused.md). |
+| The torture test ignored the data sets of first nights. | Such a data set may be listed only if its job was accepted, or its outcome is unknown. That hid [a bug](bugs/first-night-leaves-its-data-set.md) too. |
 | A slow worker could be diagnosed with either of two causes. | It must be `SickWorker`. |
 | One case in 50 of the model had to have mixed waves. | One in 20 must again. |
 | A sequence of jobs had ten minutes for each, and no bound on the sum. | It also has 200 s for each job in all, and ten minutes for up to three, as at first. Ten minutes for any number of jobs was wrong: one slow worker can need longer only to read their input. |
@@ -44,10 +44,10 @@ and commit 07e94a22. Lines that only follow a changed type are left out here.
 
 | test | the new rule |
 |---|---|
-| The torture test's and the judge's limit on running jobs | The reserve is [rounded up](bug-no-reserve-below-eight-places.md). The torture test holds each user to the old limit, and so does the judge in runs with one user. |
-| Their audits purge after *most* schedulers were down at once. | Blobs are then [set aside](bug-lagging-survivor-sweeps-confirmed-blobs.md). Every run of the judge has such an outage, so none would notice a blob that is set aside needlessly. |
-| `htsjdk.rs` and `reference.rs` give their CRAM an `M5`, or one contig for each slice. | The old input is [refused](bug-cram-without-any-checksum.md), which `one_reading.rs` asserts. |
-| `lost_schedulers.rs` uploads a second file. | One file in two data sets is [refused](bug-adopted-file-counted-twice.md). The faults and assertions are the same. |
+| The torture test's and the judge's limit on running jobs | The reserve is [rounded up](bugs/no-reserve-below-eight-places.md). The torture test holds each user to the old limit, and so does the judge in runs with one user. |
+| Their audits purge after *most* schedulers were down at once. | Blobs are then [set aside](bugs/lagging-survivor-sweeps-confirmed-blobs.md). Every run of the judge has such an outage, so none would notice a blob that is set aside needlessly. |
+| `htsjdk.rs` and `reference.rs` give their CRAM an `M5`, or one contig for each slice. | The old input is [refused](bugs/cram-without-any-checksum.md), which `one_reading.rs` asserts. |
+| `lost_schedulers.rs` uploads a second file. | One file in two data sets is [refused](bugs/adopted-file-counted-twice.md). The faults and assertions are the same. |
 
 **As strict, or stricter.**
 
@@ -136,7 +136,7 @@ With the four fixes taken out again, each of these failed: `neither_format_nor_o
 `the_inputs_alone_decide_which_indexes_are_proved`, `ctrl_c_is_heard_while_a_job_is_prepared` and
 `a_misspelt_line_of_a_sheet_is_named_however_many_read_groups_a_file_has`.
 
-`an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` no longer tries again. The hang-ups were [the leader's fault](bug-decoding-counts-as-silence.md).
+`an_analysts_request_is_not_decoded_beyond_a_limit_on_memory` no longer tries again. The hang-ups were [the leader's fault](bugs/decoding-counts-as-silence.md).
 
 `no_extreme_field_of_any_request_stops_the_leader` is new. It sets each number of each kind of request in turn to an extreme, and found no fault.
 
@@ -157,7 +157,7 @@ Someone who did not change these has judged them.
 |---|---|
 | `a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen` | As strict, in the view of someone who did not change it. It can no longer pass for want of an interruption, and without the fix it left a confirmed data set with no copies. It loses one block where the old test lost all, which is harder to notice. Its upload now ends by an error, and not by a kill, but the leader takes both over in the same way. It waits for conditions, and needs only that two workers restart within 30 s. |
 | `a_wrong_guess_is_not_taken_for_bad_input_once_the_true_start_is_known` | It is new, runs in virtual time, and fails without its fix. |
-| `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` | It replaces `a_worker_stays_away_while_any_read_of_a_blob_hangs`, which asserted [a harmful rule](bug-hung-read-counts-as-a-copy.md). Someone who did not change it finds it as strict. It keeps the same hang and the same two limits, and also asks that the leader is told, that the neighbour stays, and that the copy counts again. |
+| `a_copy_does_not_count_while_a_read_of_it_hangs_but_its_neighbour_does` | It replaces `a_worker_stays_away_while_any_read_of_a_blob_hangs`, which asserted [a harmful rule](bugs/hung-read-counts-as-a-copy.md). Someone who did not change it finds it as strict. It keeps the same hang and the same two limits, and also asks that the leader is told, that the neighbour stays, and that the copy counts again. |
 
 ## The last changes to the tests of files that are given twice or misreported
 
@@ -183,5 +183,5 @@ Someone who did not change these has judged them. Each was as new as its fix, an
 
 | change | verdict |
 |---|---|
-| It passes over [reports of slow syncs](bug-scripted-leader-takes-a-slow-sync-for-an-answer.md). | As strict, in the view of someone who did not change it. No test asked for either report, and neither answers an order. Any other stray report still fails, and the 60 s for an answer are not renewed by them. A worker that called a quick sync slow would no longer fail this suite, but no test was about that. All 34 tests pass. |
+| It passes over [reports of slow syncs](bugs/scripted-leader-takes-a-slow-sync-for-an-answer.md). | As strict, in the view of someone who did not change it. No test asked for either report, and neither answers an order. Any other stray report still fails, and the 60 s for an answer are not renewed by them. A worker that called a quick sync slow would no longer fail this suite, but no test was about that. All 34 tests pass. |
 | It passes over a listing's progress. | As strict, in the view of someone else who did not change it. No test asked for that report, and it answers no order. It is sent only when a listing has taken a second, and it does not renew the 60 s. `Listed` and `HashedCopy` still reach the tests. The suite no longer fails a listing that takes between 1 and 60 s, which no test was about. |

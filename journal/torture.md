@@ -5,7 +5,7 @@ promises hold for processes could only be learned from processes.
 
 **The choice.** Drive the command line alone, record every call with its start and end, and let a checker that sees nothing
 else judge the record. The checker has a test of its own: an honest history, and twenty lies.
-[The guarantees](../docs/guarantees.md) say what it demands. All runs below were on a busy machine, about ten labs at a time.
+[The guarantees](../docs/reference/guarantees.md) say what it demands. All runs below were on a busy machine, about ten labs at a time.
 
 ## Found
 

@@ -18,7 +18,7 @@ A first night now waits until every copy has been compared, so it reads its inpu
 its cost, since one reading takes 25 s. It now misses its target of 1.5 × Tm, at 2.24.
 
 An earlier comparison, of e0185c3 with 33a52114 on seed 501, gave 27.07 and 27.76 s for `congested`, 30.11 and 62.21 s for `first-night`,
-and 2.73 and 4.77 s for `second-night`. Workers then [sampled every shared file](bug-different-files-at-one-path.md) that they mapped a
+and 2.73 and 4.77 s for `second-night`. Workers then [sampled every shared file](bugs/different-files-at-one-path.md) that they mapped a
 part of. The sample has since been replaced by an exact check, and the second night's two seconds have gone with it.
 
 Another, with 12109059 on seed 502, gave 26.85 and 26.50 s for `congested`, 63.63 and 63.71 s for `congested-400`, 28.98 and 56.33 s for
@@ -34,8 +34,8 @@ Every answer was right, and no run had more transfers than slots.
 
 The last, with 9a2615e0 on seed 506, had a busy host in its first two pairs of runs. It gave 31.07 s (29.66 to 33.57) and 58.59 s (56.78 to 64.34) for `first-night`, and
 2.99 s (2.74 to 5.10) and 2.73 s (2.72 to 5.14) for `second-night`. Control traffic was up by 76% and 18%. Every answer was right, within the slots.
-No benchmark shows the largest of the late costs: after most schedulers have been down at once, [the next night reads every file](bug-restore-forgets-a-reread.md).
+No benchmark shows the largest of the late costs: after most schedulers have been down at once, [the next night reads every file](bugs/restore-forgets-a-reread.md).
 
 A few small fixes came after 9a2615e0 and are in none of these figures. None of them changes the planner or the exchange.
 None of these benchmarks uses `stream`, `--regions`, `--count-mates-once`, `--overwrite` or a network file system,
-which all became slower. What each fix costs in time, availability, formats or protocol is on [its own page](bugs.md).
+which all became slower. What each fix costs in time, availability, formats or protocol is on [its own page](bugs/README.md).

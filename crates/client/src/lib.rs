@@ -21,38 +21,21 @@
 //! # }
 //! ```
 
-mod adoption_notes;
-mod attachments;
-mod call;
-mod contact;
-mod delivery;
-mod destination;
-mod download;
-mod early_upload;
 mod error;
-mod export;
 mod input;
-mod marks;
-mod open_files;
-mod originals;
-mod permissions;
-mod read_back;
-mod requests;
-mod s3_claim;
-mod s3_deletion;
-mod s3_input;
-mod s3_output;
-mod upload;
+mod output;
+mod session;
+mod transfer;
 
-pub use adoption_notes::AdoptionNotes;
-pub use call::{Client, Command, Notice, own_token};
-pub use contact::Contact;
-pub use destination::{Destination, StagingFolder};
-pub use early_upload::EarlyUpload;
 pub use error::{Error, Result};
+pub use input::s3::{cached_copy, copy_objects};
 pub use input::{LocalFile, check_as_listed, inputs};
-pub use marks::delivered_among;
-pub use s3_input::{cached_copy, copy_objects};
+pub use output::destination::{Destination, StagingFolder};
+pub use output::folder::adoption_notes::AdoptionNotes;
+pub use output::folder::marks::delivered_among;
+pub use output::s3::early_upload::EarlyUpload;
+pub use session::call::{Client, Command, Notice, own_token};
+pub use session::contact::Contact;
 pub use sluice_storage::{is_s3, wait_out_outages};
 
 /// A token that no other request has.

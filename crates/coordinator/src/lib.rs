@@ -7,6 +7,8 @@
 //! workers say they hold.
 //!
 //! The modules are layers. Each uses only those below it, which `tests/layers.rs` checks.
+//! Under them all lie two crates: [`sluice_catalog`], which is what is replicated, and
+//! [`sluice_slots`], which decides which transfer goes next.
 //!
 //! | module | decides |
 //! |---|---|
@@ -15,17 +17,13 @@
 //! | `data` | how data sets are uploaded, adopted, downloaded and exported |
 //! | `transfers` | how attachments and other broadcasts travel, and how slots are lent |
 //! | `cluster` | which workers are up, fast and healthy, where blobs lie, and each analyst's quota |
-//! | `meta` | what is replicated, who may do what, and how large a request may be |
 //! | `strategy` | nothing: it is where a comparison plugs in other ways to share input out |
-//! | [`network`] | which transfer goes next, and when its slot is free again |
 //! | `settings`, `tuning` | nothing: they are the operator's numbers and ours |
 
 mod cluster;
 mod data;
 mod job;
 mod leader;
-mod meta;
-pub mod network;
 mod settings;
 mod strategy;
 mod transfers;
@@ -33,10 +31,10 @@ mod tuning;
 
 pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use leader::{Event, Leader};
-pub use meta::{
+pub use settings::Settings;
+pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
     Profiles, Requested, SeenWorker,
 };
-pub use settings::Settings;
 pub use strategy::{Installments, JobView, Strategy};
 pub use tuning::MIN_SPLIT_BYTES;

@@ -24,7 +24,7 @@ pub struct Settings {
     pub input_timeout: Duration,
     /// How long outputs are kept, until the metadata says otherwise. `None` is for ever.
     // Off by default: see --keep-outputs in crates/server/src/config.rs, and
-    // journal/bug-one-wrong-clock-deletes-outputs.md.
+    // journal/bugs/one-wrong-clock-deletes-outputs.md.
     pub keep_outputs: Option<Duration>,
 }
 

@@ -3,9 +3,9 @@
 //! The shipped scheduler has only [`Installments`]. The trait is a seam through which the simulator
 //! and the lab run the simpler strategies that it is compared with.
 
-use crate::network::NodeId;
 use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::JobSpec;
+use sluice_slots::NodeId;
 
 /// How a job's input is shared out, and when its map output is sent. The defaults are Sluice's own.
 pub trait Strategy {

@@ -1,9 +1,10 @@
 //! Every number that the leader's decisions depend on, with the reason for it.
 //!
 //! None of these affects an answer, only when it comes. `journal/stages.md` records what happened
-//! when a job's heuristics were switched off, one at a time. Two kinds of number are elsewhere: the
-//! terms of a lease, on which a promise rests, and the limits on what a client may ask for.
+//! when a job's heuristics were switched off, one at a time. Two kinds of number are elsewhere: those
+//! of the slot table, and the catalog's limits on what a client may ask for.
 
+pub use sluice_slots::tuning::*;
 use std::time::Duration;
 
 // Retries and timeouts.
@@ -304,44 +305,8 @@ pub const SMALL_JOB_RATIO: f64 = 16.0;
 /// A small job would end up waiting for a thread that has less than this part of the average speed.
 pub const SLOW_THREAD: f64 = 0.6;
 
-// The slot table (`journal/slot-table.md`, `journal/convoys.md`).
+// Disks that hold a job up (`journal/sick-machines.md`).
 
-/// After this many tries in a row that got no further, the owner is told to find another way.
-pub const MAX_TRANSFER_TRIES: u32 = 3;
-/// A transfer that must start over has got further than before if it gained one part in so many.
-pub const RESTART_GAIN_DIVISOR: u64 = 16;
-/// How much longer a broken transfer keeps its slot if its sender is silent. A socket's buffer
-/// holds 20 ms of a port's rate, so this is enough for a link with a 750th of that rate.
-pub const SILENT_SENDER_HOLD: Duration = Duration::from_secs(15);
-/// If a sender says that its port has packets queued and then says no more, they are taken to leave
-/// at this many bytes a second...
-pub const CRAWLING_PORT_RATE: u64 = 500;
-/// ...and within this time. A client is not believed for longer, however often it says so.
-pub const QUEUE_HOLD: Duration = Duration::from_secs(30);
-/// How many interrupted uploads a new leader remembers for clients that are back before their
-/// receivers. Any further one costs a slot for [`SILENT_SENDER_HOLD`].
-pub const MAX_RETURNED_UPLOADS: usize = 1 << 16;
-/// A worker is believed for this long. A port that takes longer is stuck, and sends nothing.
-pub const WORKER_QUEUE_HOLD: Duration = Duration::from_secs(120);
-/// A pair that could not even connect is left alone for this long.
-pub const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
-/// A disk that holds a transfer still for longer than this is failing, and not merely slow.
-pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
-/// A disk holds a transfer up if, for this long, it gives or takes less than one part in so many of
-/// the port's rate. Write-back pauses are shorter, and a busy disk that is sound is faster.
-pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
-pub const CRAWL_FACTOR: f64 = 128.0;
-/// By that measure a large transfer's sync could take minutes. It gets no more than this, besides
-/// the patience and the time that its bytes need at the port's rate.
-pub const LONG_SYNC: Duration = Duration::from_secs(15);
-/// A transfer that has given way, and whose disk is still not ready, keeps its ports for this long.
-pub const SHORT_DISK_PATIENCE: Duration = Duration::from_millis(500);
-/// After a try that moved less than this, the ends have so many times as long to connect. The
-/// queue of a crawling port takes that long to empty.
-pub const CRAWLING_TRY_BYTES: u64 = 64 << 10;
-pub const CRAWLING_CONNECT_FACTOR: u32 = 4;
-/// A disk that holds transfers up again within this time has not recovered in between.
-pub const STALL_GAP: Duration = Duration::from_secs(15);
 /// Once a disk has held transfers up for this long, the map outputs on it are made again elsewhere.
 /// That can make finished parts stale, so it is not done for a hiccup.
 pub const REMAP_AFTER: Duration = Duration::from_secs(30);
@@ -360,56 +325,9 @@ pub const MAX_DETOURS: u32 = 3;
 pub const MAX_WRITE_OFF: Duration = Duration::from_secs(600);
 /// How often one blob may begin again to get away from a stalled worker.
 pub const MAX_RECALLS: u32 = 2;
-/// More items would make the order that prepares them a large message.
-pub const MAX_ITEMS_PER_TRANSFER: usize = 1024;
-/// A copy of output may hold a sender up while so many wait for the average receiver...
-pub const CROWDED_RECEIVER: usize = 4;
-/// ...and it is under so many times the bytes that they have for it (`journal/layout.md`).
-pub const SHORT_COPY_BACKLOGS: u64 = 3;
-/// The most transfers that are chained at a sender. Each reserves a receiver's port, for which
-/// other senders may soon be waiting, and two are enough to hide the leader.
-pub const MAX_CHAINED_AT_SENDER: usize = 2;
-/// Transfers are added to a chain while it has less than this queued, which covers a short stall of
-/// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
-/// its sender's port while it waits.
-pub const CHAIN_QUEUED_MS: u64 = 150;
-/// One slot in this many is given only to transfers that have shown that they can connect.
-pub const SPARE_SLOT_IN: u32 = 8;
-/// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
-/// chained.
-pub const CHAIN_TURN_MS: u64 = 500;
-/// For how many seconds of the whole switch a user can make up turns that were missed.
-pub const MAX_CREDIT_S: u64 = 2;
-/// A job that has only so many copies of output left to make keeps their ports from later jobs'
-/// copies. With more, one of them usually finds both of its ports free.
-pub const LAST_COPIES: usize = 3;
-/// A flow is starved if its batches have waited this long and none has been taken.
-pub const STARVED_AFTER: Duration = Duration::from_secs(2);
-/// How long its ports stay reserved once it is served again.
-pub const RESERVED_FOR: Duration = Duration::from_secs(5);
-/// How long a loan may keep a slot or a port that another user needs.
-pub const LOAN_TURN: Duration = Duration::from_secs(5);
 
-// Slow ports and disks (`journal/sick-machines.md`).
+// Slow disks (`journal/sick-machines.md`).
 
-/// A port is slow if its transfers take this many times as long as is usual.
-pub const SLOW_PORT_FACTOR: f64 = 3.0;
-/// A port is judged each time that its transfers have taken this long together.
-pub const PORT_WINDOW_S: f64 = 0.25;
-/// It must be slow in this many windows in a row, and with this many peers.
-pub const MIN_SLOW_WINDOWS: u32 = 3;
-pub const MIN_SLOW_PEERS: usize = 3;
-/// How long a verdict stands without new evidence. After that the port is given work again.
-pub const VERDICT_LASTS: Duration = Duration::from_secs(60);
-/// The usual pace is the median over this many groups of ports, which one port cannot move.
-pub const PACE_GROUPS: usize = 16;
-pub const MIN_PACE_GROUPS: usize = 2;
-/// A group's pace is a moving average in which each transfer has this weight.
-pub const NEW_PACE_WEIGHT: f64 = 0.125;
-/// A pace that is older than this says nothing about the present.
-pub const PACE_LASTS: Duration = Duration::from_secs(20);
-/// Latency matters little to transfers that need this long, so they are all of one size class.
-pub const LONG_TRANSFER_MS: u64 = 50;
 /// A disk is slow if its syncs or its reads take this many times as long as on the median worker.
 pub const SLOW_DISK_FACTOR: u32 = 4;
 /// A slow sync also takes at least this long. Disks that stall together have all reported it by then.

@@ -4,22 +4,11 @@ use std::fs;
 use std::path::Path;
 
 /// From the bottom up. Each may use only those before it.
-const LAYERS: [&str; 10] = [
-    "tuning",
-    "settings",
-    "network",
-    "strategy",
-    "meta",
-    "cluster",
-    "transfers",
-    "data",
-    "job",
-    "leader",
-];
+const LAYERS: [&str; 8] =
+    ["tuning", "settings", "strategy", "cluster", "transfers", "data", "job", "leader"];
 
 /// Methods that a higher layer added to these types could be called from below without an import.
-const SHARED_TYPES: [(&str, &str); 3] =
-    [("SlotTable", "network"), ("MetaState", "meta"), ("Cluster", "cluster")];
+const SHARED_TYPES: [(&str, &str); 1] = [("Cluster", "cluster")];
 
 /// Checks a file or a folder of `layer`, which is `depth` modules below the crate's root.
 fn check(path: &Path, layer: &str, depth: usize) {

@@ -2,9 +2,9 @@
 
 mod rig;
 
-use sluice_coordinator::network::LeaseTerms;
 use sluice_coordinator::{Command, Event, Leader, SessionId, Settings};
 use sluice_protocol::*;
+use sluice_slots::LeaseTerms;
 use std::time::Duration;
 
 const RATE: u64 = 1_000_000;
@@ -232,7 +232,7 @@ fn a_user_who_makes_up_machines_does_not_keep_others_from_naming_theirs() {
     assert!(scenario.denied.is_empty());
 }
 
-/// Programs in other languages depend on these bytes: see `docs/loans.md`.
+/// Programs in other languages depend on these bytes: see `docs/internals/loans.md`.
 #[test]
 fn the_messages_are_encoded_as_documented() {
     let (id, time, why) = (TransferId(9), Time(300), || "x".to_string());

@@ -8,9 +8,9 @@ use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
 use sluice_coordinator::Policies;
-use sluice_coordinator::network::{Admission, LeaseTerms, Limits, Slotted, TransferCounts};
 use sluice_protocol::SocketLimits;
 use sluice_sim::rivals::{STRATEGIES, strategy_of};
+use sluice_slots::{Admission, LeaseTerms, Limits, Slotted, TransferCounts};
 use std::process::ExitCode;
 use std::time::Duration;
 

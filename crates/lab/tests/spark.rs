@@ -3,9 +3,9 @@
 
 use anyhow::Result;
 use sluice_cohort::Records;
-use sluice_coordinator::network::LeaseTerms;
 use sluice_lab::spark::{Application, QUERIES, Report, Server, Standalone, install};
 use sluice_lab::{Fault, Lab, Node, Shape, Transfer};
+use sluice_slots::LeaseTerms;
 use std::process::Command;
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread::{scope, sleep};
@@ -176,7 +176,7 @@ fn while_cut_off_from_the_schedulers(
     assert_eq!(rig.peak(), SLOTS);
 }
 
-/// The slots come back and are not overrun. The instant of waking is not judged: see docs/spark.md.
+/// The slots come back and are not overrun. The instant of waking is not judged: see docs/operate/spark.md.
 fn while_a_machine_is_paused(rig: &Rig, application: &mut Application, stock: &[String; 3]) {
     let report = rig.disturb(application, QUERIES[2], || {
         let receiver = rig.lab.transfers().unwrap().iter().max_by_key(|it| it.last_ns).unwrap().to;

@@ -34,7 +34,7 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// Whether the job needs [`Host::allow_programs`]. Workers without that are given none of its tasks.
     // Keeps the job's tasks from workers that would refuse them; there is no measured gain. It is
     // off so that every worker can help. Set it in a job that starts programs. See
-    // journal/bug-one-worker-refuses-stream-jobs.md.
+    // journal/bugs/one-worker-refuses-stream-jobs.md.
     const RUNS_PROGRAMS: bool = false;
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
@@ -224,7 +224,7 @@ pub trait Job: Send + Sync {
     /// client. The engine then fails the job, or commits it with warnings.
     // Catches options that match nothing; there is no measured gain. There are none by default,
     // since only the job knows what its options mean. Give them if those name labels or files.
-    // journal/bug-sheet-line-for-a-missing-group.md has such a warning.
+    // journal/bugs/sheet-line-for-a-missing-group.md has such a warning.
     fn cautions(&self) -> Cautions {
         Cautions::default()
     }

@@ -24,7 +24,7 @@
 //! ```
 //!
 //! So no node is ever sent something that it does not understand, and none has to guess whether it
-//! may ignore it. `docs/versions.md` has the rules for changing a message.
+//! may ignore it. `docs/internals/versions.md` has the rules for changing a message.
 
 use crate::weighed::Weighed;
 use serde::Serialize;

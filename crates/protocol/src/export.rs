@@ -3,7 +3,7 @@
 //! The client drives an export. It prepares a place on storage, asks for one task for each part,
 //! and publishes the result once every task has succeeded. The leader only chooses a holder for
 //! each task. Any task may run several times, even on two workers at once, because it always writes
-//! the same bytes to the same place. See `docs/delivery.md`.
+//! the same bytes to the same place. See `docs/guide/delivery.md`.
 
 use crate::encoding::since;
 use crate::{BlobId, ContentHash};

@@ -1,4 +1,4 @@
-//! Loans: slots for an engine that moves its bytes by its own means. See `docs/loans.md`.
+//! Loans: slots for an engine that moves its bytes by its own means. See `docs/internals/loans.md`.
 //!
 //! The borrower is a client on the receiving machine, and reports for both ends of the transfer.
 //! Once it is prepared, a loan runs like any other transfer. Programs in other languages use these

@@ -66,7 +66,7 @@ pub struct Config {
     /// How long a job's output is kept, such as 7d
     // Frees the room of old outputs; how much was not measured. It is off since it deletes
     // committed outputs, also one that a later job could build on. Set it if nobody removes them by
-    // hand. See journal/bug-one-wrong-clock-deletes-outputs.md.
+    // hand. See journal/bugs/one-wrong-clock-deletes-outputs.md.
     #[arg(long, value_name = "TIME", value_parser = sluice_protocol::units::parse_lifetime)]
     pub keep_outputs: Option<Duration>,
     /// Start without hearing from these schedulers. It is for a scheduler with its own folder. If
@@ -74,7 +74,7 @@ pub struct Config {
     // Ends a starting scheduler's wait for a peer that is gone; the gain was not measured. It is
     // off since that wait is what keeps a rolled-back disk from losing commits. Give it for one
     // start, if the peer cannot be replaced yet and this disk is exactly as it was left. See
-    // journal/rolled-back-disks.md and journal/bug-two-quorums-after-presume-lost.md.
+    // journal/rolled-back-disks.md and journal/bugs/two-quorums-after-presume-lost.md.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     pub presume_lost: Vec<MemberId>,
     /// If the schedulers' folders are empty, carry on from this file of `sluice admin backup`

@@ -4,10 +4,10 @@
 //! simulator and of `sluice-lab rival` take a job's strategy from its token, so that a job
 //! submitted with `--token equal:7` gets equal shares.
 
-use sluice_coordinator::network::NodeId;
 use sluice_coordinator::{Installments, JobView, MIN_SPLIT_BYTES, Strategy};
 use sluice_plan::{Mapper, one_installment};
 use sluice_protocol::JobSpec;
+use sluice_slots::NodeId;
 
 /// The name of Sluice's own strategy, and then those of its rivals.
 pub const STRATEGIES: [&str; 4] = ["installments", "one-installment", "equal", "dynamic"];

@@ -166,7 +166,7 @@ pub struct AdoptArgs {
     // Saves the wait for workers that are down; the gain was not measured. It is off since nobody
     // can know which files are then left out. Turn it on if you can do without those, and cannot
     // name the files that you want. See journal/editing-data-sets.md and
-    // journal/bug-allow-absent-omits-without-warning.md.
+    // journal/bugs/allow-absent-omits-without-warning.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     allow_absent: bool,
     /// Do not read the files, but compare only their lengths and their first and last 4 KiB.

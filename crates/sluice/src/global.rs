@@ -21,7 +21,7 @@ pub struct Global {
     /// Refuse any cluster but the one that gave this cluster_id with a job's status
     // Keeps a job's number from meaning a job of a cluster made since; there is no measured gain. It
     // is off since only the caller knows where a number came from. The Python client gives it. See
-    // journal/bug-python-job-of-a-new-cluster.md.
+    // journal/bugs/python-job-of-a-new-cluster.md.
     #[arg(long, global = true, value_name = "ID", hide_short_help = true)]
     #[arg(value_parser = |text: &str| u128::from_str_radix(text, 16))]
     cluster_id: Option<u128>,

@@ -30,7 +30,7 @@ pub struct JobArgs {
     // neither gain was measured. They are off since reuse is far quicker: `second-night` took 2.75
     // s after a night of 27.19 s (medians of three). Give `none` if a file may have changed unseen,
     // and `pileups` once after adding many workers. See journal/what-the-fixes-cost.md and
-    // journal/bug-reuse-none-does-not-retire-bases.md.
+    // journal/bugs/reuse-none-does-not-retire-bases.md.
     #[arg(long, value_name = "WHAT", default_value = "all", value_parser = reuse())]
     reuse: Reuse,
     /// The largest split [default: the planner's choice]
@@ -118,7 +118,7 @@ pub struct FirstNightArgs {
     /// Do without the workers that do not come, and the files that only they have
     // Saves the wait for workers that do not come; the gain was not measured. It is off since files
     // are then left out of the answer. Turn it on if you can do without those, and have no list.
-    // See journal/bug-allow-absent-omits-without-warning.md.
+    // See journal/bugs/allow-absent-omits-without-warning.md.
     #[arg(long, requires = "adopt", conflicts_with = "adopt_list")]
     #[arg(help_heading = "Files on the workers")]
     allow_absent: bool,

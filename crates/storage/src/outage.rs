@@ -25,7 +25,7 @@ static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 /// `goes_on` is told the reason, and can end the wait.
 // Keeps an outage of S3 from failing a delivery; the gain was not measured. It is off until called,
 // and the wait blocks its thread. The commands of `sluice` call it, and workers do not. Call it in
-// a client of your own that should wait. See journal/bug-short-s3-outage-fails-a-delivery.md.
+// a client of your own that should wait. See journal/bugs/short-s3-outage-fails-a-delivery.md.
 pub fn wait_out_outages(goes_on: impl Fn(&str) -> bool + Send + Sync + 'static) {
     let _ = PATIENCE.set(Box::new(goes_on));
 }

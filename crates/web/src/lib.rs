@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Both ways serve the same routes over a [`Backend`], and neither decides anything: each call
-//! becomes a request to the leader, in the caller's name. `docs/http-api.md` describes the routes.
+//! becomes a request to the leader, in the caller's name. `docs/reference/http-api.md` describes the routes.
 
 mod api;
 mod metrics;

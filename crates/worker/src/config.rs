@@ -68,7 +68,7 @@ pub struct Config {
     // the lab does not slow those bytes. It is off since storage is taken to have a network of its
     // own, and it costs a connection for each request to S3 and a durable write for each 256 kB in
     // place of each 4 MB. Turn it on if storage is reached through the switch. See
-    // journal/bug-storage-reads-outlive-their-slot.md.
+    // journal/bugs/storage-reads-outlive-their-slot.md.
     #[arg(long)]
     pub storage_behind_switch: bool,
     /// Let `stream` jobs run their own programs here, as this user

@@ -12,49 +12,22 @@
 //! The tasks' share of a job's code runs in child processes, called executors. What a worker holds
 //! for jobs outlives a session but not its process. Only blobs are durable.
 
-mod attachments;
-mod budget;
-mod cancel;
-mod chunk_hashes;
-mod compressed_part;
 mod config;
-mod context;
 mod disk;
 mod executor;
 mod export;
-mod file_hashes;
-mod inbox;
+mod files;
 mod input;
-mod item_store;
-mod kept;
-mod list;
-mod look;
-mod mounts;
-mod own_files;
-mod pieces;
-mod plain;
-mod pool;
-mod progress;
-mod remembered;
-mod remote_ranges;
-mod run_queues;
-mod scrub;
-mod serve;
-mod shared_input;
-mod sightings;
-mod speed;
+mod session;
 pub mod state;
-mod storage_slots;
-mod sync_timer;
 mod tasks;
-mod unproved;
-mod witness;
+mod transfer;
 mod worker;
 
 pub use config::Config;
+pub use disk::own_files::is_workers_path;
 pub use executor::run_executor;
-pub use own_files::is_workers_path;
-pub use serve::{serve, serve_until};
+pub use session::serve::{serve, serve_until};
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

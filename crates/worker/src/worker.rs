@@ -4,18 +4,18 @@
 //! so reports leave in the order of the changes. No effect waits: whatever is slow in one goes to
 //! another thread.
 
-use crate::attachments::Arrivals;
-use crate::budget::Budget;
-use crate::chunk_hashes::HashFolder;
-use crate::context::JobContext;
-use crate::file_hashes::FileHashes;
-use crate::kept::KeptFolder;
-use crate::mounts::Mounts;
-use crate::pool::{Pool, TaskThread};
-use crate::run_queues::{Queue, Ticket};
+use crate::disk::context::JobContext;
+use crate::disk::kept::KeptFolder;
+use crate::files::chunk_hashes::HashFolder;
+use crate::files::file_hashes::FileHashes;
+use crate::files::mounts::Mounts;
+use crate::files::witness::ViewHashes;
+use crate::input::attachments::Arrivals;
+use crate::input::storage_slots::StorageSlots;
 use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
-use crate::storage_slots::StorageSlots;
-use crate::witness::ViewHashes;
+use crate::tasks::budget::Budget;
+use crate::tasks::pool::{Pool, TaskThread};
+use crate::tasks::run_queues::{Queue, Ticket};
 use crate::{Config, lock, tasks};
 use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
@@ -43,7 +43,7 @@ pub struct Worker {
     pub budget: Budget,
     pub pool: Arc<Pool>,
     pub arrivals: Arrivals,
-    pub scrub_watch: crate::scrub::Watch,
+    pub scrub_watch: crate::disk::scrub::Watch,
     pub storage_slots: Arc<StorageSlots>,
     /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
     memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,

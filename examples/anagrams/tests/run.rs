@@ -1,4 +1,4 @@
-//! The example does what docs/jobs.md says, and is as short as it says.
+//! The example does what docs/guide/jobs.md says, and is as short as it says.
 
 use std::process::Command;
 

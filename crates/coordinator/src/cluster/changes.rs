@@ -3,9 +3,11 @@
 
 use super::quota::cost_of_audit;
 use super::{Cluster, Command, RequestId};
-use crate::meta::access::{Caller, Facts, authorize, input_entry, listing_entry};
-use crate::meta::limits::shorten;
-use crate::meta::{Asker, Change, Ending, Entry, Requested, Supposed, dataset_names, output_name};
+use sluice_catalog::access::{Caller, Facts, authorize, input_entry, listing_entry};
+use sluice_catalog::limits::shorten;
+use sluice_catalog::{
+    Asker, Change, Ending, Entry, Requested, Supposed, dataset_names, output_name,
+};
 use sluice_protocol::{Action, AuditEntry, JobId, Refusal, Request, Setting};
 
 impl Cluster {
@@ -119,7 +121,7 @@ impl Cluster {
         self.proposed.iter().any(|(change, _)| change.asker() == Some(asker))
     }
 
-    /// See [`MetaState::suppose`](crate::meta::MetaState::suppose).
+    /// See [`MetaState::suppose`](sluice_catalog::MetaState::suppose).
     pub fn suppose(&mut self, begin: &Change) -> Result<Supposed, Refusal> {
         self.meta.suppose(begin)
     }

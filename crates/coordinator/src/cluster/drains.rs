@@ -6,8 +6,8 @@
 //! an operator purges those.
 
 use super::Cluster;
-use crate::meta::{Change, SeenWorker};
-use crate::network::NodeId;
+use sluice_catalog::{Change, SeenWorker};
+use sluice_slots::NodeId;
 
 impl Cluster {
     /// Whether the leader's list of a worker's blobs lacks none that could be wanted.

@@ -5,9 +5,9 @@
 //! so an output may be kept for longer than was asked, but never for less.
 
 use super::Cluster;
-use crate::meta::access::output_entry;
-use crate::meta::{Change, blocks};
 use crate::tuning::LOG_AGES_EVERY;
+use sluice_catalog::access::output_entry;
+use sluice_catalog::{Change, blocks};
 use sluice_protocol::{Action, JobId, Setting, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,10 +2,10 @@
 //! here before it goes to whoever asked for it.
 
 use super::{Cluster, RequestId};
-use crate::meta::Change;
-use crate::network::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
 use rand::Rng;
+use sluice_catalog::Change;
 use sluice_protocol::*;
+use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
 
 /// What became of some items.
 pub(crate) struct Moved {

@@ -14,9 +14,9 @@
 
 use super::Cluster;
 use super::workers::{WorkerInfo, WorkerRegistry};
-use crate::network::{NodeId, Outcome, Reads, Route};
 use crate::tuning::*;
 use sluice_protocol::{Failure, FromLeader, Symptom, Time};
+use sluice_slots::{NodeId, Outcome, Reads, Route};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::time::Duration;

@@ -4,9 +4,9 @@
 //! the holders' disks may take no more writes. A receiver keeps what it has joined so far.
 
 use crate::cluster::Cluster;
-use crate::network::{Flow, NodeId};
 use crate::tuning::*;
 use sluice_protocol::{BlobId, Item, Purpose, Time};
+use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeMap;
 
 #[derive(Default)]

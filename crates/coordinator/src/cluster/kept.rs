@@ -4,10 +4,10 @@
 //! that have left the catalog. So a removal also reaches a worker that was down at the time.
 
 use super::Cluster;
-use crate::meta::{Entry, Origin, hash_of};
-use crate::network::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_catalog::{Entry, Origin, hash_of};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::path::Path;
 

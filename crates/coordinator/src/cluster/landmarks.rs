@@ -14,9 +14,9 @@
 //! that the landmark is another log's. So the first one that can has the worker mark it as a [`RIVAL`]'s.
 
 use super::{COUNTER_BITS, Cluster};
-use crate::network::NodeId;
 use rustc_hash::FxHashSet;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, Landmark, NewLandmark};
+use sluice_slots::NodeId;
 
 /// Most workers show the same landmark. One that is left out here only stays with its worker for longer.
 const MAX_PASSED: usize = 256;

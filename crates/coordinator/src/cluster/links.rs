@@ -8,10 +8,10 @@
 //! A worker that reaches nobody is left to the [reachability checks](super::reachability).
 
 use super::Cluster;
-use crate::network::NodeId;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Time, TransferId};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]

@@ -7,9 +7,9 @@
 //! workers look again from time to time, since a mount may only have been late.
 
 use super::Cluster;
-use crate::network::{Flow, NodeId};
 use crate::tuning::MISSING_FILE_GRACE;
 use sluice_protocol::*;
+use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The workers that wait for each file, by its data set and the job whose task found it missing.

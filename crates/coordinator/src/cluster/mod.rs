@@ -45,8 +45,6 @@ pub(crate) use flows::Moved;
 pub(crate) use sessions::RequestId;
 pub use sessions::SessionId;
 
-use crate::meta::{Change, MetaState};
-use crate::network::{Admission, Flow, NodeId, SlotTable, Slotted};
 use crate::settings::Settings;
 use crate::strategy::{Installments, Strategy};
 use crate::tuning::*;
@@ -60,7 +58,9 @@ use repair::Repair;
 use replicas::Replicas;
 use rustc_hash::FxHashMap;
 use sessions::SessionState;
+use sluice_catalog::{Change, MetaState};
 use sluice_protocol::*;
+use sluice_slots::{Admission, Flow, NodeId, SlotTable, Slotted};
 use std::collections::VecDeque;
 use workers::WorkerRegistry;
 
@@ -154,7 +154,7 @@ pub(crate) struct Cluster {
     /// The replies that tell of entries for the audit log, each with what `applied` must reach first.
     held_replies: VecDeque<(u64, NodeId, FromLeader)>,
     /// The commands that wait for their answers, by their latest tries.
-    tries: std::collections::BTreeMap<RequestId, crate::meta::Asker>,
+    tries: std::collections::BTreeMap<RequestId, sluice_catalog::Asker>,
     /// Entries for the audit log about the request that is being handled. They are proposed before
     /// anything that it causes, and dropped if it proves to be invalid.
     unaudited: Vec<AuditEntry>,

@@ -2,8 +2,8 @@
 //! back, to this leader or to another, sends only the blocks that no worker has.
 
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Asker, Change, PendingUpload};
 use crate::tuning::*;
+use sluice_catalog::{Asker, Change, PendingUpload};
 use sluice_protocol::{BlobId, ContentHash, Time};
 use std::collections::BTreeMap;
 

@@ -7,9 +7,9 @@
 //! repaired like any other. If a disk is too slow for a user to wait for, a spare copy is proved instead.
 
 use super::Cluster;
-use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{BlobId, ContentHash, FromLeader, Item, Time};
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

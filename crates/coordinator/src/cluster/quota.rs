@@ -14,13 +14,13 @@
 //! Operators are exempt. No quota limits a user's share of the workers or of the switch.
 
 use super::Cluster;
-use crate::meta::limits::{MAX_MACHINES, plan_size, size_of};
-use crate::meta::{Change, MetaState, Origin};
-use crate::network::{NodeId, Port};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
+use sluice_catalog::limits::{MAX_MACHINES, plan_size, size_of};
+use sluice_catalog::{Change, MetaState, Origin};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Port};
 use std::time::Duration;
 
 const MAX_METADATA_BYTES: u64 = 256 << 20;

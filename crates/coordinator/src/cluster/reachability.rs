@@ -8,10 +8,10 @@
 
 use crate::cluster::Cluster;
 use crate::cluster::health::Reach;
-use crate::network::NodeId;
 use crate::tuning::*;
 use rand::Rng;
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Keeps the ids of calls apart from those that the slot table gives within a term.

@@ -7,9 +7,9 @@
 
 use super::Cluster;
 use super::workers::WorkerRegistry;
-use crate::network::{NodeId, Route};
 use crate::tuning::*;
 use sluice_protocol::{Item, Purpose};
+use sluice_slots::{NodeId, Route};
 
 impl Cluster {
     /// Whether a worker's disk has lately held a transfer up.

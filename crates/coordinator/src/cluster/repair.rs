@@ -5,11 +5,11 @@
 //! worker has more than a part of the copies that are under way.
 
 use crate::cluster::Cluster;
-use crate::meta::Change;
-use crate::network::NodeId;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
+use sluice_catalog::Change;
 use sluice_protocol::{BlobId, FromLeader, Time};
+use sluice_slots::NodeId;
 use std::collections::VecDeque;
 
 #[derive(Default)]

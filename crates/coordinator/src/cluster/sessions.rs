@@ -2,12 +2,12 @@
 
 use super::quota::cost_of_bytes;
 use super::{Cluster, Command};
-use crate::meta::Change;
-use crate::meta::access::Caller;
-use crate::meta::limits::{check_name, shorten, size_of};
-use crate::network::{Flow, NodeId, Port};
 use crate::tuning::*;
+use sluice_catalog::Change;
+use sluice_catalog::access::Caller;
+use sluice_catalog::limits::{check_name, shorten, size_of};
 use sluice_protocol::*;
+use sluice_slots::{Flow, NodeId, Port};
 
 /// The server's id for a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

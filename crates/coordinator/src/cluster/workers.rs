@@ -2,10 +2,10 @@
 
 use super::Cluster;
 use super::health::WorkerHealth;
-use crate::network::{NodeId, Port, Reads};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{Inventory, Program, REFUSED_REVISION, Time};
+use sluice_slots::{NodeId, Port, Reads};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;

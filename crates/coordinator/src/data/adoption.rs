@@ -12,15 +12,15 @@ use super::operation::{OperationResult, Success, Target};
 use crate::cluster::quota::cost_of_bytes;
 use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::duplicates::check_distinct;
-use crate::meta::limits::size_of;
-use crate::meta::{
+use crate::tuning::*;
+use sluice_catalog::duplicates::check_distinct;
+use sluice_catalog::limits::size_of;
+use sluice_catalog::{
     Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, blocks, identity,
     stamps,
 };
-use crate::network::NodeId;
-use crate::tuning::*;
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -2,8 +2,8 @@
 
 use super::operation::{ClientReachability, OperationResult, Success};
 use crate::cluster::{Cluster, RequestId};
-use crate::network::Outcome;
 use sluice_protocol::*;
+use sluice_slots::Outcome;
 
 pub(crate) struct Download {
     /// What the blobs belong to.

@@ -1,4 +1,4 @@
-//! The leader's part in lazy adoptions, whose [state](crate::meta::AdoptionStep) is in the metadata.
+//! The leader's part in lazy adoptions, whose [state](sluice_catalog::AdoptionStep) is in the metadata.
 //!
 //! It asks each worker for its listing when it joins, commits the answers, and decides when no file
 //! can be missing: every file that the request names is found, or else every expected worker has
@@ -6,12 +6,12 @@
 
 use super::adoption::{absent, known_folders, list, name_absent, retired};
 use crate::cluster::Cluster;
-use crate::meta::access::Caller;
-use crate::meta::limits::shorten;
-use crate::meta::{AdoptionStep, Change, Entry, LazyAdoption, Listings};
-use crate::network::NodeId;
 use crate::tuning::*;
+use sluice_catalog::access::Caller;
+use sluice_catalog::limits::shorten;
+use sluice_catalog::{AdoptionStep, Change, Entry, LazyAdoption, Listings};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -242,7 +242,7 @@ impl Search {
             if is_growing
                 && !caller.is_operator
                 && let Err(refusal) =
-                    cluster.check_room(&caller.user, crate::meta::limits::size_of(&listings))
+                    cluster.check_room(&caller.user, sluice_catalog::limits::size_of(&listings))
             {
                 return propose(cluster, failure(self.dataset, refusal.reason));
             }

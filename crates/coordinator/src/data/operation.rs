@@ -3,11 +3,11 @@
 
 use super::{Adoption, Download, Repeat, RunningExport, Upload};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Absences, Change, DatasetEdit, Entry};
-use crate::network::{Outcome, Route};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
+use sluice_catalog::{Absences, Change, DatasetEdit, Entry};
 use sluice_protocol::*;
+use sluice_slots::{Outcome, Route};
 use std::sync::Arc;
 
 pub(crate) enum Operation {

@@ -7,8 +7,8 @@
 
 use crate::cluster::Cluster;
 use crate::cluster::replicas::Renderer;
-use crate::network::{Flow, NodeId};
 use sluice_protocol::*;
+use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -6,8 +6,8 @@
 
 use super::operation::{ClientReachability, OperationResult, Success, Target};
 use crate::cluster::{Cluster, RequestId};
-use crate::meta::{Change, PendingUpload, hash_of};
 use crate::tuning::*;
+use sluice_catalog::{Change, PendingUpload, hash_of};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

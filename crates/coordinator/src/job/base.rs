@@ -9,8 +9,8 @@
 //! Giving the base up is one more such change. No leader records it, since the parts are the same.
 
 use super::context::Context;
-use crate::meta::MetaState;
-use crate::meta::bases::{Comparison, FileKeys, Layout};
+use sluice_catalog::MetaState;
+use sluice_catalog::bases::{Comparison, FileKeys, Layout};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;

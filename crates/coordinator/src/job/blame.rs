@@ -12,9 +12,9 @@
 
 use super::context::Context;
 use super::waits::Need;
-use crate::network::{NodeId, Port};
 use crate::tuning::*;
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Port};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

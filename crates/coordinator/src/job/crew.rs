@@ -12,9 +12,9 @@
 use super::context::{Context, JobCore};
 use super::input::MapStage;
 use crate::cluster::Cluster;
-use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{DEFAULT_COPIES, Time};
+use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

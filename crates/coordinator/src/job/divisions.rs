@@ -11,11 +11,11 @@ use super::context::Context;
 use super::policy::MapView;
 use super::policy::division::{self, Large};
 use super::stage::Stage;
-use crate::meta::Change;
-use crate::network::NodeId;
 use crate::tuning::{MAX_INQUIRIES, MAX_INQUIRIES_AT_ONCE, SAMPLE_TIMEOUT};
+use sluice_catalog::Change;
 use sluice_plan::{Density, Sample};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

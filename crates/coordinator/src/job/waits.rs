@@ -6,9 +6,9 @@
 //! A task may take longer than that. So one that has long been running without a failure gives the job a
 //! *respite*, after which the clocks begin again.
 
-use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{Partition, Time};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //! for it.
 
 use super::Leader;
-use crate::meta::Change;
+use sluice_catalog::Change;
 use sluice_protocol::{Refusal, Setting};
 
 impl Leader {

@@ -5,10 +5,10 @@ use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::cost_of_items;
 use crate::data::{Operation, OperationResult, Success};
-use crate::meta::blocks;
-use crate::meta::limits::size_of;
-use crate::network::{NodeId, Outcome, Route};
+use sluice_catalog::blocks;
+use sluice_catalog::limits::size_of;
 use sluice_protocol::{Dataset, Exported, Failure, Item, Refusal, Reply};
+use sluice_slots::{NodeId, Outcome, Route};
 
 impl Leader {
     pub(super) fn start_operation(

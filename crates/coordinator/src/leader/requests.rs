@@ -5,16 +5,16 @@ use crate::cluster::RequestId;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
 use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload, awaited};
 use crate::job::forecast;
-use crate::meta::access::Caller;
-use crate::meta::attachments;
-use crate::meta::limits::{check_job, check_name, check_request, size_of};
-use crate::meta::{
-    Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
-};
-use crate::network::{Flow, NodeId};
 use crate::transfers::switch_probe::Probe;
 use serde::Serialize;
+use sluice_catalog::access::Caller;
+use sluice_catalog::attachments;
+use sluice_catalog::limits::{check_job, check_name, check_request, size_of};
+use sluice_catalog::{
+    Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
+};
 use sluice_protocol::*;
+use sluice_slots::{Flow, NodeId};
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::data::Operation;
-use crate::meta::{Change, Ending};
+use sluice_catalog::{Change, Ending};
 use sluice_protocol::{Action, Refusal, Resource};
 use std::time::Duration;
 

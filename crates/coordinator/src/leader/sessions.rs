@@ -7,8 +7,8 @@ use super::Leader;
 use crate::cluster::{RequestId, SessionId};
 use crate::data::Operation;
 use crate::job::TaskEvent;
-use crate::network::NodeId;
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 
 impl Leader {
     pub(super) fn open(&mut self, session: SessionId, hello: Hello, role: Role) {

@@ -2,8 +2,8 @@
 
 use super::Leader;
 use crate::cluster::{Moved, RequestId};
-use crate::network::{Flow, Outcome};
 use sluice_protocol::Item;
+use sluice_slots::{Flow, Outcome};
 
 impl Leader {
     /// Lets the slot table act until it has nothing left to do.

@@ -5,7 +5,7 @@ use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::cost_of_request;
 use crate::data::{Operation, Repeat};
-use crate::meta::{Asker, Change, blocks};
+use sluice_catalog::{Asker, Change, blocks};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -14,9 +14,9 @@
 
 use super::broadcast::Broadcast;
 use crate::cluster::Cluster;
-use crate::network::{Flow, NodeId, Outcome, Route};
 use crate::tuning::*;
 use sluice_protocol::*;
+use sluice_slots::{Flow, NodeId, Outcome, Route};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The attachments of all jobs, by the names of their data sets.

@@ -11,8 +11,8 @@
 //! retried at the next tick at the latest, by the sender that has failed least.
 
 use crate::cluster::Cluster;
-use crate::network::{Flow, NodeId, Outcome};
 use sluice_protocol::{Failure, Item, Purpose};
+use sluice_slots::{Flow, NodeId, Outcome};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

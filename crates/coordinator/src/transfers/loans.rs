@@ -6,10 +6,10 @@
 //! lease has run out. So a dead borrower's slot comes back, and never too early.
 
 use crate::cluster::Cluster;
-use crate::meta::limits::MAX_NAME_BYTES;
-use crate::network::{Flow, NodeId, Outcome};
 use rustc_hash::FxHashMap;
+use sluice_catalog::limits::MAX_NAME_BYTES;
 use sluice_protocol::{Borrow, FromLeader, Item, Loan, MAX_OPEN_LOANS, Purpose, StorageAccess};
+use sluice_slots::{Flow, NodeId, Outcome};
 
 /// All use of shared storage draws on one share of the switch, under a name that no user can have.
 const STORAGE_USER: &str = "shared storage";

@@ -6,9 +6,9 @@
 //! cannot see beyond it.
 
 use crate::cluster::{Cluster, RequestId};
-use crate::network::{NodeId, Outcome};
 use crate::tuning::*;
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Outcome};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

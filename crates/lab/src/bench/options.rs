@@ -147,13 +147,13 @@ pub struct Options {
     pub(super) buffers: Buffers,
     /// Have the workers take slots for what they read from shared storage and write to it.
     // Shows what taking those slots costs: one run of `congested` took 26.9 s, against 26.2 s
-    // without (docs/performance.md). It is off as it is on a worker. Turn it on to model such a
+    // without (docs/reference/performance.md). It is off as it is on a worker. Turn it on to model such a
     // site, though the lab does not slow those bytes. See journal/delivery.md.
     #[arg(long)]
     pub(super) storage_behind_switch: bool,
     /// Have the messages to and from the schedulers share the switch with the data.
     // Shows what sharing the switch costs: one run of `congested` took 27.0 s, against 26.2 s
-    // without (docs/performance.md). It is off since these messages do not scale down with the
+    // without (docs/reference/performance.md). It is off since these messages do not scale down with the
     // lab's slow ports. Turn it on to test sessions under congestion. See
     // journal/control-traffic.md and journal/lab-switch.md.
     #[arg(long)]

@@ -7,7 +7,7 @@ use super::{Figures, Options, is_right};
 use anyhow::Result;
 use serde_json::json;
 use sluice_cohort::{Barcodes, Text};
-use sluice_coordinator::network::LeaseTerms;
+use sluice_slots::LeaseTerms;
 use std::path::Path;
 
 /// So few files are each many splits long.

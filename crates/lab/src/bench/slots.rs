@@ -9,10 +9,8 @@ use super::{Figures, Options};
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
-use sluice_coordinator::network::{
-    Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted,
-};
 use sluice_protocol::{Item, JobId, MapOutputId, Purpose, Time, TransferEvent, TransferId};
+use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted};
 use std::time::{Duration, Instant};
 
 const PORT_RATE: u64 = 1_250_000_000;

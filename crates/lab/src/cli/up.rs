@@ -61,7 +61,7 @@ pub struct Up {
     /// Read blobs at no cost, as if they were still in the page cache
     // Models the page cache: one job on slow disks took 58 s with it and 157 s without. It is off
     // since it would hide the engine's own waits for blobs. Turn it on where a test's limit assumes
-    // a cache. See journal/bug-slow-disks-miss-their-limit.md.
+    // a cache. See journal/bugs/slow-disks-miss-their-limit.md.
     #[arg(long, help_heading = "Workers")]
     cache_blobs: bool,
     /// Cores for each worker, dealt in turn, such as 0.5,1 (needs a writable cgroup)

@@ -1,4 +1,4 @@
-//! Holds a history against the promises of `docs/guarantees.md`. It knows nothing of how the engine
+//! Holds a history against the promises of `docs/reference/guarantees.md`. It knows nothing of how the engine
 //! works.
 //!
 //! Calls overlap, so one binds another only if it had ended before the other began. Within that,

@@ -80,7 +80,7 @@ pub struct Options {
     /// Deal mostly stalling disks and crawling links, in place of the usual faults
     // Checks the promises on slow disks and links; there is no measured gain. It is off since it
     // displaces most of the usual faults. Turn it on after a change to leases or timeouts. See
-    // journal/bug-crawling-port-outlasts-the-margin.md.
+    // journal/bugs/crawling-port-outlasts-the-margin.md.
     #[arg(long)]
     slowness: bool,
     /// The room that each worker has for the pileups of earlier jobs

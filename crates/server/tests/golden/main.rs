@@ -64,7 +64,10 @@ fn every_supported_version_is_encoded_as_its_golden_file_says() {
         let (now, name) = (all_lines(version), format!("{version}.txt"));
         let released = folder.join("released").join(&name);
         let (path, advice) = if released.exists() {
-            (released, "it is released, so put the change in a new version: see docs/versions.md")
+            (
+                released,
+                "it is released, so put the change in a new version: see docs/internals/versions.md",
+            )
         } else {
             assert_eq!(version, newest, "golden/released/{name} is missing");
             // This saves writing the samples by hand; there is no measured gain. It is off since

@@ -29,7 +29,7 @@ fn prepared_sandbox() -> Option<Sandbox> {
 #[test]
 fn the_tutorials_commands_work() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    let tutorial = fs::read_to_string(format!("{REPOSITORY}/docs/tutorial.md")).unwrap();
+    let tutorial = fs::read_to_string(format!("{REPOSITORY}/docs/start/tutorial.md")).unwrap();
     let blocks = tutorial.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let printed = sandbox.shell(&blocks.collect::<String>());
 

@@ -170,7 +170,7 @@ fn the_verdict_outlives_the_leader_and_a_lone_scheduler_is_healthy_but_not_ready
     assert!(
         of_follower.contains("sluice_scheduler_leads 0") && !of_follower.contains("sluice_jobs")
     );
-    let documented = include_str!("../../../../docs/http-api.md");
+    let documented = include_str!("../../../../docs/reference/http-api.md");
     for name in of_leader.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next())
     {
         assert!(documented.contains(&format!("`{name}`")), "{name} is not documented");

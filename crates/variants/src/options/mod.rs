@@ -34,7 +34,7 @@ pub struct Variants {
     /// "read_group" or both
     // Names samples without rewriting the files' headers; there is no measured gain. It is off
     // since the headers name them. Give it if those names are wrong or missing.
-    // journal/bug-sheet-line-for-a-missing-group.md tells how it is applied.
+    // journal/bugs/sheet-line-for-a-missing-group.md tells how it is applied.
     #[arg(long, value_name = "FILE", conflicts_with = "pooled")]
     sample_sheet: Option<PathBuf>,
 
@@ -42,14 +42,14 @@ pub struct Variants {
     /// chr7:55000000-55300000,chrX. May be repeated. A BAM file's index saves reading the rest
     // Saves reading: one region of 295 MB of BAM took 2 s of CPU the first time, to prove the
     // index, and 0.05 s after that (one run each, busy machine). It is off since all other rows are
-    // left out. Give it if you need only those regions. See journal/bug-index-of-other-reads.md.
+    // left out. Give it if you need only those regions. See journal/bugs/index-of-other-reads.md.
     #[arg(long, value_name = "BED|REGIONS")]
     regions: Vec<PathBuf>,
 
     /// Report these alleles too, whatever their counts
     // Gives counts at known alleles that would get no row; the gain was not measured. It is off
     // since it needs your list. Give it to count or genotype such a list, with its indels shifted
-    // left. See journal/bug-unshifted-site-is-called-reference.md, and journal/attachments.md for
+    // left. See journal/bugs/unshifted-site-is-called-reference.md, and journal/attachments.md for
     // the cost of a long one.
     #[arg(long, value_name = "VCF")]
     sites: Option<PathBuf>,

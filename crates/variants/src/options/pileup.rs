@@ -40,7 +40,7 @@ pub struct PileupOptions {
     /// Skip reads whose mapping quality is lower
     // Drops reads that may lie in the wrong copy of a repeat; the gain was not measured. It is 0,
     // as in `samtools mpileup`, whose numbers the job gives. Raise it against wrong calls in
-    // repeats. No journal entry treats it; docs/counting.md does.
+    // repeats. No journal entry treats it; docs/guide/counting.md does.
     #[arg(long, value_name = "Q", default_value_t = 0)]
     pub min_mapq: u8,
 
@@ -53,7 +53,7 @@ pub struct PileupOptions {
     // from 38,046 to 29,088, where samtools has 29,092 (before mates were paired by name). It is
     // off since it is slow: a record for each pair is shuffled, two stages save nothing, and there
     // is no base. Turn it on if mates often overlap. See journal/options-for-the-next-tool.md and
-    // journal/bug-mates-that-do-not-overlap-lose-bases.md.
+    // journal/bugs/mates-that-do-not-overlap-lose-bases.md.
     #[arg(long)]
     pub count_mates_once: bool,
 

@@ -217,7 +217,7 @@ fn a_mate_without_a_name_is_refused() {
     bench.run(ONCE, &["s.bam"]).unwrap();
 }
 
-/// The differences that `docs/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
+/// The differences that `docs/guide/counting.md` lists. Each pair has mates at 1 and 3 of `ACGTACGT`, and
 /// its second half begins at 4.
 #[test]
 fn samtools_differs_where_the_documents_say() {

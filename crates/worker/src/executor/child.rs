@@ -5,10 +5,10 @@ use super::read_step::ReadStep;
 use super::{
     BaseFile, Call, FormatCall, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request,
 };
-use crate::budget::{Budget, tune_allocator};
-use crate::compressed_part::Compressor;
 use crate::input::ShortcutReader;
 use crate::lock;
+use crate::tasks::budget::{Budget, tune_allocator};
+use crate::transfer::compressed_part::Compressor;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -2,7 +2,7 @@
 //! whatever it is doing, and one that takes too much memory ends only its executor.
 
 use super::{Executor, FormatCall, Services};
-use crate::cancel::CancelToken;
+use crate::export::cancel::CancelToken;
 use crate::worker::Worker;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes};
 use sluice_protocol::{ExportSetup, Selection};

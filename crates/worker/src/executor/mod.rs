@@ -42,7 +42,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Greeting {
     worker_pid: i32,
-    budget: crate::budget::Budget,
+    budget: crate::tasks::budget::Budget,
 }
 
 /// From a worker to its executor. Each job is named by the folder that it has in this executor.

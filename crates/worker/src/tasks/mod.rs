@@ -1,19 +1,24 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
+pub(crate) mod budget;
+pub(crate) mod pieces;
+pub(crate) mod pool;
+pub(crate) mod progress;
 mod reuse;
+pub(crate) mod run_queues;
 
-use crate::attachments::with_options;
-use crate::context::JobContext;
 use crate::disk::RunFiles;
+use crate::disk::context::JobContext;
+use crate::disk::kept::Trailer;
 use crate::executor::{BaseFile, Call, Executor, InputFile, PartPaths, Services};
 use crate::input::Input;
-use crate::kept::Trailer;
+use crate::input::attachments::with_options;
+use crate::input::remote_ranges::FileContent;
 use crate::lock;
-use crate::pieces::divide;
-use crate::pool::TaskThread;
-use crate::remote_ranges::FileContent;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
+use crate::tasks::pieces::divide;
+use crate::tasks::pool::TaskThread;
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::kept::ReusedRun;
@@ -182,7 +187,14 @@ impl Runner<'_> {
         let (worker, context) = (self.worker, self.context.clone());
         let Source::Plain(_) = source else { return Ok(None) };
         let go_on = || self.executor().map(drop);
-        crate::witness::of(worker, &context.sightings, input, shows_changes, |_| wants_hash, go_on)
+        crate::files::witness::of(
+            worker,
+            &context.sightings,
+            input,
+            shows_changes,
+            |_| wants_hash,
+            go_on,
+        )
     }
 
     /// Tries the job's stages on a run. If they fail, the planner does without them.

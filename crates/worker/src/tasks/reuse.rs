@@ -2,11 +2,11 @@
 
 use super::Runner;
 use crate::disk::RunFiles;
+use crate::disk::kept::Trailer;
 use crate::executor::{Call, Services};
 use crate::input::Input;
-use crate::kept::Trailer;
-use crate::pieces::divide;
 use crate::state::{Audience, FoundRuns, KeptRun, MappedRun, short_hash};
+use crate::tasks::pieces::divide;
 use sluice_mapreduce::kept::{Contents, ReusedRun, Rewrite};
 use sluice_mapreduce::{FlushInput, Result, Run};
 use sluice_protocol::*;

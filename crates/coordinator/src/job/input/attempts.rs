@@ -2,9 +2,9 @@
 //!
 //! This table is the only place that counts a job's busy threads and its unflushed runs.
 
-use crate::network::NodeId;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{AttemptId, MapOutputId, Split, Time, Wave};
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::ops::{Index, Range};
 

@@ -10,9 +10,9 @@ use super::locality::{Holders, InputLocality};
 use crate::cluster::replicas::Replicas;
 use crate::job::context::Context;
 use crate::job::waits::Need;
-use crate::network::NodeId;
 use crate::tuning::FILES_PER_CHECK;
 use sluice_protocol::{Failure, FromLeader, InputCheck};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 

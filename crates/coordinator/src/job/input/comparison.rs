@@ -5,7 +5,7 @@
 //! worker that is down or makes no progress, and its report then names the copies.
 
 use super::*;
-use crate::meta::dataset_names;
+use sluice_catalog::dataset_names;
 
 /// A report names at most so many unproved copies.
 const MAX_REPORTED: usize = 10;

@@ -11,8 +11,8 @@
 
 use super::*;
 use crate::cluster::kept::Keeping;
-use crate::meta::FilesReread;
 use rustc_hash::FxHashMap;
+use sluice_catalog::FilesReread;
 
 #[derive(Default)]
 pub(in crate::job) struct KeptInput {

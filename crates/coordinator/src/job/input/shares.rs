@@ -6,11 +6,11 @@
 //! go.
 
 use super::locality::Holders;
-use crate::network::NodeId;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_plan::{Mapper, Pool, balance};
 use sluice_protocol::{Split, Time};
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -6,11 +6,11 @@ use super::partitioning::staging;
 use super::placement::{ReduceView, can_all_be_sent};
 use crate::cluster::Cluster;
 use crate::job::base::Base;
-use crate::meta::bases::FileKeys;
-use crate::network::NodeId;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
+use sluice_catalog::bases::FileKeys;
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::time::Duration;
 

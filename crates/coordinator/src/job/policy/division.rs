@@ -7,10 +7,10 @@
 use super::MapView;
 use crate::job::stage::Stage;
 use crate::job::stage::partitions::PartitionEntry;
-use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_plan::{Density, LargePartition, MIN_PIECE_S, Outlook, Sample, Work};
 use sluice_protocol::{KeyRange, MAX_DIVISIONS, MAX_PIECES, Partition, Wave};
+use sluice_slots::NodeId;
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -17,9 +17,9 @@ use super::MapView;
 use crate::cluster::Cluster;
 use crate::cluster::workers::WorkerInfo;
 use crate::job::context::{JobCore, Rank};
-use crate::network::NodeId;
 use crate::tuning::*;
 use sluice_protocol::{JobId, Precedence, Split, Time};
+use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 

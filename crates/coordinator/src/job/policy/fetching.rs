@@ -3,8 +3,8 @@
 use super::{MapView, speculation};
 use crate::job::input::attempts::Attempt;
 use crate::job::input::locality::Holders;
-use crate::network::NodeId;
 use sluice_protocol::Split;
+use sluice_slots::NodeId;
 use std::ops::Range;
 
 /// Whether a worker holds each of these ranges, or is not cut off from some holder that can send it.

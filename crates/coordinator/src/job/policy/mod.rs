@@ -40,10 +40,10 @@ use super::input::order::InputOrder;
 use super::input::shares::{Shares, weight};
 use super::input::strata::Strata;
 use crate::cluster::Cluster;
-use crate::network::NodeId;
 use crate::strategy::{JobView, Strategy};
 use sluice_plan::{Load, Switch};
 use sluice_protocol::{JobSpec, Mapped, Split, Time};
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -5,9 +5,9 @@ use crate::cluster::Cluster;
 use crate::job::RunningJob;
 use crate::job::input::locality::Holders;
 use crate::job::policy::MapView;
-use crate::network::NodeId;
 use sluice_plan::{Blame, Charge, Slots};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 

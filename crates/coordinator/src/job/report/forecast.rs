@@ -6,12 +6,12 @@ use crate::cluster::Cluster;
 use crate::job::RunningJob;
 use crate::job::input::locality::Holders;
 use crate::job::policy::{MapView, partitioning};
-use crate::meta::JobRecord;
-use crate::network::NodeId;
 use crate::tuning::{MIN_MEASURED_INPUT_BYTES, SMALL_JOB_RATIO, UNKNOWN_SPEED};
 use rustc_hash::FxHashMap;
+use sluice_catalog::JobRecord;
 use sluice_plan::{Mapper, Outset, Pool, known_speeds};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -88,7 +88,7 @@ fn bytes_of(view: &MapView, files: &[u32]) -> u64 {
 /// The options themselves may list the job's files, so its series stands for them if it has one.
 pub(in crate::job) fn options(spec: &JobSpec) -> ContentHash {
     let options = spec.series.ok_or(&spec.program.options);
-    crate::meta::hash_of(&(options, spec.stages, spec.copies))
+    sluice_catalog::hash_of(&(options, spec.stages, spec.copies))
 }
 
 /// The workers by their ids, and then those that are expected but not known by name. Those that are

@@ -16,9 +16,9 @@ use super::policy::MapView;
 use super::stage::Stage;
 use crate::cluster::Cluster;
 use crate::job::input::locality::Holders;
-use crate::network::{NodeId, Route};
 use sluice_plan::{Load, Mapper, Switch, lower_bound, map_time, unsplittable_time};
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Route};
 
 /// The points of the first plan's curve of mapped bytes.
 const PLAN_STEPS: u32 = 48;

@@ -3,8 +3,8 @@
 //! Each attempt records the digest of what it was given. Results whose digest is stale are kept,
 //! since an invalidated map output may yet return.
 
-use crate::network::{NodeId, Port};
 use sluice_protocol::{MapOutputId, Part, RecordTotals, Segment, TaskId, Time};
+use sluice_slots::{NodeId, Port};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

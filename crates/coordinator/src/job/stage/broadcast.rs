@@ -11,9 +11,9 @@ use super::{Stage, digest_of};
 use crate::job::base::Base;
 use crate::job::context::Context;
 use crate::job::policy::direct;
-use crate::network::{NodeId, Outcome, Route};
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Outcome, Route};
 use std::sync::Arc;
 
 pub(super) const DIRECT_DIGEST: u64 = u64::MAX;

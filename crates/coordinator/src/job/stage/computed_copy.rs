@@ -8,9 +8,9 @@
 use super::Stage;
 use crate::job::context::Context;
 use crate::job::policy::base::readers;
-use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::{COMPUTED_COPY_FACTOR, COMPUTED_COPY_SLACK};
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Outcome, Route};
 use std::collections::BTreeSet;
 
 /// One worker's try at one blob.

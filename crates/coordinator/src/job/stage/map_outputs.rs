@@ -1,7 +1,7 @@
 //! The map outputs that a stage reads or shuffles: which worker has each, and where it has records.
 
-use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, Partition};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]

@@ -5,9 +5,9 @@
 //! without any further bookkeeping.
 
 use super::attempts::ReduceAttempts;
-use crate::network::NodeId;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{MapOutputId, Partition, RecordTotals, Segment};
+use sluice_slots::NodeId;
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 

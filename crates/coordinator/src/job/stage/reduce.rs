@@ -15,9 +15,9 @@ use crate::cluster::Cluster;
 use crate::job::blame::Task;
 use crate::job::context::Context;
 use crate::job::waits::Need;
-use crate::network::{NodeId, Outcome};
 use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_TRIES, RETRY_DELAY};
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Outcome};
 use std::time::Duration;
 
 impl Stage {

@@ -10,9 +10,9 @@ use crate::cluster::workers::Usage;
 use crate::job::context::Context;
 use crate::job::policy::base;
 use crate::job::policy::placement::{self, Placement};
-use crate::network::{NodeId, Outcome, Route};
 use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY};
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Outcome, Route};
 use std::time::Duration;
 
 impl Stage {

@@ -13,8 +13,8 @@
 
 use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
 use super::preview::Preview;
-use crate::network::NodeId;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]

@@ -10,10 +10,10 @@ pub(in crate::job) use archive::Archive;
 
 use crate::job::policy::MapView;
 use crate::job::stage::partitions::PartitionTable;
-use crate::network::{NodeId, Route};
 use series::{Grid, Series, bucket_s};
 use sluice_plan::Ledger;
 use sluice_protocol::*;
+use sluice_slots::{NodeId, Route};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;

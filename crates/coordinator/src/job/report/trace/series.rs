@@ -1,8 +1,8 @@
 //! Sums in a fixed number of cells. When they run out, neighbours merge, so nothing grows with the
 //! job.
 
-use crate::network::NodeId;
 use rustc_hash::FxHashMap;
+use sluice_slots::NodeId;
 use std::ops::Range;
 
 const BUCKETS: usize = 192;

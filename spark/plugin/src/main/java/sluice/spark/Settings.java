@@ -33,7 +33,7 @@ record Settings(
         "pushed blocks would cross the switch without a slot: unset spark.shuffle.push.enabled");
     // spark.sluice.machines keeps a fetch and a native transfer out of one port; the gain was not measured. It is empty
     // since only the operator knows the names. Set it where Spark's name for a host is not Sluice's. No journal entry
-    // treats it; docs/spark.md does.
+    // treats it; docs/operate/spark.md does.
     Map<String, String> machines = new HashMap<>();
     for (String entry : list(conf, "spark.sluice.machines")) {
       String[] names = entry.split("=");

@@ -14,7 +14,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Spark's own shuffle, but every fetch from another machine waits for a slot from Sluice. Name this class in
- * {@code spark.shuffle.manager}; docs/spark.md has the rest.
+ * {@code spark.shuffle.manager}; docs/operate/spark.md has the rest.
  */
 // Keeps Spark's shuffle within the slots. Three queries took 23.7 s in place of 36.6 s with 16 workers on 2 slots, and
 // 20.0 s in place of 18.8 s with 8 on 8 (best of three, busy host). It is off until spark.shuffle.manager names it.

@@ -1,0 +1,506 @@
+//! Who may do what. Every request passes through [`authorize`], and no other part of the leader
+//! checks a right.
+//!
+//! | action | is allowed to an operator, and to |
+//! |---|---|
+//! | inspect | whoever may read it, and the group `monitors` |
+//! | list, read | the owner, and those with whom it is shared |
+//! | write | anyone, unless another user has a data set of that name |
+//! | edit, share, unshare, remove, cancel | the owner; folders and groups have none |
+//! | administer | nobody else |
+//!
+//! Only a worker can tell where a path leads once its links are resolved. So the leader does not
+//! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
+//! worker opens nothing outside them.
+
+use crate::{AdoptionStep, Change, MetaState};
+use crate::{dataset_names, output_name};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Users and groups that one job, data set or folder is shared with, and members of one group.
+const MAX_PRINCIPALS: usize = 64;
+const MAX_MEMBERS: usize = 4096;
+/// A job carries its user's folders, so their number is limited.
+const MAX_FOLDERS: usize = 1024;
+/// The longest text in an entry of the audit log.
+const MAX_AUDIT_TEXT_BYTES: usize = 300;
+
+/// With whom each resource is shared. This is part of the replicated metadata.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AccessLists(BTreeMap<Resource, BTreeSet<Principal>>);
+
+impl AccessLists {
+    pub fn share(&mut self, Sharing { resource, with }: &Sharing) {
+        self.0.entry(resource.clone()).or_default().extend(with.iter().cloned());
+    }
+
+    pub fn unshare(&mut self, Sharing { resource, with }: &Sharing) {
+        let Some(principals) = self.0.get_mut(resource) else { return };
+        with.iter().for_each(|principal| _ = principals.remove(principal));
+        if principals.is_empty() {
+            self.forget(resource);
+        }
+    }
+
+    /// Whether the resource is shared with this very user or group.
+    pub fn lists(&self, resource: &Resource, principal: &Principal) -> bool {
+        self.0.get(resource).is_some_and(|all| all.contains(principal))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Resource, &BTreeSet<Principal>)> {
+        self.0.iter()
+    }
+
+    pub fn forget(&mut self, resource: &Resource) {
+        self.0.remove(resource);
+    }
+
+    /// Refuses to share what cannot be shared, or to let a list grow too long.
+    pub fn check(&self, Sharing { resource, with }: &Sharing) -> Result<(), Refusal> {
+        let is_group = |principal: &Principal| matches!(principal, Principal::Group(_));
+        let limit = if let Resource::Group(_) = resource { MAX_MEMBERS } else { MAX_PRINCIPALS };
+        let listed = self.0.get(resource).into_iter().flatten();
+        let problem = match resource {
+            _ if with.is_empty() => "name at least one user or group".into(),
+            _ if with.len() > limit || BTreeSet::from_iter(listed.chain(with)).len() > limit => {
+                format!("it can have {limit} users and groups at most; put users in a group")
+            }
+            Resource::Dataset(name) if Attachment::is_dataset(name) => "share its job".into(),
+            Resource::Dataset(name) if Resource::in_catalog(name) != *resource => {
+                "share it as a job".into()
+            }
+            Resource::Folder(path) if !path.starts_with('/') && !path.starts_with("s3://") => {
+                "give an absolute path".into()
+            }
+            Resource::Destination(url) if !url.starts_with("s3://") => {
+                "only prefixes on S3 are shared for writing".into()
+            }
+            Resource::Folder(_) | Resource::Destination(_)
+                if !self.0.contains_key(resource) && self.places().count() >= MAX_FOLDERS =>
+            {
+                format!("{MAX_FOLDERS} folders are shared already; unshare one")
+            }
+            Resource::Group(_) if with.iter().any(is_group) => "only users can be members".into(),
+            _ => return Ok(()),
+        };
+        Err(Refusal::invalid(format!("cannot share {resource}: {problem}")))
+    }
+
+    /// The folders and prefixes that are shared, for reading or for writing.
+    fn places(&self) -> impl Iterator<Item = (&Resource, &String)> {
+        self.0.range(Resource::Folder(String::new())..).filter_map(|(resource, _)| match resource {
+            Resource::Folder(path) | Resource::Destination(path) => Some((resource, path)),
+            _ => None,
+        })
+    }
+
+    fn includes(&self, resource: &Resource, user: &str) -> bool {
+        self.0.get(resource).into_iter().flatten().any(|principal| match principal {
+            Principal::User(name) => name == user,
+            Principal::Group(group) => self.is_member(group, user),
+        })
+    }
+
+    fn is_member(&self, group: &str, user: &str) -> bool {
+        let members = || self.0.get(&Resource::Group(group.into()));
+        group == Principal::EVERYONE
+            || members().is_some_and(|all| all.contains(&Principal::User(user.into())))
+    }
+}
+
+/// Whoever makes a request.
+#[derive(Clone, Debug)]
+pub struct Caller {
+    pub user: String,
+    pub is_operator: bool,
+}
+
+impl Caller {
+    pub fn may(&self, meta: &MetaState, action: Action, resource: &Resource) -> bool {
+        let owner = meta.owner(resource);
+        if self.is_operator || owner == Some(&self.user) {
+            return true;
+        }
+        match (action, resource) {
+            (Action::Inspect, _) if meta.access.is_member(Principal::MONITORS, &self.user) => true,
+            // The options of a job are needed to assemble its output.
+            (Action::Inspect | Action::List | Action::Read, Resource::Dataset(name))
+                if Attachment::is_dataset(name) =>
+            {
+                meta.jobs.iter().any(|(job, record)| {
+                    record.spec.program.attachments.iter().any(|it| it.dataset == *name)
+                        && Some(&record.spec.user) == owner
+                        && meta.access.includes(&Resource::Job(*job), &self.user)
+                })
+            }
+            (Action::Inspect | Action::List | Action::Read, _) => {
+                meta.access.includes(resource, &self.user)
+            }
+            (Action::Write, _) => owner.is_none(),
+            _ => false,
+        }
+    }
+
+    /// Like [`Caller::may`], but says why not.
+    pub fn check(
+        &self,
+        meta: &MetaState,
+        action: Action,
+        resource: &Resource,
+    ) -> Result<(), Refusal> {
+        if self.may(meta, action, resource) {
+            return Ok(());
+        }
+        Err(match (action, meta.owner(resource), resource) {
+            (Action::Write, ..) => Refusal::conflict(format!(
+                "{resource} exists and is another user's; choose another name"
+            )),
+            (Action::Inspect | Action::List | Action::Read, Some(owner), _) => Refusal::forbidden(
+                format!("{resource} is not shared with {}; ask {owner}, who owns it", self.user),
+            ),
+            (_, Some(owner), _) => {
+                Refusal::forbidden(format!("only {owner} or an operator may do that"))
+            }
+            (_, None, Resource::Dataset(name)) => MetaState::no_dataset(name),
+            (_, None, Resource::Job(job)) => MetaState::no_job(*job),
+            _ => Refusal::forbidden("only an operator may share folders or change groups"),
+        })
+    }
+
+    /// An analyst sees what she did herself, and what others did to what was hers.
+    pub fn may_see(&self, entry: &AuditEntry) -> bool {
+        self.is_operator || entry.user == self.user || entry.owner.as_ref() == Some(&self.user)
+    }
+
+    /// The lists that this caller may change, or is on.
+    pub fn sharings(&self, meta: &MetaState) -> Vec<Sharing> {
+        let lists = meta.access.0.iter().filter(|it| self.may(meta, Action::Read, it.0));
+        let sharing = |(resource, with): (&Resource, &BTreeSet<Principal>)| Sharing {
+            resource: resource.clone(),
+            with: with.iter().cloned().collect(),
+        };
+        lists.map(sharing).collect()
+    }
+
+    /// The folders in which workers may open files for this caller. `None` is all of their roots.
+    pub fn folders(&self, meta: &MetaState) -> Option<Vec<String>> {
+        self.places(meta, |it| matches!(it, Resource::Folder(_)))
+    }
+
+    /// The prefixes on S3 to which workers may write for this caller. `None` is all of their roots.
+    pub fn destinations(&self, meta: &MetaState) -> Option<Vec<String>> {
+        self.places(meta, |it| matches!(it, Resource::Destination(_)))
+    }
+
+    fn places(&self, meta: &MetaState, is_wanted: fn(&Resource) -> bool) -> Option<Vec<String>> {
+        let wanted = meta.access.places().filter(|it| is_wanted(it.0));
+        let shared = wanted.filter(|it| meta.access.includes(it.0, &self.user));
+        (!self.is_operator).then(|| shared.map(|(_, path)| path.clone()).collect())
+    }
+}
+
+impl MetaState {
+    pub fn owner(&self, resource: &Resource) -> Option<&String> {
+        match resource {
+            Resource::Dataset(name) => self.datasets.get(name).map(|entry| &entry.owner),
+            Resource::Job(job) => self.jobs.get(job).map(|record| &record.spec.user),
+            Resource::Folder(_) | Resource::Group(_) | Resource::Destination(_) => None,
+        }
+    }
+
+    /// An input of an unfinished job that its user may no longer read.
+    pub fn withdrawn_input(&self, spec: &JobSpec) -> Option<Resource> {
+        let then = spec.program.folders.as_ref()?;
+        let caller = Caller { user: spec.user.clone(), is_operator: false };
+        let now = caller.folders(self)?;
+        let is_covered = |path: &str| now.iter().any(|folder| Path::new(path).starts_with(folder));
+        // A link could lead any file of the job into any of its folders.
+        let reads_files = spec.inputs.iter().any(|input| matches!(input, Input::File(_)));
+        let folder = then.iter().find(|folder| reads_files && !is_covered(folder));
+        let mut datasets = datasets_of(spec);
+        let dataset = datasets.find(|dataset| !caller.may(self, Action::Read, dataset));
+        dataset.or(folder.cloned().map(Resource::Folder))
+    }
+}
+
+/// What a request is judged by.
+pub struct Facts<'a> {
+    pub meta: &'a MetaState,
+    /// The changes that will take effect before any of the request's own.
+    pub proposed: Vec<&'a Change>,
+    /// The names of the data sets that some blobs belong to.
+    pub datasets_of: &'a dyn Fn(&[BlobId]) -> Result<DatasetNames, Refusal>,
+    pub unix_ms: u64,
+}
+
+pub type DatasetNames = BTreeSet<Arc<str>>;
+
+/// One thing that a request does.
+struct Use {
+    action: Action,
+    object: Object,
+    detail: String,
+}
+
+enum Object {
+    Resource(Resource),
+    /// Files below this path, which the workers will check.
+    Files(String),
+    Cluster,
+}
+
+/// All that a request does which needs a right or belongs in the audit log.
+fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
+    let of = |action, resource, detail: &str| Use {
+        action,
+        object: Object::Resource(resource),
+        detail: detail.into(),
+    };
+    let administer = |detail| Use { action: Action::Administer, object: Object::Cluster, detail };
+    let of_edit = |name: &str, addition: String, remove: &[String]| {
+        let removal =
+            (!remove.is_empty()).then(|| format!("removal of {}", some_of(remove.iter())));
+        let details = Some(addition).filter(|it| !it.is_empty()).into_iter().chain(removal);
+        of(Action::Edit, Resource::in_catalog(name), &Vec::from_iter(details).join("; "))
+    };
+    let of_sharing = |action, Sharing { resource, with }: &Sharing| {
+        let with = Vec::from_iter(with.iter().take(MAX_PRINCIPALS).map(Principal::to_string));
+        of(action, resource.clone(), &with.join(" "))
+    };
+    Ok(match request {
+        Request::Submit(spec) => {
+            let by = format!("by a {:.50} job", spec.program.kind);
+            let files = use_of_files(spec, Action::Submit);
+            // A repeat may name a data set that has been removed. Any other job is refused for it.
+            let datasets = datasets_of(spec).filter(|it| facts.meta.owner(it).is_some());
+            let datasets = BTreeSet::from_iter(datasets).into_iter();
+            datasets.map(|dataset| of(Action::Read, dataset, &by)).chain(files).collect()
+        }
+        Request::Plan(spec) => datasets_of(spec).map(|it| of(Action::List, it, "")).collect(),
+        Request::Status { job, .. } | Request::Trace(job) | Request::Hashed((job, _)) => {
+            vec![of(Action::Inspect, Resource::Job(*job), "")]
+        }
+        Request::RenderAhead { job, .. } | Request::FinishedParts { job, .. } => {
+            vec![of(Action::List, Resource::Job(*job), "")]
+        }
+        Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
+        Request::Dataset(name) => vec![of(Action::List, Resource::in_catalog(name), "")],
+        Request::Put { name, files, edit: Some(Edit { remove, .. }), .. } => {
+            let files = files.iter().map(|file| &file.name);
+            vec![of_edit(name, format!("upload of {}", some_of(files)), remove)]
+        }
+        Request::Adopt { name, folder, edit: Some(Edit { remove, .. }), .. } => {
+            vec![of_edit(name, format!("adoption of {folder}"), remove)]
+        }
+        Request::RemoveFiles { name, files, .. } => vec![of_edit(name, String::new(), files)],
+        Request::Put { name, .. } => {
+            vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
+        }
+        // Whether the folder may be read is for the workers to say: see `listing_entry`.
+        Request::Adopt { name, folder, .. } => {
+            vec![of(
+                Action::Write,
+                Resource::Dataset(name.clone()),
+                &format!("adoption of {folder}"),
+            )]
+        }
+        Request::Fetch(blobs) => {
+            let datasets = (facts.datasets_of)(blobs)?.into_iter();
+            datasets.map(|name| of(Action::Read, Resource::in_catalog(&name), "download")).collect()
+        }
+        Request::Export(export) => {
+            let delivery = export.destination.as_ref().map(|it| format!("delivery to {it}"));
+            let detail = delivery.as_deref().unwrap_or("export");
+            vec![of(Action::Read, Resource::in_catalog(&export.dataset), detail)]
+        }
+        Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
+        Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
+        Request::Unshare(sharing) => vec![of_sharing(Action::Unshare, sharing)],
+        Request::Configure(setting) => vec![administer(format!("{setting:?}"))],
+        Request::Revoke(all) => {
+            let describe = |Credential { serial, role, name }: &Credential| {
+                administer(format!("revoke {serial} of {role:?} {name}"))
+            };
+            // Even an empty list needs an operator.
+            all.iter()
+                .map(describe)
+                .chain(all.is_empty().then(|| administer("revoke".into())))
+                .collect()
+        }
+        Request::Probe => vec![administer("probe".into())],
+        Request::Backup { .. } => vec![administer("backup".into())],
+        Request::Purge => vec![administer("purge".into())],
+        // The replies to these hold only what the caller may see.
+        Request::Jobs | Request::Datasets | Request::Sharings | Request::Audit { .. } => vec![],
+        Request::InputPaths(_) => vec![],
+        Request::Cluster | Request::Revoked => vec![],
+    })
+}
+
+/// The first few of some names, and how many more there are.
+fn some_of<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
+    let first = Vec::from_iter(names.by_ref().take(3).map(|name| format!("{name:.40}"))).join(", ");
+    match names.count() {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}
+
+fn datasets_of(spec: &JobSpec) -> impl Iterator<Item = Resource> {
+    dataset_names(&spec.inputs).map(|name| Resource::in_catalog(name))
+}
+
+/// A job's files on shared storage, named by the longest path that they have in common.
+fn use_of_files(spec: &JobSpec, action: Action) -> Option<Use> {
+    let mut paths = spec.inputs.iter().filter_map(|input| match input {
+        Input::File(DataFile { location: Location::Shared(file), .. }) => Some(&file.path),
+        _ => None,
+    });
+    let (mut common, mut count) = (Path::new(paths.next()?), 1);
+    for path in paths {
+        while let Some(parent) = common.parent().filter(|_| !Path::new(path).starts_with(common)) {
+            common = parent;
+        }
+        count += 1;
+    }
+    let detail = format!("{count} files, by a {:.50} job", spec.program.kind);
+    Some(Use { action, object: Object::Files(common.to_str()?.into()), detail })
+}
+
+/// Decides whether a request is allowed, and confines a job to its user's rights. It adds to
+/// `audit` what the request will do, or else what was refused.
+pub fn authorize(
+    facts: &Facts,
+    caller: &Caller,
+    request: &mut Request,
+    audit: &mut Vec<AuditEntry>,
+) -> Result<(), Refusal> {
+    let meta = facts.meta;
+    let uses = uses(facts, request)?;
+    for it in &uses {
+        let verdict = match &it.object {
+            Object::Resource(resource) => caller.check(meta, it.action, resource).and_then(|()| {
+                if caller.is_operator || it.action == Action::Write {
+                    return Ok(());
+                }
+                check_settled(facts, resource, meta.owner(resource).as_slice())
+            }),
+            Object::Cluster if !caller.is_operator => {
+                Err(Refusal::forbidden("only an operator may do that"))
+            }
+            Object::Cluster | Object::Files(_) => Ok(()),
+        };
+        if let Err(refusal) = verdict {
+            let is_denied = refusal.code == RefusalCode::Forbidden;
+            audit.extend(is_denied.then(|| entry(facts, caller, it, false)));
+            return Err(refusal);
+        }
+    }
+    if let Request::Submit(spec) | Request::Plan(spec) = request {
+        if !caller.is_operator {
+            spec.user.clone_from(&caller.user);
+        }
+        spec.program.user.clone_from(&spec.user);
+        spec.program.folders = caller.folders(meta);
+        for file in &mut spec.program.on_demand {
+            file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
+        }
+        // Otherwise one user could read another's attachment, or choose another's options by
+        // uploading them first.
+        for Attachment { dataset, .. } in &spec.program.attachments {
+            let owner = meta.datasets.get(dataset).map(|entry| &entry.owner);
+            if owner.is_some_and(|owner| *owner != spec.user && *owner != caller.user) {
+                let reason = "an attachment belongs to another user; submit with a new token";
+                return Err(Refusal::forbidden(reason));
+            }
+            check_settled(facts, &Resource::Dataset(dataset.clone()), &[&spec.user, &caller.user])?;
+        }
+    }
+    if let Request::Export(export) = request {
+        Arc::make_mut(&mut export.setup).prefixes = caller.destinations(meta);
+    }
+    let recorded = uses.iter().filter(|it| !matches!(it.action, Action::Inspect | Action::List));
+    audit.extend(recorded.map(|it| entry(facts, caller, it, true)));
+    Ok(())
+}
+
+/// A request is judged now, but takes effect after the changes that are already proposed. It must
+/// wait if one of those gives the name that it uses to a new owner.
+fn check_settled(facts: &Facts, resource: &Resource, owners: &[&String]) -> Result<(), Refusal> {
+    let changes_hands = |change: &Change| match (change, resource) {
+        (Change::Add { dataset, owner, .. }, Resource::Dataset(name)) => {
+            dataset.name == *name && !owners.contains(&owner)
+        }
+        (Change::Adoption(step), Resource::Dataset(name)) => matches!(&**step,
+            AdoptionStep::Begin { name: new, owner, .. } if new == name && !owners.contains(&owner)),
+        _ => false,
+    };
+    match facts.proposed.iter().copied().any(changes_hands) {
+        true => Err(Refusal::unavailable(
+            format!("another user is adding {resource}"),
+            Duration::from_millis(100),
+        )),
+        false => Ok(()),
+    }
+}
+
+fn entry(facts: &Facts, caller: &Caller, it: &Use, allowed: bool) -> AuditEntry {
+    let short = |text: &str| text[..text.floor_char_boundary(MAX_AUDIT_TEXT_BYTES)].to_owned();
+    let (object, owner) = match &it.object {
+        Object::Resource(resource) => {
+            let writer = (it.action == Action::Write).then_some(&caller.user);
+            (resource.to_string(), facts.meta.owner(resource).or(writer).cloned())
+        }
+        Object::Files(path) => (path.clone(), None),
+        Object::Cluster => ("cluster".into(), None),
+    };
+    AuditEntry {
+        unix_ms: facts.unix_ms,
+        user: caller.user.clone(),
+        as_operator: caller.is_operator,
+        action: it.action,
+        object: short(&object),
+        owner,
+        detail: short(&it.detail),
+        allowed,
+    }
+}
+
+/// The entry for an adoption's folder, once the workers have listed it or one has refused to.
+pub fn listing_entry(facts: &Facts, caller: &Caller, folder: &str, allowed: bool) -> AuditEntry {
+    let (object, detail) = (Object::Files(folder.into()), "adoption".into());
+    entry(facts, caller, &Use { action: Action::Read, object, detail }, allowed)
+}
+
+/// The entry for what a worker has made of a job's paths: it has `refused` this one, or else has
+/// begun to read.
+pub fn input_entry(facts: &Facts, job: JobId, refused: Option<&str>) -> Option<AuditEntry> {
+    let spec = &facts.meta.jobs.get(&job)?.spec;
+    let caller = Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
+    let of_path = |path: &str| {
+        let (object, detail) = (Object::Files(path.into()), format!("by job {job}"));
+        Use { action: Action::Read, object, detail }
+    };
+    let it = refused.map(of_path).or_else(|| use_of_files(spec, Action::Read))?;
+    Some(entry(facts, &caller, &it, refused.is_none()))
+}
+
+/// The entry for something that happens to a job's output without a request.
+pub fn output_entry(job: JobId, owner: &str, action: Action, unix_ms: u64) -> AuditEntry {
+    let (user, detail) = if action == Action::Write { (owner, "commit") } else { ("", "expiry") };
+    AuditEntry {
+        unix_ms,
+        user: user.into(),
+        as_operator: false,
+        action,
+        object: output_name(job),
+        owner: Some(owner.into()),
+        detail: detail.into(),
+        allowed: true,
+    }
+}

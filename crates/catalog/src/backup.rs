@@ -1,0 +1,95 @@
+//! Backups of the metadata, without which the workers' blobs are of no use.
+//!
+//! A backup is `MAGIC`, the hash of the rest, and the whole [`MetaState`] in the versioned
+//! encoding. The leader takes it between two changes, so it is consistent, and it includes every
+//! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
+//! new schedulers from one.
+
+use crate::{MetaState, blocks};
+use sluice_protocol::encoding::{Versions, encode_versioned};
+use sluice_protocol::{BackupPiece, ContentHash, Refusal};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+
+const MAGIC: &[u8] = b"sluice backup\n";
+const PIECE_BYTES: usize = 1 << 20;
+
+/// The backup that is being downloaded, if any. There is one at a time, which bounds the memory.
+#[derive(Default)]
+pub struct Backups(Option<(ContentHash, Vec<u8>)>);
+
+impl Backups {
+    /// The piece at `offset`. If the earlier pieces were of another backup, its hash says so.
+    pub fn piece(&mut self, meta: &MetaState, offset: u64) -> Result<BackupPiece, Refusal> {
+        let (hash, backup) = match self.0.take() {
+            Some(begun) if offset > 0 => begun,
+            _ => {
+                let backup = meta.to_backup().map_err(|why| Refusal::failed(why.to_string()))?;
+                (ContentHash::of(&backup), backup)
+            }
+        };
+        let rest = &backup[offset.min(backup.len() as u64) as usize..];
+        let bytes = rest[..rest.len().min(PIECE_BYTES)].to_vec();
+        let total_bytes = backup.len() as u64;
+        self.0 = (bytes.len() < rest.len()).then_some((hash, backup));
+        Ok(BackupPiece { hash, total_bytes, bytes })
+    }
+}
+
+impl MetaState {
+    fn to_backup(&self) -> io::Result<Vec<u8>> {
+        let body = encode_versioned(Versions::SUPPORTED.newest, self)?;
+        Ok([MAGIC, &ContentHash::of(&body).0, &body].concat())
+    }
+
+    /// Whether this state has come of an `earlier` one by changes that were all meant. That cannot be
+    /// known across a cold start, after which the schedulers' disks may be older ones.
+    pub fn continues(&self, earlier: &MetaState) -> bool {
+        let blobs = |meta: &MetaState| {
+            let blocks = meta.datasets.values().flat_map(|entry| blocks(&entry.dataset.files));
+            BTreeSet::from_iter(blocks.map(|(_, block)| block.blob))
+        };
+        (self.cluster, self.id_offset) == (earlier.cluster, earlier.id_offset)
+            && self.last_job >= earlier.last_job
+            && blobs(earlier).difference(&blobs(self)).all(|blob| self.was_removed(*blob))
+    }
+
+    /// Whether a file that begins so is a backup, or was one before it was damaged.
+    pub fn begins_backup(head: &[u8]) -> bool {
+        head.starts_with(MAGIC)
+    }
+
+    /// Reads the content of a backup file.
+    pub fn from_backup(backup: &[u8]) -> io::Result<MetaState> {
+        let invalid = |why| io::Error::new(ErrorKind::InvalidData, why);
+        let rest = backup.strip_prefix(MAGIC);
+        let rest = rest.ok_or_else(|| invalid("it was not made by `sluice admin backup`"))?;
+        match rest.split_first_chunk() {
+            Some((hash, body)) if ContentHash(*hash) == ContentHash::of(body) => {
+                Ok(Versions::SUPPORTED.decode_versioned(body)?.1)
+            }
+            _ => Err(invalid("it is damaged or incomplete")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Change;
+
+    #[test]
+    fn the_pieces_are_of_one_moment_and_damage_is_noticed() {
+        let mut meta = MetaState::default();
+        meta.apply(&Change::RegisterWorker("w".repeat(2 * PIECE_BYTES)));
+        let (taken, mut backups, mut backup) = (meta.clone(), Backups::default(), Vec::new());
+        for piece in 0..3 {
+            backup.extend(backups.piece(&meta, backup.len() as u64).unwrap().bytes);
+            meta.apply(&Change::RegisterWorker(format!("later {piece}")));
+        }
+        assert!(MetaState::from_backup(&backup).unwrap() == taken && backups.0.is_none());
+        assert!(MetaState::from_backup(&backup[..backup.len() - 1]).is_err());
+        backup[PIECE_BYTES] ^= 1;
+        assert!(MetaState::from_backup(&backup).is_err());
+    }
+}

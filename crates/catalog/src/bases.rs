@@ -1,0 +1,281 @@
+//! What an output was made from, so that a later job can build on it.
+//!
+//! A job's *base* is a committed output of the same user and [series](JobSpec::series), over mostly
+//! the same files. A label, such as a sample's name, is *settled* if exactly the same files have it
+//! now as then. Only a user's own outputs serve, since a series is what its client says it is.
+
+use super::limits::size_of;
+use super::{Entry, MetaState, hash_of, output_name};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// One user's outputs lose their provenance beyond this much, the oldest first. A file takes about
+/// 60 bytes.
+const MAX_PROVENANCE_BYTES: u64 = 8 << 20;
+/// A job's files are compared with those of so many outputs at most, the newest first.
+const MAX_CANDIDATES: usize = 16;
+/// Partition bounds are reused until the input is this many times that for which they were chosen.
+const MAX_GROWTH: u64 = 2;
+
+/// What an output was made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    series: ContentHash,
+    files: Vec<LabelledFile>,
+    /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
+    supersedes: bool,
+    pub layout: Layout,
+}
+
+/// How an output is divided. A job that builds on it passes this on unchanged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The keys between its parts.
+    pub bounds: Arc<PartitionBounds>,
+    /// The input of the job that chose them, and that job's waves.
+    pub input_bytes: u64,
+    pub waves: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct LabelledFile {
+    key: ContentHash,
+    bytes: u64,
+    labelling: Labelling,
+}
+
+/// The keys by which a job's files are recognized. A file's name counts, since it can give a label.
+pub struct FileKeys(Vec<KeyedFile>);
+
+struct KeyedFile {
+    /// The key of the content that the job reads.
+    key: ContentHash,
+    /// All that an earlier job may have called that content.
+    known_as: Vec<ContentHash>,
+    bytes: u64,
+    reread: Reread,
+}
+
+impl FileKeys {
+    /// Those of some files. Each comes with the keys under which runs of the content that is read
+    /// would be kept, the present one first, so a base tells apart all that kept runs do.
+    pub fn of<'a>(
+        files: impl IntoIterator<Item = (&'a DataFile, Vec<FileKey>, Reread)>,
+    ) -> FileKeys {
+        let keyed = |(file, keys, reread): (&DataFile, Vec<FileKey>, Reread)| {
+            let known_as = Vec::from_iter(keys.iter().map(|key| hash_of(&(&file.name, key))));
+            KeyedFile { key: known_as[0], known_as, bytes: file.bytes, reread }
+        };
+        FileKeys(files.into_iter().map(keyed).collect())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
+    }
+}
+
+/// How a job's files compare with those of its base.
+pub struct Comparison<'a> {
+    /// For each of the job's files, what it gave the base, if it is there.
+    pub labellings: Vec<Option<&'a Labelling>>,
+    /// The labels that have lost no file. One that turns out to have gained a file is not settled.
+    pub intact: BTreeSet<&'a String>,
+    /// The size of the files that are in the base, and have only such labels.
+    pub intact_bytes: u64,
+}
+
+fn series_of(spec: &JobSpec) -> Option<ContentHash> {
+    Some(hash_of(&(&spec.program.kind, spec.program.revision, spec.series?)))
+}
+
+impl Provenance {
+    /// That of a job's output, given what each file gave it, unless no job could build on it.
+    pub fn new(
+        spec: &JobSpec,
+        files: FileKeys,
+        labellings: Vec<Labelling>,
+        layout: Layout,
+    ) -> Option<Provenance> {
+        let labelled =
+            |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
+        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labellings).map(labelled));
+        let provenance = Provenance {
+            series,
+            files: files.collect(),
+            supersedes: spec.reuse == Reuse::None,
+            layout,
+        };
+        (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
+    }
+
+    /// Compares some files with those of `job`, whose provenance this is.
+    pub fn compare(&self, job: JobId, files: &FileKeys) -> Comparison<'_> {
+        // Two data sets may have the same file, which then counts twice.
+        let mut unmatched = FxHashMap::<_, Vec<_>>::default();
+        self.files.iter().for_each(|file| unmatched.entry(file.key).or_default().push(file));
+        let find = |it: &KeyedFile| {
+            let mut keys = it.known_as.iter().filter(|_| it.reread.allows(job));
+            keys.find_map(|key| unmatched.get_mut(key)?.pop())
+        };
+        let matched = Vec::from_iter(files.0.iter().map(find));
+        let lost =
+            BTreeSet::from_iter(unmatched.values().flatten().flat_map(|it| &it.labelling.labels));
+        let staying = || matched.iter().flatten();
+        let whole =
+            staying().filter(|file| !file.labelling.labels.iter().any(|it| lost.contains(it)));
+        Comparison {
+            intact: staying()
+                .flat_map(|it| &it.labelling.labels)
+                .filter(|it| !lost.contains(it))
+                .collect(),
+            intact_bytes: whole.map(|file| file.bytes).fold(0, u64::saturating_add),
+            labellings: matched.iter().map(|file| file.map(|it| &it.labelling)).collect(),
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
+    }
+}
+
+impl MetaState {
+    /// A job's committed output and its provenance, while both are kept.
+    pub fn base(&self, job: JobId) -> Option<(&Dataset, &Provenance)> {
+        let entry = self.datasets.get(&output_name(job))?;
+        Some((&entry.dataset, entry.provenance.as_ref()?))
+    }
+
+    /// The jobs of a user whose outputs have a provenance, the newest first.
+    fn bases_of<'a>(&'a self, user: &'a str) -> impl Iterator<Item = (JobId, &'a Provenance)> {
+        let own = self.jobs.iter().rev().filter(move |(_, record)| record.spec.user == user);
+        own.filter_map(|(job, _)| Some((*job, self.base(*job)?.1)))
+    }
+
+    /// The outputs on which a job could usefully build, the best first, each with the bytes of input
+    /// that it would settle. Those must be half of either job's input at least.
+    pub fn possible_bases(&self, spec: &JobSpec, files: &FileKeys) -> Vec<(JobId, u64)> {
+        let (series, bytes) = (series_of(spec), files.bytes());
+        let fits = |(_, it): &(JobId, &Provenance)| {
+            Some(it.series) == series
+                && (bytes.div_ceil(2)..=bytes.saturating_mul(2)).contains(&it.bytes())
+                && bytes <= it.layout.input_bytes.saturating_mul(MAX_GROWTH)
+        };
+        let weigh = |(job, it): (JobId, &Provenance)| {
+            let settled = it.compare(job, files).intact_bytes;
+            (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
+        };
+        let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
+        let mut bases = Vec::from_iter(candidates.filter_map(weigh));
+        bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
+        bases
+    }
+
+    /// Keeps a user's provenances within their limit.
+    pub(super) fn forget_old_provenances(&mut self, user: &str) {
+        let mut bytes = 0;
+        let surplus = self.bases_of(user).skip_while(|(_, provenance)| {
+            bytes += size_of(provenance);
+            bytes <= MAX_PROVENANCE_BYTES
+        });
+        for job in Vec::from_iter(surplus.map(|(job, _)| job)) {
+            let forget = |entry: &mut Entry| entry.provenance = None;
+            self.datasets.entry(output_name(job)).and_modify(forget);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Ending};
+
+    /// A file of 100 bytes, whose labels are the letters of its name before any digit.
+    fn file(name: &str) -> DataFile {
+        let location = Location::Shared(PlainFile { path: name.into(), ..PlainFile::default() });
+        DataFile::new(name.into(), 100, None, location)
+    }
+
+    fn keyed(file: &DataFile) -> (&DataFile, Vec<FileKey>, Reread) {
+        (file, vec![FileKey::of_shared(file)], Reread::default())
+    }
+
+    fn keys(names: &str) -> FileKeys {
+        let files = Vec::from_iter(names.split(' ').map(file));
+        FileKeys::of(files.iter().map(keyed))
+    }
+
+    fn spec(user: &str, token: usize) -> JobSpec {
+        let inputs = vec![Input::File(file("any"))];
+        let spec = JobSpec::new(token.to_string(), Program::new("job", ""), inputs);
+        JobSpec { user: user.into(), series: Some(ContentHash::of(b"options")), ..spec }
+    }
+
+    fn provenance(names: &str, input_bytes: u64) -> Provenance {
+        let letters = |name: &str| Labelling {
+            labels: name.matches(char::is_alphabetic).map(String::from).collect(),
+            ..Labelling::default()
+        };
+        let layout = Layout { bounds: Arc::default(), input_bytes, waves: 1 };
+        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters).collect(), layout)
+            .unwrap()
+    }
+
+    fn commit(meta: &mut MetaState, user: &str, provenance: Provenance) -> JobId {
+        let spec = Arc::new(spec(user, meta.jobs.len()));
+        meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+        let (job, ending) = (meta.job_of(&spec).unwrap(), Ending::Committed(Vec::new()));
+        let (report, provenance) = (Box::default(), Some(Arc::new(provenance)));
+        meta.apply(&Change::End { job, ending, report, unix_ms: 0, provenance, profile: None });
+        job
+    }
+
+    #[test]
+    fn a_label_that_loses_a_file_is_not_intact_but_its_neighbours_in_other_files_are() {
+        let base = provenance("a1 a2 ab c d d", 0);
+        let Comparison { labellings, intact, intact_bytes } =
+            base.compare(JobId(1), &keys("a1 ab c d e c"));
+        assert_eq!(Vec::from_iter(intact), ["b", "c"]);
+        assert_eq!(intact_bytes, 100);
+        let is_old = Vec::from_iter(labellings.iter().map(Option::is_some));
+        assert_eq!(is_old, [true, true, true, true, false, false]);
+
+        let mut touched = file("c");
+        let Location::Shared(plain) = &mut touched.location else { unreachable!() };
+        plain.changed_ns += 1;
+        assert!(base.compare(JobId(1), &FileKeys::of([keyed(&touched)])).intact.is_empty());
+    }
+
+    #[test]
+    fn a_base_is_the_users_own_of_the_same_series_and_has_most_of_the_files() {
+        let mut meta = MetaState::default();
+        let near = commit(&mut meta, "ada", provenance("a b c d", 400));
+        let far = commit(&mut meta, "ada", provenance("a b x y", 400));
+        commit(&mut meta, "ada", provenance("a x y z", 400));
+        commit(&mut meta, "ada", provenance("a b c d e f g h i", 900));
+        commit(&mut meta, "ada", provenance("a b c d", 199));
+        commit(&mut meta, "eve", provenance("a b c e", 400));
+        let (spec, files) = (spec("ada", 99), &keys("a b c e"));
+        assert_eq!(meta.possible_bases(&spec, files), [(near, 300), (far, 200)]);
+
+        let (checked, mut reread) =
+            (commit(&mut meta, "ada", provenance("a b x y", 400)), keys("a b c e"));
+        reread.0[..2].iter_mut().for_each(|it| it.reread = Reread { newest: checked, by: checked });
+        assert_eq!(meta.possible_bases(&spec, &reread), [(checked, 200)]);
+
+        let program = Program { revision: 2, ..spec.program.clone() };
+        for other in [JobSpec { series: None, ..spec.clone() }, JobSpec { program, ..spec }] {
+            assert_eq!(meta.possible_bases(&other, files), []);
+        }
+    }
+
+    #[test]
+    fn a_users_oldest_outputs_lose_their_provenance() {
+        let (mut meta, mut large) = (MetaState::default(), provenance("a", 0));
+        large.files[0].labelling.labels.insert("x".repeat(MAX_PROVENANCE_BYTES as usize * 2 / 5));
+        let jobs = ["ada", "eve", "ada", "ada"].map(|user| commit(&mut meta, user, large.clone()));
+        assert_eq!(jobs.map(|job| meta.base(job).is_some()), [false, true, true, true]);
+    }
+}

@@ -1,0 +1,370 @@
+//! Edits of data sets, and the earlier versions that unfinished jobs read.
+//!
+//! An edit is one entry of the log, so it takes effect whole or not at all, and before or after each
+//! submission. A job reads its data sets as they were when it was accepted, under every leader. The
+//! catalog holds only the newest list of files, and with it what is needed to undo each edit that
+//! came after an unfinished job. When that job ends, the files that the edits took out are let go.
+//! An upload that is added again takes the place of its earlier self, and has the same blobs. It gets
+//! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
+//! and a backup may know where they are, so they are then only set aside.
+
+use super::limits::MAX_REMEMBERED_EDITS;
+use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// A request to edit a data set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetEdit {
+    /// The data set's name and its copies, with the files that it gains.
+    pub added: Dataset,
+    /// Whose it was when the request was allowed.
+    pub owner: String,
+    /// What else happens to it.
+    pub edit: Edit,
+    /// Requests with one token are one edit.
+    pub token: String,
+    /// A hash of the request, which tells a repeat from another use of the token.
+    pub request: ContentHash,
+    /// Who was absent, if it adopts all of a folder.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub absences: Absences,
+}
+
+/// What is remembered of a data set's edits, the oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The hashes of the token and of the request of each of the latest.
+    made: VecDeque<(ContentHash, ContentHash)>,
+    undo: VecDeque<Undo>,
+}
+
+/// An edit takes some files out of the list, and appends the new ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Undo {
+    /// The last job that was accepted before it.
+    last_job: JobId,
+    /// With their places in the list, in ascending order.
+    removed: Vec<(usize, DataFile)>,
+    added: usize,
+    #[serde(with = "since::OptionalField::<5>")]
+    absences: Absences,
+}
+
+impl Undo {
+    /// Turns the list of files after its edit into the one before. Returns those that the edit added.
+    fn revert<'a>(&'a self, files: &mut Vec<&'a DataFile>) -> Vec<&'a DataFile> {
+        let added = files.split_off(files.len() - self.added);
+        let mut kept = std::mem::take(files).into_iter();
+        for (place, file) in &self.removed {
+            let before = kept.by_ref().take(place - files.len());
+            files.extend(before.chain([file]));
+        }
+        files.extend(kept);
+        added
+    }
+}
+
+impl Entry {
+    /// The files that only unfinished jobs still have.
+    pub fn retired_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.history.undo.iter().flat_map(|undo| &undo.removed).map(|(_, file)| file)
+    }
+
+    /// Every file that has to be kept for it.
+    pub fn kept_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.dataset.files.iter().chain(self.retired_files())
+    }
+
+    pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
+        let retired = self.history.undo.iter_mut().flat_map(|undo| &mut undo.removed);
+        Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
+    }
+
+    /// How many of its edits are remembered.
+    pub fn edits(&self) -> usize {
+        self.history.made.len() + self.history.undo.len()
+    }
+
+    /// Its files as they were when this unfinished job was accepted, or else as they are.
+    pub fn files_for(&self, job: Option<JobId>) -> Vec<&DataFile> {
+        let mut files = Vec::from_iter(&self.dataset.files);
+        let is_later = |undo: &&Undo| job.is_some_and(|job| job <= undo.last_job);
+        for undo in self.history.undo.iter().rev().take_while(is_later) {
+            undo.revert(&mut files);
+        }
+        files
+    }
+
+    /// For each edit that can be undone, the names of the files that it only uploaded again.
+    fn uploaded_again(&self) -> VecDeque<BTreeSet<String>> {
+        let (mut files, mut all) = (Vec::from_iter(&self.dataset.files), VecDeque::new());
+        for undo in self.history.undo.iter().rev() {
+            let added = undo.revert(&mut files).into_iter();
+            let uploads = added.filter(|it| matches!(it.location, Location::Blocks(_)));
+            let uploads = BTreeSet::from_iter(uploads.map(|it| (&it.name, it.bytes, it.hash)));
+            let removed = undo.removed.iter().map(|(_, file)| file);
+            let again = removed.filter(|it| uploads.contains(&(&it.name, it.bytes, it.hash)));
+            all.push_front(again.map(|it| it.name.clone()).collect());
+        }
+        all
+    }
+
+    /// The workers whose files those may lack.
+    pub fn absent_for(&self, job: Option<JobId>) -> Absent {
+        let undo = self.history.undo.iter().find(|it| job.is_some_and(|job| job <= it.last_job));
+        let mut all = Absent::default();
+        undo.map_or(&self.absences, |it| &it.absences).values().for_each(|it| all.absorb(it));
+        all
+    }
+
+    /// Whether this request is among its latest edits. It is refused if another has used its token.
+    fn has_had(&self, token: &str, request: ContentHash) -> Result<bool, Refusal> {
+        let token = hash_of(&token);
+        match self.history.made.iter().find(|(other, _)| *other == token) {
+            Some((_, earlier)) if *earlier != request => Err(self.edit_conflict()),
+            earlier => Ok(earlier.is_some()),
+        }
+    }
+
+    pub fn edit_conflict(&self) -> Refusal {
+        Refusal::conflict(format!(
+            "this token has already edited {}, with other files; use a new token",
+            self.dataset.name
+        ))
+    }
+
+    /// The names of the files that an edit takes out, given the names and the identities of those
+    /// that it brings. A file may always take the place of one with the same content.
+    pub fn displaced_by<'a>(
+        &self,
+        edit: &'a Edit,
+        added: impl Iterator<Item = (&'a String, ContentHash)>,
+    ) -> Result<BTreeSet<&'a String>, Refusal> {
+        let Dataset { name, files, .. } = &*self.dataset;
+        let present = BTreeMap::from_iter(files.iter().map(|file| (&file.name, file)));
+        let mut displaced = BTreeSet::from_iter(&edit.remove);
+        if let Some(file) = displaced.iter().find(|file| !present.contains_key(*file)) {
+            let reason = format!("{name} has no file {file}; `sluice data ls {name}` lists them");
+            return Err(Refusal::not_found(reason));
+        }
+        for (file, identity) in added {
+            let Some(old) = present.get(file) else { continue };
+            if displaced.insert(file) && !edit.replace && old.identity() != identity {
+                let reason = format!("{name} has another file called {file}; give --replace");
+                return Err(Refusal::conflict(reason));
+            }
+        }
+        Ok(displaced)
+    }
+}
+
+impl DatasetEdit {
+    fn displaced(&self, entry: &Entry) -> Result<BTreeSet<&String>, Refusal> {
+        let added = self.added.files.iter().map(|file| (&file.name, file.identity()));
+        entry.displaced_by(&self.edit, added)
+    }
+}
+
+impl MetaState {
+    /// The data set of this name, unless it is a job's output or an attachment. An on-demand file may
+    /// be edited, but only by the leader, which so replaces its lost blocks.
+    pub fn editable(&self, name: &str) -> Result<&Entry, Refusal> {
+        let entry = self.entry(name)?;
+        let is_fixed = Attachment::is_dataset(name) && !name.starts_with(OnDemand::DATASET_PREFIX);
+        if matches!(entry.origin, Origin::Job { .. }) || is_fixed {
+            return Err(Refusal::invalid(format!("{name} belongs to a job, and cannot be edited")));
+        }
+        entry.check_whole()?;
+        Ok(entry)
+    }
+
+    /// Whether this request has edited a data set. It is refused if another has used its token. So it
+    /// is if it edited an earlier data set of the name: to make it again might undo a later decision,
+    /// and to call it done would say what is not true of this one.
+    pub fn has_had(&self, name: &str, token: &str, request: ContentHash) -> Result<bool, Refusal> {
+        let entry = self.editable(name)?;
+        match self.receipts.edit_with_token(entry, token) {
+            None => entry.has_had(token, request),
+            Some(made) if made.is_outlived => Err(Refusal::conflict(format!(
+                "this token has already edited an earlier data set called {name}, which was then \
+                 removed; if you mean to edit the present one too, use a new token"
+            ))),
+            Some(made) if made.request != request => Err(entry.edit_conflict()),
+            Some(_) => Ok(true),
+        }
+    }
+
+    /// An edit without the adopted files that would take the place of equal uploaded ones. Those stay
+    /// as they are, since only they are replicated and repaired.
+    pub(super) fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
+        let Dataset { name, files: added, .. } = &edit.added;
+        if self.has_had(name, &edit.token, edit.request)? {
+            return Ok(edit.clone());
+        }
+        let is_uploaded = |file: &&DataFile| matches!(file.location, Location::Blocks(_));
+        let uploaded = self.entry(name)?.dataset.files.iter().filter(is_uploaded);
+        let uploaded = BTreeMap::from_iter(uploaded.map(|file| (&file.name, file)));
+        let mut spared = BTreeSet::new();
+        for file in added.iter().filter(|file| !is_uploaded(file)) {
+            let Some(old) = uploaded.get(&file.name).filter(|old| old.bytes == file.bytes) else {
+                continue;
+            };
+            if file.hash.is_none() {
+                return Err(Refusal::conflict(format!(
+                    "{name} has an uploaded file {}, and without reading the one on the workers \
+                     nothing says that it differs; leave out --trust-copies, or that file",
+                    file.name
+                )));
+            }
+            spared.extend((file.hash == old.hash).then_some(&file.name));
+        }
+        let mut sparing = edit.clone();
+        sparing.added.files.retain(|file| !spared.contains(&file.name));
+        sparing.edit.remove.retain(|file| !spared.contains(file));
+        Ok(sparing)
+    }
+
+    pub(super) fn check_edit(&self, edit: &DatasetEdit) -> Result<(), Refusal> {
+        let Dataset { name, files: added, copies } = &edit.added;
+        let entry = self.editable(name)?;
+        if entry.owner != edit.owner || entry.dataset.copies != *copies {
+            return Err(Refusal::conflict(format!("{name} was removed and made anew meanwhile")));
+        }
+        if self.has_had(name, &edit.token, edit.request)? {
+            return Ok(());
+        }
+        let displaced = edit.displaced(entry)?;
+        let staying = entry.dataset.files.iter().filter(|file| !displaced.contains(&file.name));
+        let size = |file: &DataFile| match &file.location {
+            Location::Blocks(blocks) => blocks.len() as u64,
+            _ => 1,
+        };
+        match staying.chain(added).map(size).sum() {
+            0 => Err(Refusal::invalid(format!("{name} would be empty; use `sluice data rm`"))),
+            1..=MAX_DATASET_BLOCKS => Ok(()),
+            _ => Err(Refusal::too_large(format!(
+                "a data set has {MAX_DATASET_BLOCKS} blocks and adopted files at most"
+            ))),
+        }
+    }
+
+    /// Makes an edit that has passed its check, unless it is a repeat.
+    pub(super) fn edit(&mut self, edit: &DatasetEdit) {
+        let Dataset { name, files: added, .. } = &edit.added;
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        let (Ok(false), Ok(displaced)) =
+            (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
+        else {
+            return;
+        };
+        entry.note_first_files();
+        let files = &mut Arc::make_mut(&mut entry.dataset).files;
+        let (removed, staying): (Vec<_>, Vec<_>) =
+            files.drain(..).enumerate().partition(|(_, file)| displaced.contains(&file.name));
+        files.extend(staying.into_iter().map(|(_, file)| file).chain(added.iter().cloned()));
+        // A worker that answered only now might have a file as it was before this edit.
+        (entry.identity, entry.adoption) = (dataset_identity(&entry.dataset), None);
+
+        let absences = entry.absences.clone();
+        entry.absences.extend(edit.absences.clone());
+        entry.absences.retain(|_, absent| !absent.is_empty());
+
+        let History { made, undo } = &mut entry.history;
+        let last_job = JobId(self.last_job);
+        undo.push_back(Undo { last_job, removed, added: added.len(), absences });
+        made.push_back((hash_of(&edit.token), edit.request));
+        made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
+        self.forget_old_versions(name);
+    }
+
+    /// Lets go of the versions of a data set that are older than its oldest unfinished reader.
+    pub(super) fn forget_old_versions(&mut self, name: &str) {
+        if self.datasets.get(name).is_none_or(|entry| entry.history.undo.is_empty()) {
+            return;
+        }
+        let reader = self.first_reader(name);
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        let is_unneeded = |it: &Undo| reader.is_none_or(|job| job > it.last_job);
+        let unneeded = entry.history.undo.partition_point(is_unneeded);
+        // Version 4, whose logs have no secret, gave every upload new blobs. So does an on-demand file.
+        let spares = unneeded > 0 && self.withdrawals.has_secret() && !Attachment::is_dataset(name);
+        let mut spared = if spares { entry.uploaded_again() } else { VecDeque::new() };
+        let mut files = Vec::new();
+        for undo in entry.history.undo.drain(..unneeded) {
+            let spared = spared.pop_front().unwrap_or_default();
+            let removed = undo.removed.into_iter().map(|(_, file)| file);
+            files.extend(removed.filter(|file| !spared.contains(&file.name)));
+        }
+        let first_blob = |file: &DataFile| blocks([file]).next().map(|(_, block)| block.blob);
+        let kept = BTreeSet::from_iter(entry.kept_files().map(first_blob));
+        files.retain(|file| !kept.contains(&first_blob(file)));
+        self.note_removed(&files);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Ending};
+
+    /// A file of one block, as its content and its blob.
+    type Upload = (&'static str, u64);
+
+    fn file(name: &str, (content, blob): Upload) -> DataFile {
+        let hash = ContentHash::of(content.as_bytes());
+        let block = Block { blob: BlobId(blob), hash, range: 0..9, holders: Vec::new() };
+        DataFile::new(name.into(), 9, Some(hash), Location::Blocks(vec![block]))
+    }
+
+    /// The file `a` is `("old", 1)`, and each edit replaces or drops it. Returns the blobs that are then
+    /// noted as removed, which must not depend on which edits had to wait for a job.
+    fn removed_by(edits: &[Option<Upload>], start: &MetaState) -> Vec<u64> {
+        let dataset = |files| Dataset { name: "reads".into(), files, copies: 2 };
+        let input = vec![Input::Dataset("reads".into())];
+        let spec = Arc::new(JobSpec::new("reader", Program::new("sort", ""), input));
+        let with_a_job_before = |first_beside: usize| {
+            let (mut meta, (owner, token, absences)) = (start.clone(), Default::default());
+            let files = vec![file("a", ("old", 1)), file("b", ("other", 9))];
+            meta.apply(&Change::Add { dataset: dataset(files).into(), owner, token, absences });
+            for (number, upload) in edits.iter().enumerate() {
+                if number == first_beside {
+                    meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+                }
+                let added = dataset(Vec::from_iter(upload.map(|it| file("a", it))));
+                let remove = Vec::from_iter(upload.is_none().then(|| "a".into()));
+                let (edit, token) = (Edit { remove, replace: true }, number.to_string());
+                let (owner, request, absences) = Default::default();
+                let edit = DatasetEdit { added, owner, edit, token, request, absences };
+                meta.apply(&Change::Edit(edit.into()));
+            }
+            meta.end(JobId(1), &Ending::Cancelled, &JobReport::default(), 0, &None);
+            Vec::from_iter((1..10).filter(|blob| meta.was_removed(BlobId(*blob))))
+        };
+        let removed = with_a_job_before(edits.len());
+        (0..edits.len()).for_each(|it| assert_eq!(with_a_job_before(it), removed, "edit {it}"));
+        removed
+    }
+
+    #[test]
+    fn only_a_file_that_the_same_edit_uploads_again_is_not_noted_as_removed() {
+        let mut meta = MetaState::default();
+        meta.apply(&Change::Secret(7));
+        let [same, renewed, new] = [("old", 1), ("old", 2), ("new", 3)].map(Some);
+        assert!(removed_by(&[renewed], &meta).is_empty());
+        assert!(removed_by(&[same, renewed], &meta).is_empty());
+        assert_eq!(removed_by(&[renewed, None], &meta), [2]);
+        assert_eq!(removed_by(&[renewed, new], &meta), [2]);
+        assert_eq!(removed_by(&[same, None], &meta), [1]);
+        assert_eq!(removed_by(&[None, renewed], &meta), [1]);
+        assert_eq!(removed_by(&[new, renewed], &meta), [1, 3]);
+    }
+
+    #[test]
+    fn a_log_of_version_4_still_removes_the_blobs_that_an_equal_upload_replaced() {
+        assert_eq!(removed_by(&[Some(("old", 2))], &MetaState::default()), [1]);
+    }
+}

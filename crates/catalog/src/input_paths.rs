@@ -1,0 +1,97 @@
+//! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
+
+use crate::{MetaState, output_name};
+use sluice_protocol::{DataFile, FileStamp, Input, JobId, Location, PlainFile, Resource};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How much an output keeps of its input's paths, besides those that its client knew as delivered.
+const REMEMBERED_BYTES: usize = 4 << 10;
+const REPLY_BYTES: usize = 512 << 10;
+
+impl MetaState {
+    /// The answer to [`Request::InputPaths`](sluice_protocol::Request::InputPaths).
+    pub fn input_paths(
+        &self,
+        job: Option<JobId>,
+        destination: &str,
+        doomed: &[FileStamp],
+        may_see: impl Fn(&Resource) -> bool,
+    ) -> Vec<String> {
+        let output = job.filter(|job| may_see(&Resource::Job(*job)));
+        let output = output.and_then(|job| self.datasets.get(&output_name(job)));
+        let mut sure = output.map_or(Vec::new(), |entry| entry.input_paths.clone());
+        let is_within =
+            |path: &str| path.strip_prefix(destination).is_some_and(|rest| rest.starts_with('/'));
+        let stamps = doomed.iter().map(|it| ((it.modified_ns, it.bytes, &*it.name), it.changed_ns));
+        let stamps = BTreeMap::from_iter(stamps);
+        // A copy can have its original's name, length and time of writing, but it was changed later.
+        let is_doomed = |(bytes, file): (u64, &PlainFile)| {
+            let name = file.path.rsplit('/').next().unwrap_or_default();
+            let changed_ns = stamps.get(&(file.modified_ns, bytes, name));
+            is_within(&file.path) || changed_ns.is_some_and(|it| file.changed_ns <= *it)
+        };
+        let (mut others, mut is_read) = (Vec::new(), false);
+        for (id, record) in self.jobs.iter().filter(|(_, record)| record.end.is_none()) {
+            let (delivered, inputs) = (&record.spec.delivered_inputs, &record.spec.inputs);
+            is_read |= delivered.iter().any(|it| is_within(it)) || shared(inputs).any(is_doomed);
+            if may_see(&Resource::Job(*id)) {
+                if Some(*id) == job {
+                    sure.extend(delivered.iter().cloned());
+                }
+                others.extend(delivered.iter().map(String::as_str));
+                others.extend(shared(inputs).map(|(_, file)| file.path.as_str()));
+            }
+        }
+        for (name, entry) in &self.datasets {
+            let is_seen = may_see(&Resource::in_catalog(name));
+            // An unfinished job still reads the files that an edit has taken out.
+            for file in entry.kept_files() {
+                for (_, copy) in file.adopted_copies() {
+                    is_read |= is_doomed((file.bytes, copy));
+                    others.extend(is_seen.then_some(copy.path.as_str()));
+                }
+            }
+        }
+        sure.extend(others.iter().find(|it| is_within(it)).map(|it| it.to_string()));
+        sure.extend(some_of(others.into_iter(), REPLY_BYTES));
+        // Of what she may not see, she learns only that it has a file in the place that she named.
+        sure.extend(is_read.then(|| destination.to_owned()));
+        sure
+    }
+}
+
+/// What a job keeps of its inputs when it is committed.
+pub(super) fn to_remember(inputs: &[Input]) -> Vec<String> {
+    some_of(shared(inputs).map(|(_, file)| file.path.as_str()), REMEMBERED_BYTES)
+}
+
+fn shared(inputs: &[Input]) -> impl Iterator<Item = (u64, &PlainFile)> {
+    inputs.iter().filter_map(|input| match input {
+        Input::File(DataFile { location: Location::Shared(file), bytes, .. }) => {
+            Some((*bytes, file))
+        }
+        _ => None,
+    })
+}
+
+/// As many paths as fit into `room`. One of each folder goes first, and of those the ones with the
+/// names of jobs' outputs, since nothing but an earlier output is ever replaced.
+fn some_of<'a>(paths: impl Iterator<Item = &'a str>, mut room: usize) -> Vec<String> {
+    let (mut folders, mut ranks) = (BTreeSet::new(), [const { Vec::new() }; 3]);
+    for path in paths {
+        let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let is_output = name.starts_with("part-") || name.starts_with("variants.");
+        ranks[if folders.insert(folder) { usize::from(!is_output) } else { 2 }].push(path);
+    }
+    let fits = |path: &&str| room.checked_sub(path.len() + 2).map(|left| room = left).is_some();
+    ranks.into_iter().flatten().take_while(fits).map(String::from).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn of_many_paths_one_in_each_folder_is_kept_and_outputs_first() {
+        let paths = ["/a/1.bam", "/a/2.bam", "/b/1.bam", "/c/part-0"];
+        assert_eq!(super::some_of(paths.into_iter(), 35), ["/c/part-0", "/a/1.bam", "/b/1.bam"]);
+    }
+}

@@ -1,0 +1,528 @@
+//! Data sets that are adopted lazily: they gain their files as the workers list them, and their
+//! hashes later still.
+//!
+//! ```text
+//! Begin ─► Listed, as workers come ─► Seal ─► Listed, with further copies only ─► Close
+//!                                 └─► Fail
+//! ```
+//!
+//! Files are only appended, so every leader numbers them alike. A job can start on such a data set,
+//! but cannot commit before the seal says that no file is missing. Each copy is
+//! [unproved](Unproved) until it has been hashed.
+
+use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
+use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A lazy adoption that may still hear from workers, or that has failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LazyAdoption {
+    pub folder: String,
+    pub options: AdoptOptions,
+    /// Whether the data set's owner asked as an operator, who may read all of the workers' roots.
+    pub by_operator: bool,
+    /// The workers whose listings are in the data set.
+    pub answered: BTreeSet<String>,
+    pub state: AdoptionState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdoptionState {
+    Growing,
+    Sealed,
+    /// The data set is kept only to give this reason, and another may take its name.
+    Failed(String),
+}
+
+/// The files that each of some workers has found.
+pub type Listings = BTreeMap<String, Vec<FoundFile>>;
+
+/// One step of a lazy adoption. Those that follow `Begin` name the data set by its identity, so that
+/// none can reach a later data set of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum AdoptionStep {
+    /// Adds a data set without files, unless its name is taken.
+    Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
+    /// Takes in some workers' listings.
+    Listed(ContentHash, Listings),
+    /// The data set has all of its files.
+    Seal(ContentHash),
+    /// It never will, for this reason.
+    Fail(ContentHash, String),
+    /// No more workers are asked.
+    Close(ContentHash),
+    /// These workers have hashed these copies, of whichever data sets.
+    Hashed(Vec<(String, HashedCopy)>),
+    /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
+    Read(JobId, Vec<(u32, String)>),
+    /// The adoption does without these workers. One that is not mounted stays on the list, since it
+    /// will not be asked again.
+    #[serde(with = "since::Variant::<5>")]
+    Without((ContentHash, Absent)),
+}
+
+/// The name of a data set that is only supposed to exist, and what had that name before.
+#[must_use]
+pub struct Supposed(Option<(String, Option<Entry>)>);
+
+impl Entry {
+    /// Whether it may yet gain files.
+    pub fn is_growing(&self) -> bool {
+        self.adoption.as_ref().is_some_and(|it| it.state == AdoptionState::Growing)
+    }
+
+    /// Why its adoption has failed, if it has.
+    pub fn failure(&self) -> Option<&String> {
+        match &self.adoption.as_ref()?.state {
+            AdoptionState::Failed(reason) => Some(reason),
+            _ => None,
+        }
+    }
+
+    /// Whether copies of its files may yet be found to differ.
+    pub fn is_in_doubt(&self) -> bool {
+        self.adoption.is_some() || self.kept_files().any(|it| !it.unproved.copies.is_empty())
+    }
+
+    /// Refuses what needs all of its files.
+    pub fn check_whole(&self) -> Result<(), Refusal> {
+        let name = &self.dataset.name;
+        match self.failure() {
+            Some(reason) => Err(Refusal::failed(format!("{name} was not adopted: {reason}"))),
+            None if self.is_growing() => Err(Refusal::unavailable(
+                format!("{name} is still being adopted; `sluice data ls` says what it waits for"),
+                SESSION_TIMEOUT,
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// What a job's fingerprint gains when one of these files has no more room to list it as a reader.
+    fn mark_for_readers(&self) -> Option<ContentHash> {
+        Some(hash_of(&self.id()))
+    }
+
+    fn take_listings(&mut self, listings: &Listings) {
+        let is_growing = self.is_growing();
+        let Some(adoption) = self.adoption.as_mut() else { return };
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
+            files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
+        }
+        let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
+            for (worker, copy) in copies {
+                file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));
+                match copy.bytes == file.bytes {
+                    true => file.unproved.copies.push((worker.clone(), copy.file.clone())),
+                    false => file.unproved.differing.push(worker.clone()),
+                }
+            }
+        };
+        let files = &mut Arc::make_mut(&mut self.dataset).files;
+        for file in files.iter_mut() {
+            add_copies(file, found.remove(&file.name).unwrap_or_default());
+        }
+        for (name, copies) in found.into_iter().filter(|_| is_growing) {
+            let (bytes, location) = (copies[0].1.bytes, Location::Adopted(Vec::new()));
+            let mut file = DataFile::new(name.clone(), bytes, None, location);
+            add_copies(&mut file, copies);
+            files.push(file);
+        }
+        if files.len() > MAX_LAZY_FILES {
+            let reason = format!("it has over {MAX_LAZY_FILES} files; use `sluice data adopt`");
+            self.stop_growing(AdoptionState::Failed(reason));
+        }
+    }
+
+    fn do_without(&mut self, absent: &Absent) {
+        if let Some(adoption) = self.adoption.as_ref().filter(|_| self.is_growing()) {
+            let known = self.absences.entry(adoption.folder.clone()).or_default();
+            *known =
+                Absent { unmounted: std::mem::take(&mut known.unmounted), ..Absent::default() };
+            known.absorb(absent);
+        }
+    }
+
+    /// The first of a seal and a failure stands, since a job may have acted on it.
+    fn stop_growing(&mut self, end: AdoptionState) {
+        if let Some(LazyAdoption { state: state @ AdoptionState::Growing, .. }) = &mut self.adoption
+        {
+            *state = end;
+        }
+    }
+}
+
+/// Compares a copy with the others, now that it is hashed.
+fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
+    let HashedCopy { listed, found, bytes, hash, id, has_other_bytes } = copy;
+    let before = id.clone().and_then(|id| file.ids.insert(worker.clone(), id));
+    let is_replaced = before.zip(id.as_ref()).is_some_and(|(old, new)| old.inode != new.inode);
+    // What a copy held before it was written is lost. That is harmless if no job has counted it, and
+    // another copy can vouch for what it holds now.
+    let is_written = found.modified_ns != listed.modified_ns
+        || (found != listed && (is_replaced || *has_other_bytes));
+    // A full list may have lost the only job that read this copy. Old logs, whose hashes have no id,
+    // took no account of that, and must replay as they did.
+    let readers = &file.unproved.readers;
+    let is_full = readers.len() >= MAX_REMEMBERED_READERS && id.is_some();
+    let was_read = is_full || readers.iter().any(|(_, read)| *read == worker);
+    let found = PlainFile { path: listed.path.clone(), ..*found };
+    if *bytes != file.bytes || (is_written && (was_read || !has_others)) {
+        file.unproved.differing.push(worker);
+    } else if is_written && id.is_some() {
+        // Hashes without an id are from old logs, in which such a copy did not wait.
+        file.unproved.rewritten.push((worker, found, *hash));
+    } else {
+        compare(file, (worker, found, *hash));
+    }
+}
+
+/// The first copy to come here gives the file its hash.
+fn compare(file: &mut DataFile, (worker, copy, hash): (String, PlainFile, ContentHash)) {
+    match &mut file.location {
+        Location::Adopted(proved) if *file.hash.get_or_insert(hash) == hash => {
+            proved.push((worker, copy))
+        }
+        _ => file.unproved.differing.push(worker),
+    }
+}
+
+/// Judges the copies that were written, once the file has a hash or no copy is left to give it one.
+fn judge_rewritten(file: &mut DataFile) {
+    let Unproved { copies, differing, rewritten, .. } = &mut file.unproved;
+    if file.hash.is_some() {
+        std::mem::take(rewritten).into_iter().for_each(|copy| compare(file, copy));
+    } else if copies.is_empty() {
+        differing.extend(rewritten.drain(..).map(|(worker, ..)| worker));
+    }
+}
+
+impl MetaState {
+    pub(super) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
+        let AdoptionStep::Begin { name, token, adoption, .. } = step else { return Ok(()) };
+        let Some(entry) = self.added_by(name, token)? else { return Ok(()) };
+        let is_same =
+            |it: &LazyAdoption| (&it.folder, &it.options) == (&adoption.folder, &adoption.options);
+        entry.adoption.as_ref().is_none_or(is_same).then_some(()).ok_or(entry.token_conflict())
+    }
+
+    /// The data set that an adoption begins with.
+    fn begun(&self, name: &str, owner: &str, token: &str, adoption: &LazyAdoption) -> Entry {
+        let dataset = Dataset { name: name.into(), files: vec![], copies: DEFAULT_COPIES };
+        let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
+        // Its content is not known, so no job of an earlier data set may pass for one of its.
+        let LazyAdoption { folder, options, .. } = adoption;
+        let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
+        Entry { identity, adoption: Some(adoption.clone()), ..entry }
+    }
+
+    /// Puts the data set that a change would begin in the catalog, so that a job on it can be judged.
+    /// It must be withdrawn before anything else happens.
+    pub fn suppose(&mut self, begin: &Change) -> Result<Supposed, Refusal> {
+        self.check(begin)?;
+        if let Change::Adoption(step) = begin
+            && let AdoptionStep::Begin { name, owner, token, adoption } = &**step
+            && self.added_by(name, token)?.is_none()
+        {
+            let entry = self.begun(name, owner, token, adoption);
+            return Ok(Supposed(Some((name.clone(), self.datasets.insert(name.clone(), entry)))));
+        }
+        Ok(Supposed(None))
+    }
+
+    pub fn stop_supposing(&mut self, supposed: Supposed) {
+        match supposed.0 {
+            Some((name, Some(failed))) => _ = self.datasets.insert(name, failed),
+            Some((name, None)) => _ = self.datasets.remove(&name),
+            None => {}
+        }
+    }
+
+    pub(super) fn take_step(&mut self, step: &AdoptionStep) {
+        match step {
+            AdoptionStep::Begin { name, owner, token, adoption } => {
+                self.add(self.begun(name, owner, token, adoption))
+            }
+            AdoptionStep::Listed(dataset, listings) => {
+                self.with_adoption(dataset, |entry| entry.take_listings(listings))
+            }
+            AdoptionStep::Seal(dataset) => {
+                self.with_adoption(dataset, |entry| entry.stop_growing(AdoptionState::Sealed))
+            }
+            AdoptionStep::Fail(dataset, reason) => self.with_adoption(dataset, |it| {
+                it.stop_growing(AdoptionState::Failed(reason.clone()))
+            }),
+            AdoptionStep::Close(dataset) => self.with_adoption(dataset, |entry| {
+                entry.adoption.take_if(|it| it.state == AdoptionState::Sealed);
+            }),
+            AdoptionStep::Without((dataset, absent)) => {
+                self.with_adoption(dataset, |entry| entry.do_without(absent))
+            }
+            AdoptionStep::Hashed(copies) => self.take_hashes(copies),
+            AdoptionStep::Read(job, copies) => self.note_reads(*job, copies),
+        }
+    }
+
+    fn with_adoption(&mut self, dataset: &ContentHash, change: impl FnOnce(&mut Entry)) {
+        let is_open = |it: &&mut Entry| it.adoption.is_some() && it.failure().is_none();
+        let mut open = self.datasets.values_mut().filter(is_open);
+        if let Some(entry) = open.find(|entry| entry.identity == *dataset) {
+            change(entry);
+            let name = entry.dataset.name.clone();
+            self.review_readers(&name);
+        }
+    }
+
+    fn take_hashes(&mut self, copies: &[(String, HashedCopy)]) {
+        let hashed = BTreeMap::from_iter(copies.iter().map(|(on, it)| ((on, &it.listed), it)));
+        let find = |(worker, listed): &(String, PlainFile)| hashed.get(&(worker, listed)).copied();
+        let has_any = |file: &DataFile| file.unproved.copies.iter().any(|it| find(it).is_some());
+        let mut changed = Vec::new();
+        for (name, entry) in self.datasets.iter_mut().filter(|it| it.1.kept_files().any(has_any)) {
+            for file in entry.kept_files_mut() {
+                let has_others = file.adopted_copies().nth(1).is_some();
+                for copy in std::mem::take(&mut file.unproved.copies) {
+                    match find(&copy) {
+                        Some(hashed) => prove(file, copy.0, hashed, has_others),
+                        None => file.unproved.copies.push(copy),
+                    }
+                }
+                judge_rewritten(file);
+            }
+            changed.push(name.clone());
+        }
+        changed.iter().for_each(|name| self.review_readers(name));
+    }
+
+    fn note_reads(&mut self, job: JobId, copies: &[(u32, String)]) {
+        let Some(spec) = self.jobs.get(&job).map(|record| record.spec.clone()) else { return };
+        let Ok(files) = self.input_of(job, &spec) else { return };
+        // A name is not enough, since an edit may have given it to another file.
+        let key = |file: &DataFile| (file.name.clone(), file.identity());
+        let read = copies.iter().filter_map(|(at, on)| Some((key(files.get(*at as usize)?), on)));
+        let read = BTreeMap::from_iter(read);
+        for name in dataset_names(&spec.inputs) {
+            let Some(entry) = self.datasets.get_mut(name) else { continue };
+            let (mark, mut displaced) = (entry.mark_for_readers(), BTreeSet::new());
+            for file in entry.kept_files_mut() {
+                let Some(worker) = read.get(&key(file)) else { continue };
+                let readers = &mut file.unproved.readers;
+                readers.retain(|(other, _)| *other != job);
+                readers.push((job, worker.to_string()));
+                let excess = readers.len().saturating_sub(MAX_REMEMBERED_READERS);
+                displaced.extend(readers.drain(..excess).map(|(job, _)| job));
+            }
+            for job in displaced {
+                let Some(record) = self.jobs.get_mut(&job) else { continue };
+                let marks = &mut record.fingerprint.datasets;
+                marks.extend((!marks.contains(&mark)).then_some(mark));
+            }
+        }
+    }
+
+    /// Tells the committed readers of a data set which of their files have copies that differ, and
+    /// forgets the readers of files that can no longer turn out to have any.
+    pub(super) fn review_readers(&mut self, name: &str) {
+        let Some(entry) = self.datasets.get_mut(name) else { return };
+        if entry.kept_files().all(|file| file.unproved.readers.is_empty()) {
+            return;
+        }
+        let (may_gain_copies, mark) = (entry.adoption.is_some(), entry.mark_for_readers());
+        let marked = self.jobs.iter().filter(|it| it.1.fingerprint.datasets.contains(&mark));
+        let mut displaced = Vec::from_iter(marked.map(|(job, _)| *job));
+        for file in entry.kept_files_mut() {
+            let Some(difference) = file.difference() else {
+                if file.unproved.copies.is_empty() && !may_gain_copies {
+                    file.unproved.readers = Vec::new();
+                }
+                continue;
+            };
+            // Returns whether the job could be told of another.
+            let mut tell = |job: &JobId, which: std::fmt::Arguments| {
+                let end = self.jobs.get_mut(job).and_then(|record| record.end.as_mut());
+                let Some((JobState::Committed, _, report)) = end else { return false };
+                let has_room = report.differing_files.len() < MAX_NOTED_DIFFERENCES;
+                if has_room {
+                    let what = format!("{difference}, and this job {which}");
+                    report.differing_files.insert(file.name.clone(), what);
+                }
+                has_room
+            };
+            if file.unproved.readers.len() >= MAX_REMEMBERED_READERS {
+                displaced.retain(|job| tell(job, format_args!("may have read either copy")));
+            }
+            for (job, worker) in &file.unproved.readers {
+                tell(job, format_args!("read the copy on {worker}"));
+            }
+        }
+    }
+
+    /// The data set among these inputs that may yet gain files. A job has one at most.
+    pub fn growing_input(&self, spec: &JobSpec) -> Option<&Entry> {
+        let mut entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+        entries.find(|entry| entry.is_growing())
+    }
+
+    /// Refuses input that a job could only count by guessing, or by leaving some of it out.
+    pub fn check_countable(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        let growing = self.growing_input(spec).map(|entry| &entry.dataset.name);
+        for name in dataset_names(&spec.inputs) {
+            let entry = self.entry(name)?;
+            if Some(name) != growing {
+                entry.check_whole()?;
+            }
+            if let Some(difference) = entry.files_for(job).iter().find_map(|it| it.difference()) {
+                return Err(Refusal::conflict(format!(
+                    "{difference}; mend or delete the wrong copy, and then adopt the file again \
+                     with `sluice data add {name} --replace --adopt FOLDER FILE`"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(meta: &mut MetaState, step: AdoptionStep) {
+        meta.apply(&Change::Adoption(step.into()));
+    }
+
+    fn inode(inode: u64) -> FileId {
+        FileId { machine: 0, device: 0, inode, born_ns: None, real_path: None }
+    }
+
+    /// A sealed data set, whose one file is on the workers `a` and `b`.
+    fn sealed() -> MetaState {
+        let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
+        let (folder, options, by_operator, answered, owner, token) = Default::default();
+        let adoption = LazyAdoption { folder, options, by_operator, answered, state };
+        take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
+        let (name, bytes, hash, file) = Default::default();
+        let found = FoundFile { name, bytes, hash, file, id: Some(inode(1)) };
+        let listings = ["a", "b"].map(|worker| (worker.into(), vec![found.clone()]));
+        let dataset = meta.datasets["reads"].identity;
+        take(&mut meta, AdoptionStep::Listed(dataset, listings.into()));
+        take(&mut meta, AdoptionStep::Seal(dataset));
+        meta
+    }
+
+    #[test]
+    fn a_failure_that_was_proposed_behind_the_seal_changes_nothing() {
+        let mut meta = sealed();
+        let late = AdoptionStep::Fail(meta.datasets["reads"].identity, "late".into());
+        take(&mut meta, late);
+        assert_eq!(meta, sealed());
+    }
+
+    #[test]
+    fn every_job_is_told_of_a_copy_that_differs_however_many_have_read_the_file() {
+        let (mut meta, last) = (sealed(), MAX_REMEMBERED_READERS as u64 + 2);
+        let spec = |job: JobId| {
+            let inputs = vec![Input::Dataset("reads".into())];
+            JobSpec::new(job.to_string(), Program::new("sort", ""), inputs)
+        };
+        for job in (1..=last).map(JobId) {
+            meta.apply(&Change::Submit { spec: spec(job).into(), unix_ms: 0 });
+            take(&mut meta, AdoptionStep::Read(job, vec![(0, "a".into())]));
+            meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
+        }
+        for worker in ["a", "b"] {
+            let (listed, found, bytes, has_other_bytes) = Default::default();
+            let (hash, id) = (ContentHash::of(worker.as_bytes()), Some(inode(1)));
+            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+        }
+        for (job, record) in &meta.jobs {
+            assert_eq!(record.end.as_ref().unwrap().2.differing_files.len(), 1, "job {job}");
+            assert_eq!(meta.repeated_job(&spec(*job)), Ok(Some(*job)));
+        }
+        assert_eq!(meta.jobs.len() as u64, last);
+    }
+
+    /// Job 1 reads one copy, and more jobs than are remembered read the other. The first is then found
+    /// to have been written. Returns how many differing files job 1 is told of.
+    fn differing_after_many_readers(id: Option<FileId>) -> usize {
+        let mut meta = sealed();
+        for job in (1..=MAX_REMEMBERED_READERS as u64 + 1).map(JobId) {
+            let inputs = vec![Input::Dataset("reads".into())];
+            let spec = JobSpec::new(job.to_string(), Program::new("sort", ""), inputs);
+            meta.apply(&Change::Submit { spec: spec.into(), unix_ms: 0 });
+            let worker = if job == JobId(1) { "a" } else { "b" };
+            take(&mut meta, AdoptionStep::Read(job, vec![(0, worker.into())]));
+            meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
+        }
+        for (worker, modified_ns) in [("a", 1), ("b", 0)] {
+            let (listed, bytes, hash, has_other_bytes) = Default::default();
+            let (found, id) = (PlainFile { modified_ns, ..PlainFile::default() }, id.clone());
+            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+        }
+        meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len()
+    }
+
+    #[test]
+    fn a_job_is_told_that_its_copy_was_written_however_many_have_since_read_another() {
+        assert_eq!(differing_after_many_readers(Some(inode(1))), 1);
+    }
+
+    #[test]
+    fn a_log_of_version_4_with_a_full_list_of_readers_replays_as_it_did() {
+        assert_eq!(differing_after_many_readers(None), 0);
+    }
+
+    #[test]
+    fn a_copy_that_was_written_is_compared_as_it_is_unless_a_job_has_counted_it() {
+        let written = PlainFile { changed_ns: 1, modified_ns: 1, ..PlainFile::default() };
+        for (bytes, reader, differing) in
+            [(0, "b", vec![]), (0, "a", vec!["a"]), (1, "b", vec!["a"])]
+        {
+            let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
+            let files = meta.datasets.values_mut().flat_map(Entry::kept_files_mut);
+            files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
+            let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+            for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
+                let (listed, id) = (PlainFile::default(), Some(inode(1)));
+                let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes: false };
+                take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
+            }
+            let file = &meta.datasets["reads"].dataset.files[0];
+            assert_eq!(file.unproved.differing, differing);
+            // What was made from a copy before it was touched is not taken for the file's.
+            let as_listed = file.identity_of_copy(&("b".into(), PlainFile::default()));
+            assert!(file.identities().all(|identity| identity != as_listed));
+        }
+    }
+
+    #[test]
+    fn a_copy_that_was_rewritten_counts_only_if_one_that_was_not_is_equal() {
+        let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+        let (listed, bytes, hash, has_other_bytes) = Default::default();
+        let sound =
+            HashedCopy { listed, found: touched, bytes, hash, id: Some(inode(1)), has_other_bytes };
+        let later = PlainFile { modified_ns: 1, ..sound.found.clone() };
+        for rewritten in [
+            HashedCopy { found: later, ..sound.clone() },
+            HashedCopy { id: Some(inode(2)), ..sound.clone() },
+            HashedCopy { has_other_bytes: true, ..sound.clone() },
+        ] {
+            for (other, proved) in [(&sound, 2), (&rewritten, 0)] {
+                let mut meta = sealed();
+                take(&mut meta, AdoptionStep::Hashed(vec![("a".into(), rewritten.clone())]));
+                let file = &meta.datasets["reads"].dataset.files[0];
+                assert_eq!((file.hash, file.adopted_copies().count()), (None, 1));
+                take(&mut meta, AdoptionStep::Hashed(vec![("b".into(), other.clone())]));
+                let file = &meta.datasets["reads"].dataset.files[0];
+                assert_eq!(file.proved_copies().len(), proved);
+                assert_eq!(file.difference().is_some(), proved == 0);
+            }
+        }
+    }
+}

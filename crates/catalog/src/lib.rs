@@ -1,0 +1,1009 @@
+//! What must outlive a leader: jobs, commits and the catalog.
+//!
+//! Every scheduler applies the same changes in the same order, so each race between clients or
+//! leaders is settled here, once. A job ends by its first [`Change::End`], and a commit publishes
+//! the whole output in that same step.
+
+#![allow(missing_docs, reason = "only the coordinator reads these tables, by their plain names")]
+
+pub mod access;
+pub mod attachments;
+mod audit;
+pub mod backup;
+pub mod bases;
+pub mod duplicates;
+mod edits;
+mod input_paths;
+mod known_workers;
+mod lazy_adoption;
+pub mod limits;
+mod profiles;
+mod receipts;
+mod rereads;
+mod withdrawals;
+
+pub use bases::Provenance;
+pub use edits::DatasetEdit;
+pub use lazy_adoption::{AdoptionState, Listings, Supposed};
+pub use lazy_adoption::{AdoptionStep, LazyAdoption};
+pub use profiles::Profiles;
+pub use receipts::{Asker, Requested};
+pub use receipts::{MadeEdit, stamps};
+pub use rereads::FilesReread;
+
+use crate::access::{AccessLists, output_entry};
+use crate::audit::AuditLog;
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::{Versions, at_version, since};
+use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// So many ended jobs are remembered besides those whose outputs are still kept.
+const REMEMBERED_JOBS: usize = 10_000;
+/// How many ranges of removed blobs are remembered. One that is forgotten is at worst set aside.
+const REMEMBERED_REMOVALS: usize = 50_000;
+
+/// The replicated state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MetaState {
+    cluster: Option<u128>,
+    last_job: u64,
+    /// The term and the offset of the latest [`Change::ColdStart`].
+    cold_start_term: Option<Term>,
+    pub id_offset: u64,
+    /// The blobs of removed data sets, as ranges of ids from the key up to but excluding the value.
+    removed_blobs: BTreeMap<u64, u64>,
+    pub jobs: BTreeMap<JobId, JobRecord>,
+    pub datasets: BTreeMap<String, Entry>,
+    pub slots: Option<u32>,
+    pub keep_outputs: Option<Option<Duration>>,
+    pub draining: BTreeSet<String>,
+    /// Every worker that has ever joined, so that a new leader knows who is missing.
+    pub workers: known_workers::KnownWorkers,
+    pub uploads: Vec<PendingUpload>,
+    pub access: AccessLists,
+    pub audit: AuditLog,
+    revoked: BTreeMap<Serial, Role>,
+    /// What committed jobs have measured.
+    #[serde(with = "since::OptionalField::<4>")]
+    pub profiles: Profiles,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub receipts: receipts::Receipts,
+    /// A random mark for each restore that has led to this state.
+    #[serde(with = "since::Field::<5>")]
+    restores: Vec<u128>,
+    /// The mark of each [`Change::ColdStart`] since the last of those.
+    #[serde(with = "since::Field::<5>")]
+    cold_starts: Vec<u64>,
+    #[serde(with = "since::Field::<5>")]
+    pub rereads: rereads::Rereads,
+    /// For how long each output has existed at least, by [`Change::Elapsed`].
+    #[serde(with = "since::OptionalField::<5>")]
+    pub output_ages: BTreeMap<JobId, Duration>,
+    #[serde(with = "since::Field::<5>")]
+    pub withdrawals: withdrawals::Withdrawals,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub seen_draining: BTreeMap<String, SeenWorker>,
+}
+
+/// What leaders have seen of a draining worker, and the catalog cannot tell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SeenWorker {
+    /// It is empty if no leader has met the worker since it was told to drain.
+    pub machine: String,
+    /// Whether it is known, since the latest [`Change::ColdStart`], to hold no blob that is set aside.
+    pub has_nothing_aside: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub spec: Arc<JobSpec>,
+    pub submitted_unix_ms: u64,
+    /// Outlasts the spec, which is emptied when the job ends.
+    pub fingerprint: Fingerprint,
+    pub plan: Option<Arc<JobPlan>>,
+    pub end: Option<(JobState, Option<String>, JobReport)>,
+}
+
+/// What decides a job's output. The rest of what its token stands for stays in its spec.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// A hash of the program, the names of the data sets, and the shared files with their times.
+    request: ContentHash,
+    /// The [`Entry::identity`] of each data set, unless there is none of its name. Any further ones
+    /// are not compared: each is an [`Entry::mark_for_readers`].
+    datasets: Vec<Option<ContentHash>>,
+}
+
+impl Fingerprint {
+    /// Whether a submission with this fingerprint repeats an `earlier` one. A data set may have
+    /// been removed since, but not replaced by other content.
+    fn repeats(&self, earlier: &Fingerprint) -> bool {
+        let mut datasets = self.datasets.iter().zip(&earlier.datasets);
+        self.request == earlier.request && datasets.all(|(now, then)| now.is_none() || now == then)
+    }
+}
+
+/// The options of a job that its fingerprint leaves out. They do not change its output, but whoever
+/// changes one wants to see the job run that way: `--reuse none` is a check of what was reused.
+/// A repeat that leaves the size of the pieces to the planner is content with any.
+fn runs_as(spec: &JobSpec, earlier: &JobSpec) -> bool {
+    let how = |it: &JobSpec| (it.reuse, it.priority, it.reducers, it.stages, it.waves);
+    how(spec) == how(earlier)
+        && spec.split_bytes.or(earlier.split_bytes) == earlier.split_bytes
+        && spec.partition_bytes.or(earlier.partition_bytes) == earlier.partition_bytes
+}
+
+/// Who was absent from the latest adoption of all of a folder, by the folder.
+pub type Absences = BTreeMap<String, Absent>;
+
+/// A data set in the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub dataset: Arc<Dataset>,
+    /// The [`identity`] of its files or, from a lazy adoption until the first edit, of that request.
+    pub identity: ContentHash,
+    pub owner: String,
+    pub origin: Origin,
+    #[serde(with = "since::Field::<4>")]
+    history: edits::History,
+    #[serde(with = "since::Field::<4>")]
+    pub adoption: Option<LazyAdoption>,
+    /// For an output on which later jobs may build, what it was made from.
+    #[serde(with = "since::OptionalField::<4>")]
+    provenance: Option<Arc<Provenance>>,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub making: Option<receipts::Making>,
+    #[serde(with = "since::OptionalField::<5>")]
+    pub absences: Absences,
+    /// For an output, where the input lay that a delivery could replace.
+    #[serde(with = "since::OptionalField::<5>")]
+    pub input_paths: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    Client { token: String },
+    Job { program: Program, committed_unix_ms: u64 },
+}
+
+/// What the metadata records of an unfinished upload. Its blobs have consecutive ids.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingUpload {
+    pub owner: String,
+    /// A hash of the request, which includes the hash of every block.
+    pub request: ContentHash,
+    pub first: BlobId,
+    pub blocks: u64,
+}
+
+impl PendingUpload {
+    pub fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
+        (self.first.0..self.first.0 + self.blocks).map(BlobId)
+    }
+}
+
+/// One entry of the replicated log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Change {
+    /// Names the cluster, unless it has a name.
+    Found(u128),
+    /// Accepts a job, unless its user has submitted its token before.
+    Submit { spec: Arc<JobSpec>, unix_ms: u64 },
+    /// Fixes a job's plan, unless it has one.
+    Plan { job: JobId, plan: Arc<JobPlan> },
+    /// Ends a job, unless it has ended.
+    End {
+        job: JobId,
+        ending: Ending,
+        report: Box<JobReport>,
+        unix_ms: u64,
+        #[serde(with = "since::OptionalField::<4>")]
+        provenance: Option<Arc<Provenance>>,
+        #[serde(with = "since::OptionalField::<4>")]
+        profile: Option<Arc<Profile>>,
+    },
+    /// Adds a data set, unless its name is taken.
+    Add {
+        dataset: Arc<Dataset>,
+        owner: String,
+        token: String,
+        #[serde(with = "since::OptionalField::<5>")]
+        absences: Absences,
+    },
+    /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
+    Remove(String),
+    /// Records which workers now hold these blobs.
+    Holders(Vec<(BlobId, Vec<String>)>),
+    /// Changes a setting.
+    Configure(Setting),
+    /// Reserves blob ids for an upload.
+    BeginUpload(PendingUpload),
+    /// Gives up the upload with this first blob, or forgets it now that it is a data set.
+    EndUpload(BlobId),
+    /// Notes a worker that has joined for the first time, or that was gone and is back.
+    RegisterWorker(String),
+    /// Made by the first leader after a time when most schedulers were not running.
+    ///
+    /// Their disks may have been rolled back meanwhile, and nothing on those disks could say so.
+    /// Workers and clients may then remember ids from a history that the log has lost. The leader
+    /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
+    /// both at random, so that no id recurs. The random `mark` tells this history from the one that
+    /// may have been lost. Earlier releases left it zero.
+    ColdStart {
+        term: Term,
+        job_gap: u64,
+        id_offset: u64,
+        #[serde(with = "since::Field::<5>")]
+        mark: u64,
+    },
+    /// Takes the place of [`Change::Found`]: the cluster carries on from this backup, unless it has
+    /// a name. A [`Change::ColdStart`] must follow.
+    Restore(Box<MetaState>),
+    /// Shares a resource, if it exists.
+    Share(Sharing),
+    /// Undoes that.
+    Unshare(Sharing),
+    /// Appends to the audit log. This comes before whatever the entries record.
+    Audit(Vec<AuditEntry>),
+    /// Revokes credentials.
+    Revoke(Vec<Credential>),
+    /// Edits a data set, unless the same request has done so.
+    #[serde(with = "since::Variant::<4>")]
+    Edit(Arc<DatasetEdit>),
+    /// Takes a step of a lazy adoption.
+    #[serde(with = "since::Variant::<4>")]
+    Adoption(Arc<AdoptionStep>),
+    /// Adds a division to a job's plan, unless it does not fit.
+    #[serde(with = "since::Variant::<4>")]
+    Divide((JobId, Division)),
+    /// Does all that a client's request asks, unless an earlier try has.
+    #[serde(with = "since::Variant::<5>")]
+    Requested(Arc<Requested>),
+    /// Retires what other jobs have made of some files so far.
+    #[serde(with = "since::Variant::<5>")]
+    Reread(Arc<FilesReread>),
+    /// Takes a data set out of the catalog like [`Change::Remove`], but by no user's wish. A history
+    /// that was lost may still want its blobs, so they are not noted as removed.
+    #[serde(with = "since::Variant::<5>")]
+    SetAside(String),
+    /// At least this much time has passed since the last such change, by a monotonic clock.
+    #[serde(with = "since::Variant::<5>")]
+    Elapsed(Duration),
+    /// Gives the cluster the secret with which it seals withdrawals, unless it has one.
+    #[serde(with = "since::Variant::<5>")]
+    Secret(u128),
+    /// Takes away again those of these rights whose withdrawal the log has lost.
+    #[serde(with = "since::Variant::<5>")]
+    WithdrawAgain(Vec<Withdrawal>),
+    /// Since the latest [`Change::ColdStart`], the workers have shown what was withdrawn.
+    #[serde(with = "since::Variant::<5>")]
+    RightsChecked(()),
+    /// These workers have left, and no bytes of theirs can still be crossing the switch.
+    #[serde(with = "since::Variant::<5>")]
+    WorkersGone(Vec<String>),
+    /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
+    #[serde(with = "since::Variant::<5>")]
+    TakenBack((String, String)),
+    /// Records each of these, which is a [`Right::Absence`], as withdrawn.
+    #[serde(with = "since::Variant::<5>")]
+    Withdrawn(Vec<Right>),
+    /// Notes what is known of these workers, if they are draining.
+    #[serde(with = "since::Variant::<5>")]
+    SeenDraining(Vec<(String, SeenWorker)>),
+}
+
+impl Change {
+    /// The name and the token of the data set that it adds, if it adds one.
+    pub fn new_dataset(&self) -> Option<(&String, &String)> {
+        match self {
+            Change::Add { dataset, token, .. } => Some((&dataset.name, token)),
+            Change::Adoption(step) if let AdoptionStep::Begin { name, token, .. } = &**step => {
+                Some((name, token))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// How a job ends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// With these parts, each on as many machines as the job asked for.
+    Committed(Vec<DataFile>),
+    /// For this reason.
+    Failed(String),
+    /// By a client's wish.
+    Cancelled,
+}
+
+pub fn output_name(job: JobId) -> String {
+    format!("job-{job}")
+}
+
+pub fn hash_of(value: &impl Serialize) -> ContentHash {
+    // A hash that is stored is taken at an old version, which cannot express every value.
+    let newest = |_| at_version(Versions::SUPPORTED.newest, || postcard::to_stdvec(value));
+    ContentHash::of(&postcard::to_stdvec(value).or_else(newest).unwrap_or_default())
+}
+
+/// A hash of the names and the contents of some files, in whatever order they come.
+pub fn identity<'a>(files: impl Iterator<Item = (&'a String, ContentHash)>) -> ContentHash {
+    hash_of(&BTreeMap::from_iter(files))
+}
+
+fn dataset_identity(dataset: &Dataset) -> ContentHash {
+    identity(dataset.files.iter().map(|file| (&file.name, file.identity())))
+}
+
+/// Whether it has no adopted files.
+fn is_stored(dataset: &Dataset) -> bool {
+    dataset.files.iter().all(|file| matches!(file.location, Location::Blocks(_)))
+}
+
+impl Entry {
+    fn new(dataset: Arc<Dataset>, owner: &str, origin: Origin) -> Entry {
+        let (identity, history) = (dataset_identity(&dataset), Default::default());
+        Entry {
+            identity,
+            dataset,
+            owner: owner.into(),
+            origin,
+            history,
+            adoption: None,
+            provenance: None,
+            making: None,
+            absences: Absences::new(),
+            input_paths: Vec::new(),
+        }
+    }
+
+    /// Refuses a request that has the token of the one that added this data set, but other files.
+    pub fn token_conflict(&self) -> Refusal {
+        Refusal::conflict(format!(
+            "a data set {} exists, and this token added it with other files or options, such as the \
+             number of copies, or it has been edited since; remove it or choose another name",
+            self.dataset.name
+        ))
+    }
+}
+
+impl MetaState {
+    /// The cluster's identity, once it is founded.
+    pub fn cluster(&self) -> Option<u128> {
+        self.cluster
+    }
+
+    /// What tells this state's log from others: the cluster's identity followed by the mark of each
+    /// restore, and the marks of the cold starts since.
+    pub fn history(&self) -> (Vec<u128>, Vec<u64>) {
+        (self.cluster.iter().chain(&self.restores).copied().collect(), self.cold_starts.clone())
+    }
+
+    /// What tells this state from those before its latest cold start or restore, whichever release made
+    /// that. A restored state does not pass for its backup, even before the cold start that follows.
+    pub fn epoch(&self) -> Option<u64> {
+        let is_started = self.cold_start_term.is_some();
+        self.cluster.map(|_| if is_started { self.id_offset } else { !self.id_offset })
+    }
+
+    /// The credentials that have been revoked.
+    pub fn revoked(&self) -> Vec<Serial> {
+        self.revoked.keys().copied().collect()
+    }
+
+    /// What a worker has to know of them, if anything. Schedulers are all that it authenticates.
+    pub fn revocations_for_workers(&self) -> Option<FromLeader> {
+        let schedulers = self.revoked.iter().filter(|(_, role)| **role == Role::Scheduler);
+        let serials = Vec::from_iter(schedulers.map(|(serial, _)| *serial));
+        (!serials.is_empty()).then_some(FromLeader::Revoked(serials))
+    }
+
+    /// The next change that the leader of `term` must commit before it serves, if any. Enough
+    /// schedulers have been running at every moment since the term `running_since`. A cluster without
+    /// an identity takes that of the `backup`, or else a new one.
+    pub fn next_step_to_serve(
+        &self,
+        term: Term,
+        running_since: Term,
+        backup: Option<&MetaState>,
+        rng: &mut impl Rng,
+    ) -> Option<Change> {
+        let is_cold = self.cold_start_term.is_none_or(|latest| latest < running_since.min(term));
+        match (self.cluster, backup) {
+            (None, Some(backup)) => {
+                let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
+                restored.restores.push(rng.random());
+                restored.note_restored();
+                restored.workers.doubt(&backup.draining);
+                Some(Change::Restore(Box::new(restored)))
+            }
+            // A new cluster has a new identity, so no earlier id can be taken for one of its own.
+            (None, None) if is_cold => {
+                Some(Change::ColdStart { term, job_gap: 0, id_offset: 0, mark: 0 })
+            }
+            (None, None) => Some(Change::Found(rng.random())),
+            (Some(_), _) if !is_cold => self.missing_reread(),
+            (Some(_), _) => Some(Change::ColdStart {
+                term,
+                // Job numbers stay below 2^53, where JSON is exact, for thousands of cold starts.
+                job_gap: 10_000 * rng.random_range(1..100_000_000),
+                id_offset: rng.random_range(1 << 60..1 << 63),
+                mark: rng.random_range(1..=u64::MAX),
+            }),
+        }
+    }
+
+    /// Carries on from a backup. Nothing that the backup had planned is carried out, because it may
+    /// have been done or called off since.
+    fn restore(&mut self, backup: &MetaState) {
+        *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
+        // The time to keep outputs may have been raised since.
+        self.keep_outputs = Some(None);
+        let reason = "it had not ended when the schedulers' backup was taken; submit it again";
+        for &job in backup.jobs.keys() {
+            self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
+        }
+        // Another history may have had these blobs added again. What is left of them is set aside.
+        self.removed_blobs.clear();
+    }
+
+    /// Makes a change, if it is allowed.
+    ///
+    /// A committed change is applied again at every start, so a panic here would stop every scheduler
+    /// for good. If a bug causes one, the change ends at that point, which is the same on all of them.
+    pub fn apply(&mut self, change: &Change) {
+        if catch_unwind(AssertUnwindSafe(|| self.apply_if_allowed(change))).is_err() {
+            tracing::error!("a change in the log could not be completed; please report this bug");
+        }
+    }
+
+    /// Ends an upload in the entry that brings its files, whether or not those are taken. A later leader
+    /// would otherwise resume it, perhaps after their removal, and commit ids that count as removed.
+    fn end_upload_of(&mut self, change: &Change) {
+        let files = match change {
+            Change::Add { dataset, .. } => &dataset.files,
+            Change::Edit(edit) => &edit.added.files,
+            _ => return,
+        };
+        if let Some((_, Block { blob, .. })) = blocks(files).next() {
+            self.uploads.retain(|it| !(it.first.0..it.first.0 + it.blocks).contains(&blob.0));
+        }
+    }
+
+    fn apply_if_allowed(&mut self, change: &Change) {
+        change.parts().iter().for_each(|part| self.end_upload_of(part));
+        if self.check(change).is_err() {
+            return;
+        }
+        match change {
+            Change::Found(cluster) => self.cluster = self.cluster.or(Some(*cluster)),
+            Change::Restore(_) if self.cluster.is_some() => {}
+            Change::Restore(backup) => self.restore(backup),
+            Change::Submit { spec, unix_ms } => self.submit(spec, *unix_ms),
+            Change::Plan { job, plan } => {
+                if let Some(record) = self.unfinished(*job) {
+                    record.plan.get_or_insert_with(|| plan.clone());
+                }
+            }
+            Change::Divide((job, division)) => {
+                if let Some(plan) = self.unfinished(*job).and_then(|record| record.plan.as_mut())
+                    && let Some(divided) = plan.divided(division)
+                {
+                    *plan = Arc::new(divided);
+                }
+            }
+            Change::End { job, ending, report, unix_ms, provenance, profile } => {
+                let unfinished = self.jobs.get(job).filter(|record| record.end.is_none());
+                if let Some((record, profile)) = unfinished.zip(profile.clone()) {
+                    self.profiles.add(&record.spec, profile);
+                }
+                self.end(*job, ending, report, *unix_ms, provenance)
+            }
+            Change::Add { dataset, owner, token, absences } => {
+                let origin = Origin::Client { token: token.clone() };
+                self.add(Entry {
+                    absences: absences.clone(),
+                    ..Entry::new(dataset.clone(), owner, origin)
+                });
+            }
+            Change::Requested(requested) => self.apply_requested(requested),
+            Change::Reread(files) => self.note_reread(files),
+            Change::Edit(edit) => self.edit(edit),
+            Change::Adoption(step) => self.take_step(step),
+            Change::Remove(name) => self.remove(name),
+            Change::SetAside(name) => _ = self.take_out(name),
+            Change::Elapsed(span) => {
+                let age = |job| self.output_ages.get(&job).map(|age| age.saturating_add(*span));
+                let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
+                self.output_ages = ages.collect();
+            }
+            Change::Revoke(all) => self.revoke(all),
+            Change::Secret(secret) => self.set_secret(*secret),
+            Change::WithdrawAgain(held) => self.withdraw_again(held),
+            Change::TakenBack(dataset) => self.note_taken_back(dataset),
+            Change::Withdrawn(rights) => self.note_withdrawn(rights),
+            Change::RightsChecked(()) => self.note_rights_checked(),
+            Change::Share(sharing) => self.access.share(sharing),
+            Change::Unshare(sharing) => self.unshare(sharing),
+            Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
+            Change::ColdStart { term, job_gap, id_offset, mark } => {
+                self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));
+                (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
+                self.last_job += job_gap;
+                self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
+            }
+            Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
+            Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
+            Change::RegisterWorker(worker) => self.workers.register(worker),
+            Change::WorkersGone(workers) => self.workers.note_gone(workers),
+            Change::SeenDraining(workers) => {
+                let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
+                self.seen_draining.extend(draining.cloned());
+            }
+            Change::Holders(moves) => self.record_holders(moves),
+            Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
+            Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
+            Change::Configure(Setting::Drain(worker, is_draining)) => {
+                self.workers.end_doubt(worker);
+                match is_draining {
+                    true => self.draining.insert(worker.clone()),
+                    false => self.draining.remove(worker),
+                };
+                self.seen_draining.retain(|name, _| self.draining.contains(name));
+            }
+        }
+    }
+
+    /// Why [`MetaState::apply`] would refuse a change. A repeat of one that was made is not
+    /// refused.
+    pub fn check(&self, change: &Change) -> Result<(), Refusal> {
+        match change {
+            Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
+                self.check_countable(None, spec)?;
+                self.files(spec)?;
+                let attachments = &spec.program.attachments;
+                attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
+            }
+            Change::Add { dataset, token, .. } => match self.added_by(&dataset.name, token)? {
+                Some(entry)
+                    if entry.first_files() != dataset_identity(dataset)
+                        || entry.dataset.copies != dataset.copies
+                        || is_stored(&entry.dataset) != is_stored(dataset) =>
+                {
+                    Err(entry.token_conflict())
+                }
+                _ => Ok(()),
+            },
+            Change::Remove(name) | Change::SetAside(name)
+                if let Some(job) = self.attachments_in_use().get(name.as_str()) =>
+            {
+                Err(Refusal::conflict(format!("job {job} or its output needs {name}")))
+            }
+            Change::Remove(name) | Change::SetAside(name)
+                if let Some(job) = self.first_reader(name) =>
+            {
+                Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
+            }
+            Change::Edit(edit) => self.check_edit(edit),
+            Change::Adoption(step) => self.check_step(step),
+            Change::Share(sharing) => match &sharing.resource {
+                Resource::Dataset(name) if !self.datasets.contains_key(name) => {
+                    Err(MetaState::no_dataset(name))
+                }
+                Resource::Job(job) if !self.jobs.contains_key(job) => Err(MetaState::no_job(*job)),
+                _ => self.access.check(sharing),
+            },
+            Change::Revoke(all) if self.revoked.len() + all.len() > MAX_REVOKED => {
+                Err(Refusal::too_large(format!(
+                    "{MAX_REVOKED} credentials can be revoked at most; let replaced ones expire"
+                )))
+            }
+            Change::Configure(Setting::Slots(0)) => {
+                Err(Refusal::invalid("a switch needs at least one slot"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The job that an earlier submission of this spec became.
+    pub fn job_of(&self, spec: &JobSpec) -> Option<JobId> {
+        let same =
+            |record: &JobRecord| record.spec.token == spec.token && record.spec.user == spec.user;
+        self.jobs.iter().rev().find(|(_, record)| same(record)).map(|(job, _)| *job)
+    }
+
+    /// Like [`MetaState::job_of`], but refuses a token that was used with other options or other
+    /// content, because that job's output would be a wrong answer.
+    pub fn repeated_job(&self, spec: &JobSpec) -> Result<Option<JobId>, Refusal> {
+        let repeats = |earlier: &JobRecord| {
+            self.fingerprint(spec).repeats(&earlier.fingerprint) && runs_as(spec, &earlier.spec)
+        };
+        match self.job_of(spec) {
+            None if let Some(job) = self.receipts.job_with_token(&spec.user, &spec.token) => {
+                Err(Refusal::conflict(format!(
+                    "this token belongs to job {job}, which ended long ago and is forgotten; use a \
+                     new token to run the job again"
+                )))
+            }
+            Some(job)
+                if let Program { kind, revision, .. } = &self.jobs[&job].spec.program
+                    && *kind == spec.program.kind
+                    && *revision != spec.program.revision =>
+            {
+                Err(Refusal::conflict(format!(
+                    "this token belongs to job {job}, whose revision {revision} of `{kind}` may give \
+                     another answer; use a new token, or `sluice wait {job}` for that job's outcome"
+                )))
+            }
+            Some(job) if !repeats(&self.jobs[&job]) => Err(Refusal::conflict(format!(
+                "this token belongs to job {job}, which has other options or input; \
+                     use a new token"
+            ))),
+            job => Ok(job),
+        }
+    }
+
+    fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
+        let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
+        let program = Program { folders: None, ..program.clone() };
+        // It is stored, so it must come out the same in every release.
+        let request = at_version(3, || hash_of(&(program, inputs, copies)));
+        Fingerprint { request, datasets: datasets.collect() }
+    }
+
+    /// The data set that an earlier request with this token added, or a refusal if another request
+    /// has taken the name. The caller must check that the files are the same.
+    pub fn added_by(&self, name: &str, token: &str) -> Result<Option<&Entry>, Refusal> {
+        match self.datasets.get(name) {
+            None => Ok(None),
+            Some(entry @ Entry { origin: Origin::Client { token: earlier }, .. })
+                if earlier == token =>
+            {
+                Ok(Some(entry))
+            }
+            Some(_) if self.is_vacant(name) => Ok(None),
+            Some(_) => Err(Refusal::conflict(format!(
+                "a data set {name} exists; remove it or choose another name"
+            ))),
+        }
+    }
+
+    /// Whether a data set of this name is only what a failed adoption has left.
+    fn is_vacant(&self, name: &str) -> bool {
+        let has_failed = self.datasets.get(name).is_some_and(|entry| entry.failure().is_some());
+        has_failed && self.first_reader(name).is_none()
+    }
+
+    /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
+    /// so that its job is found again.
+    fn add(&mut self, entry: Entry) {
+        let name = &entry.dataset.name;
+        if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
+            self.remove(&entry.dataset.name);
+        }
+        self.datasets.entry(entry.dataset.name.clone()).or_insert(entry);
+    }
+
+    pub fn entry(&self, name: &str) -> Result<&Entry, Refusal> {
+        self.datasets.get(name).ok_or_else(|| MetaState::no_dataset(name))
+    }
+
+    pub fn no_dataset(name: &str) -> Refusal {
+        Refusal::not_found(format!("there is no data set {name}; `sluice data ls` lists them"))
+    }
+
+    pub fn no_job(job: JobId) -> Refusal {
+        Refusal::not_found(format!("there is no job {job}; `sluice jobs` lists them"))
+    }
+
+    /// The oldest unfinished job that reads a data set.
+    fn first_reader(&self, name: &str) -> Option<JobId> {
+        let input = Input::Dataset(name.into());
+        self.jobs.iter().find(|(_, job)| job.spec.inputs.contains(&input)).map(|(job, _)| *job)
+    }
+
+    /// The files that a job would read if it were accepted now.
+    pub fn files<'a>(&'a self, spec: &'a JobSpec) -> Result<Vec<&'a DataFile>, Refusal> {
+        self.files_for(None, spec)
+    }
+
+    /// A job's input as it was when the job was accepted, in the order by which splits name their
+    /// files. A forecast's job has not been accepted.
+    pub fn input_of<'a>(
+        &'a self,
+        job: JobId,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
+        self.files_for(self.jobs.contains_key(&job).then_some(job), spec)
+    }
+
+    fn files_for<'a>(
+        &'a self,
+        job: Option<JobId>,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<&'a DataFile>, Refusal> {
+        let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
+        for input in &spec.inputs {
+            let (name, more) = match input {
+                Input::File(file @ DataFile { location: Location::Shared(_), .. })
+                    if file.unproved == Unproved::default() =>
+                {
+                    (file.name.clone(), vec![file])
+                }
+                Input::File(file) => {
+                    return Err(Refusal::invalid(format!("{} is not a shared file", file.name)));
+                }
+                Input::Dataset(name) => (format!("data:{name}"), self.entry(name)?.files_for(job)),
+            };
+            if let Some(name) = seen.replace(name) {
+                return Err(Refusal::invalid(format!(
+                    "{name} is given twice; give each input once"
+                )));
+            }
+            files.extend(more);
+        }
+        let is_adopting = |name| self.datasets.get(name).is_some_and(|it| it.adoption.is_some());
+        match files.is_empty() && !dataset_names(&spec.inputs).any(is_adopting) {
+            true => Err(Refusal::invalid("the job has no input")),
+            false => Ok(files),
+        }
+    }
+
+    fn unfinished(&mut self, job: JobId) -> Option<&mut JobRecord> {
+        self.jobs.get_mut(&job).filter(|record| record.end.is_none())
+    }
+
+    fn submit(&mut self, spec: &Arc<JobSpec>, submitted_unix_ms: u64) {
+        if self.job_of(spec).is_some() {
+            return;
+        }
+        self.last_job += 1;
+        let mut accepted = spec.clone();
+        // Files that are found later must not change the numbers of the others.
+        if let Some(growing) = self.growing_input(spec) {
+            let growing = Input::Dataset(growing.dataset.name.clone());
+            Arc::make_mut(&mut accepted).inputs.sort_by_key(|input| *input == growing);
+        }
+        if !spec.program.attachments.is_empty() {
+            for attachment in &mut Arc::make_mut(&mut accepted).program.attachments {
+                attachment.block = self.attachment_block(attachment).ok().cloned();
+            }
+        }
+        let record = JobRecord {
+            spec: accepted,
+            fingerprint: self.fingerprint(spec),
+            submitted_unix_ms,
+            plan: None,
+            end: None,
+        };
+        self.jobs.insert(JobId(self.last_job), record);
+        if self.jobs.len() > REMEMBERED_JOBS {
+            self.forget_a_job();
+        }
+    }
+
+    /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
+    fn forget_a_job(&mut self) {
+        let mut by_user = BTreeMap::new();
+        for (job, record) in &self.jobs {
+            if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
+                // A log from before there were receipts made no difference between users.
+                let user = self.receipts.are_kept().then_some(&record.spec.user);
+                by_user.entry(user).or_insert((0, *job)).0 += 1;
+            }
+        }
+        // Version 4 counted the needed jobs too. Its logs have no secret, and must forget what they did
+        // then, since they may use a forgotten job's token for a new job.
+        let counted = match self.withdrawals.has_secret() {
+            true => by_user.values().map(|(count, _)| count).sum(),
+            false => self.jobs.len(),
+        };
+        if counted > REMEMBERED_JOBS
+            && let Some((_, oldest)) = by_user.into_values().max()
+        {
+            self.jobs.remove(&oldest);
+            self.access.forget(&Resource::Job(oldest));
+        }
+    }
+
+    fn end(
+        &mut self,
+        job: JobId,
+        ending: &Ending,
+        report: &JobReport,
+        committed_unix_ms: u64,
+        provenance: &Option<Arc<Provenance>>,
+    ) {
+        let Some(record) = self.unfinished(job) else { return };
+        let (state, message) = match ending {
+            Ending::Committed(_) => (JobState::Committed, None),
+            Ending::Failed(reason) => (JobState::Failed, Some(reason.clone())),
+            Ending::Cancelled => (JobState::Cancelled, None),
+        };
+        record.end = Some((state, message, report.clone()));
+        let names = record.spec.legend.names_for(record.plan.take().as_deref());
+        // The large fields are no longer needed, and dropping the inputs lets them be removed.
+        let spec = Arc::make_mut(&mut record.spec);
+        (spec.bound_hints, spec.program.folders) = Default::default();
+        let inputs = std::mem::take(&mut spec.inputs);
+        let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
+        *spec.legend = Legend { names, ..Legend::default() };
+        let options = std::mem::take(&mut spec.program.options);
+        if let Ending::Committed(parts) = ending {
+            input_paths.extend(input_paths::to_remember(&inputs));
+            let program = Program { options, ..spec.program.clone() };
+            let dataset = Arc::new(Dataset {
+                name: output_name(job),
+                files: parts.clone(),
+                copies: spec.copies,
+            });
+            let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
+            self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
+            let owner = entry.owner.clone();
+            self.datasets.insert(
+                output_name(job),
+                Entry { provenance: provenance.clone(), input_paths, ..entry },
+            );
+            if provenance.is_some() {
+                self.forget_old_provenances(&owner);
+            }
+        }
+        for name in dataset_names(&inputs) {
+            self.review_readers(name);
+            self.forget_old_versions(name);
+        }
+    }
+
+    fn remove(&mut self, name: &str) {
+        let Some(entry) = self.take_out(name) else { return };
+        self.note_removed(&entry.dataset.files);
+    }
+
+    fn take_out(&mut self, name: &str) -> Option<Entry> {
+        let entry = self.datasets.remove(name)?;
+        self.access.forget(&Resource::Dataset(name.into()));
+        self.receipts.note_removed(&entry);
+        Some(entry)
+    }
+
+    /// The outputs in the catalog, with their jobs.
+    pub fn outputs(&self) -> impl Iterator<Item = (JobId, &Entry)> {
+        self.datasets.iter().filter_map(|(name, entry)| match Resource::in_catalog(name) {
+            Resource::Job(job) if matches!(entry.origin, Origin::Job { .. }) => Some((job, entry)),
+            _ => None,
+        })
+    }
+
+    fn note_removed(&mut self, files: &[DataFile]) {
+        while self.removed_blobs.len() > REMEMBERED_REMOVALS {
+            self.removed_blobs.pop_first();
+        }
+        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
+        ids.sort_unstable();
+        for run in ids.chunk_by(|id, next| id + 1 == *next) {
+            self.removed_blobs.insert(run[0], run[0] + run.len() as u64);
+        }
+    }
+
+    /// Whether the blob is known to have belonged to a data set that was removed.
+    pub fn was_removed(&self, blob: BlobId) -> bool {
+        self.removed_blobs.range(..=blob.0).next_back().is_some_and(|(_, end)| blob.0 < *end)
+    }
+
+    /// Whether [`Self::was_removed`] may be wrong about this blob. The lowest ids are forgotten first.
+    pub fn may_have_forgotten_removal(&self, blob: BlobId) -> bool {
+        self.removed_blobs.range(blob.0..).nth(REMEMBERED_REMOVALS - 1).is_some()
+    }
+
+    fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
+        let moves: FxHashMap<_, _> = moves.iter().map(|(blob, holders)| (*blob, holders)).collect();
+        for entry in self.datasets.values_mut() {
+            if !blocks(entry.kept_files()).any(|(_, block)| moves.contains_key(&block.blob)) {
+                continue;
+            }
+            for file in entry.kept_files_mut() {
+                let Location::Blocks(blocks) = &mut file.location else { continue };
+                for block in blocks {
+                    if let Some(holders) = moves.get(&block.blob) {
+                        block.holders.clone_from(holders);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The data sets among a job's inputs.
+pub fn dataset_names(inputs: &[Input]) -> impl Iterator<Item = &String> {
+    inputs.iter().filter_map(|it| if let Input::Dataset(name) = it { Some(name) } else { None })
+}
+
+/// Every block of some files, with its file.
+pub fn blocks<'a>(
+    files: impl IntoIterator<Item = &'a DataFile>,
+) -> impl Iterator<Item = (&'a DataFile, &'a Block)> {
+    files.into_iter().flat_map(|file| {
+        let blocks = if let Location::Blocks(blocks) = &file.location { &blocks[..] } else { &[] };
+        blocks.iter().map(move |block| (file, block))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Submits a job and ends it.
+    fn run(meta: &mut MetaState, token: &str, ending: Ending) -> JobId {
+        let file = DataFile::new("reads".into(), 9, None, Location::Shared(PlainFile::default()));
+        let spec = Arc::new(JobSpec::new(token, Program::new("sort", ""), vec![Input::File(file)]));
+        meta.apply(&Change::Submit { spec: spec.clone(), unix_ms: 0 });
+        let (job, report) = (meta.job_of(&spec).unwrap(), Box::default());
+        meta.apply(&Change::End {
+            job,
+            ending,
+            report,
+            unix_ms: 0,
+            provenance: None,
+            profile: None,
+        });
+        job
+    }
+
+    fn with_many_outputs() -> MetaState {
+        let mut meta = MetaState::default();
+        for token in 0..REMEMBERED_JOBS {
+            run(&mut meta, &token.to_string(), Ending::Committed(Vec::new()));
+        }
+        meta
+    }
+
+    /// This is expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "it is forgotten at once"]
+    fn the_latest_removals_are_remembered_though_older_ones_have_higher_ids() {
+        let file = |id| {
+            let (blob, hash) = (BlobId(id), ContentHash::default());
+            let block = Block { blob, hash, range: 0..9, holders: Vec::new() };
+            DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))
+        };
+        let mut meta = MetaState::default();
+        let older = (0..REMEMBERED_REMOVALS as u64).map(|nth| (1 << 62) + 2 * nth);
+        older.chain([1 << 61, (1 << 61) + 2]).for_each(|id| meta.note_removed(&[file(id)]));
+        assert!(meta.was_removed(BlobId(1 << 61)), "it is forgotten at once");
+    }
+
+    #[test]
+    fn the_latest_jobs_are_remembered_however_many_outputs_are_kept() {
+        let mut meta = with_many_outputs();
+        meta.apply(&Change::Secret(7));
+        let first = run(&mut meta, "first", Ending::Cancelled);
+        let second = run(&mut meta, "second", Ending::Cancelled);
+        assert!(meta.jobs.contains_key(&first), "it ended a moment ago");
+
+        for _ in 2..REMEMBERED_JOBS {
+            meta.last_job += 1;
+            meta.jobs.insert(JobId(meta.last_job), meta.jobs[&second].clone());
+        }
+        run(&mut meta, "one more", Ending::Cancelled);
+        assert!(meta.jobs.contains_key(&first));
+        run(&mut meta, "too many", Ending::Cancelled);
+        assert!(!meta.jobs.contains_key(&first) && meta.jobs.contains_key(&second));
+        assert_eq!(meta.jobs.len(), 2 * REMEMBERED_JOBS + 1);
+    }
+
+    #[test]
+    fn a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token() {
+        let mut meta = with_many_outputs();
+        let first = run(&mut meta, "night", Ending::Cancelled);
+        run(&mut meta, "other", Ending::Cancelled);
+        let again = run(&mut meta, "night", Ending::Committed(Vec::new()));
+        assert!(again.0 == first.0 + 2 && meta.datasets.contains_key(&output_name(again)));
+    }
+}

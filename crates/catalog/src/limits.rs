@@ -1,0 +1,251 @@
+//! How large one request may be. `quota` limits the sum of an analyst's requests.
+//!
+//! A job is checked before it enters the log, because from then on every leader has to run it.
+
+use crate::MetaState;
+use sluice_protocol::FileId;
+use sluice_protocol::units::show_bytes;
+use sluice_protocol::{
+    Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
+    Sharing, Unproved,
+};
+use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
+pub use sluice_protocol::{encoded_size as size_of, shorten};
+use std::collections::BTreeSet;
+
+/// The longest name of a user, a worker, a machine, a token or a kind of job. These are kept for a
+/// long time, and repeated in many replies.
+pub const MAX_NAME_BYTES: usize = 255;
+/// The longest path or file name, as in Linux.
+const MAX_PATH_BYTES: usize = 4096;
+/// Ports are never forgotten within a term, so clients may not name machines without end.
+pub const MAX_MACHINES: usize = 1 << 14;
+/// A client that uploads a block holds a slot until all of it is sent.
+const MAX_BLOCK_BYTES: u64 = 1 << 30;
+/// The names of the files that an adoption is to find go to every worker, on the control port.
+const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
+/// A repeat of an edit is recognized for as long as fewer than this many have followed it.
+pub const MAX_REMEMBERED_EDITS: usize = 1000;
+/// Each step of a lazy adoption goes over all of its files on the leader's thread.
+pub const MAX_LAZY_FILES: usize = 50_000;
+/// Of so many jobs that count a file before its copies are compared, it is known which copy they read.
+pub const MAX_REMEMBERED_READERS: usize = 256;
+/// A job's report names at most so many files whose copies differ.
+pub const MAX_NOTED_DIFFERENCES: usize = 10;
+const MAX_ATTACHMENTS: usize = 8;
+const MAX_STAGES: u32 = 8;
+const MAX_WAVES: u32 = 64;
+const MAX_REDUCERS: u32 = 100_000;
+/// The leader keeps a record of each split.
+const MAX_SPLITS: u64 = 1 << 22;
+const MAX_FILES: usize = 500_000;
+/// The planner's own splits are no larger than this.
+const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
+const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;
+
+/// The size of a plan for these files: its splits, and four more for each file, which costs the
+/// leader that much time and memory.
+pub fn plan_size(files: &[&DataFile]) -> u64 {
+    let splits = |file: &&DataFile| match &file.location {
+        Location::Blocks(blocks) => blocks.len() as u64,
+        _ => file.bytes.div_ceil(PLANNED_SPLIT_BYTES).max(1),
+    };
+    files.iter().map(splits).fold(4 * files.len() as u64, u64::saturating_add)
+}
+
+/// Checks the paths and sizes in a request, which needs no knowledge of the cluster.
+pub fn check_request(request: &Request) -> Result<(), Refusal> {
+    match request {
+        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.is_plausible() => {
+            Err(Refusal::too_large(format!(
+                "a job's legend has at most {} names, of {} printable bytes each",
+                Legend::MAX_NAMES,
+                Legend::MAX_NAME_BYTES
+            )))
+        }
+        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.cautions.is_plausible() => {
+            Err(Refusal::too_large(format!(
+                "the samples and paths that a job's options list may take {} MiB; list fewer",
+                Cautions::MAX_BYTES >> 20
+            )))
+        }
+        Request::Submit(spec) | Request::Plan(spec) => spec.inputs.iter().try_for_each(check_input),
+        Request::Put { block_bytes: bytes, .. } if *bytes > MAX_BLOCK_BYTES => {
+            let limit = show_bytes(MAX_BLOCK_BYTES);
+            Err(Refusal::too_large(format!("a block may have {limit} at most")))
+        }
+        Request::Put { copies, .. } if let Err(refusal) = check_copies(*copies) => Err(refusal),
+        Request::Put { files, .. } => files.iter().try_for_each(|file| check_path(&file.name)),
+        Request::Adopt { options, .. } if size_of(options) > MAX_NAMED_FILES_BYTES => {
+            let limit = show_bytes(MAX_NAMED_FILES_BYTES);
+            Err(Refusal::too_large(format!(
+                "the names of the files may take {limit} at most; add them in parts"
+            )))
+        }
+        Request::Adopt { options, edit, .. }
+            if options.is_lazy && (options.trust_copies || edit.is_some()) =>
+        {
+            Err(Refusal::invalid("a lazy adoption makes a new data set, and trusts no copies"))
+        }
+        Request::Adopt { folder, .. } => check_path(folder),
+        Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
+        Request::RenderAhead { format, .. } => check_name("a format's name", format),
+        Request::Export(export) => check_export(export),
+        _ => Ok(()),
+    }
+}
+
+fn check_copies(copies: u8) -> Result<(), Refusal> {
+    match copies {
+        DEFAULT_COPIES..=MAX_COPIES => Ok(()),
+        _ => Err(Refusal::invalid(format!("ask for {DEFAULT_COPIES} or {MAX_COPIES} copies"))),
+    }
+}
+
+fn check_sharing(Sharing { resource, with }: &Sharing) -> Result<(), Refusal> {
+    check_name("what is shared", &resource.to_string())?;
+    with.iter().try_for_each(|(Principal::User(name) | Principal::Group(name))| {
+        check_name("the name of a user or group", name)
+    })
+}
+
+fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(), Refusal> {
+    check_name("a job's kind", &setup.kind)?;
+    check_name("a format's name", &setup.format)?;
+    if !Export::has_room_for(tasks) || setup.context.len() > Export::MAX_CONTEXT_BYTES {
+        return Err(Refusal::too_large("this export is too large; ask for less at a time"));
+    }
+    destination.as_deref().map(check_path).transpose()?;
+    if !tasks.iter().all(|task| task.step.keeps_to(destination.as_deref())) {
+        return Err(Refusal::invalid("an export may write only to the destination that it names"));
+    }
+    // So one request costs the workers no more time and space than its output does.
+    let mut parts = BTreeSet::new();
+    if !tasks.iter().all(|task| parts.insert(task.part)) {
+        return Err(Refusal::invalid("an export may read each part only once"));
+    }
+    Ok(())
+}
+
+/// A client names a shared file by its path, length and times. All else that a [`DataFile`] can say
+/// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
+fn check_input(input: &Input) -> Result<(), Refusal> {
+    let Input::File(DataFile { name, bytes: _, hash, location, unproved, ids }) = input else {
+        return Ok(());
+    };
+    check_path(name)?;
+    // A false id can only have the client's own job refused.
+    let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
+    ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
+    match location {
+        Location::Shared(plain) if hash.is_none() && !has_copies => check_path(&plain.path),
+        _ => Err(Refusal::invalid(format!(
+            "{name} is not a shared file: those have neither a hash nor copies on workers"
+        ))),
+    }
+}
+
+fn check_path(path: &str) -> Result<(), Refusal> {
+    match path.len() {
+        0..=MAX_PATH_BYTES => Ok(()),
+        _ => Err(Refusal::too_large(format!(
+            "a path may be {MAX_PATH_BYTES} bytes long at most, unlike {path:.100}..."
+        ))),
+    }
+}
+
+pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    match name.len() {
+        0..=MAX_NAME_BYTES => Ok(()),
+        _ => Err(Refusal::too_large(format!("{what} may be {MAX_NAME_BYTES} bytes long at most"))),
+    }
+}
+
+/// A program goes to every worker on the control port, so all that is large must be attached.
+fn check_program(
+    Program { kind, options, attachments, on_demand, .. }: &Program,
+) -> Result<(), Refusal> {
+    check_name("a job's kind", kind)?;
+    if options.len() > Program::MAX_OPTIONS_BYTES
+        || attachments.len() + on_demand.len() > MAX_ATTACHMENTS
+    {
+        return Err(Refusal::too_large(format!(
+            "a job has at most {} bytes of options and {MAX_ATTACHMENTS} attachments; upload \
+             larger options as an attachment",
+            Program::MAX_OPTIONS_BYTES
+        )));
+    }
+    attachments.iter().try_for_each(|it| check_name("an attachment's name", &it.name))
+}
+
+/// Checks a job, and returns its [`plan_size`].
+pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
+    // Every field is named, so that none can be added without a decision about its check.
+    let JobSpec {
+        token,
+        user,
+        program,
+        staged,
+        stages,
+        partition_bytes,
+        // These are checked below,
+        waves: _,
+        reducers: _,
+        copies: _,
+        split_bytes: _,
+        // and these in `check_request`.
+        inputs: _,
+        legend: _,
+        // These may have any value. The quota bounds the lists, and the leader clamps the selectivity.
+        priority: _,
+        bound_hints: _,
+        delivered_inputs: _,
+        selectivity: _,
+        strategy: _,
+        series: _,
+        reuse: _,
+    } = spec;
+    check_name("a token", token)?;
+    check_name("a user's name", user)?;
+    check_program(program)?;
+    if *partition_bytes == Some(0) {
+        return Err(Refusal::invalid("a partition needs room for at least one byte"));
+    }
+    if spec.waves.is_some_and(|waves| {
+        !(1..=MAX_WAVES).contains(&waves)
+            || waves.saturating_mul(spec.reducers.unwrap_or(1)) > MAX_REDUCERS
+    }) {
+        return Err(Refusal::invalid(format!(
+            "a job has 1 to {MAX_WAVES} waves, and {MAX_REDUCERS} partitions at most"
+        )));
+    }
+    if staged.map(|it| it.stages).max(*stages) > Some(MAX_STAGES) {
+        return Err(Refusal::invalid(format!("a job has {MAX_STAGES} stages at most")));
+    }
+    check_copies(spec.copies)?;
+    if spec.reducers.is_some_and(|reducers| !(1..=MAX_REDUCERS).contains(&reducers)) {
+        return Err(Refusal::invalid(format!("a job needs 1 to {MAX_REDUCERS} reducers")));
+    }
+    let files = meta.files(spec)?;
+    let input_bytes = files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+    if input_bytes > MAX_INPUT_BYTES {
+        let limit = show_bytes(MAX_INPUT_BYTES);
+        return Err(Refusal::too_large(format!(
+            "a job reads {limit} at most; make several jobs of this one"
+        )));
+    }
+    if spec.split_bytes.is_some_and(|bytes| bytes == 0 || input_bytes / bytes > MAX_SPLITS) {
+        return Err(Refusal::invalid(format!(
+            "a job has {MAX_SPLITS} splits at most; make them larger"
+        )));
+    }
+    let size = plan_size(&files);
+    if files.len() > MAX_FILES || size > 2 * MAX_SPLITS {
+        return Err(Refusal::too_large(format!(
+            "a job reads {MAX_FILES} files at most, in about {MAX_SPLITS} blocks; \
+             make several jobs of this one"
+        )));
+    }
+    meta.check_distinct(None, spec)?;
+    Ok(size)
+}

@@ -1,0 +1,159 @@
+//! Input on S3: listed for the workers to read, or copied to this machine.
+
+use crate::error::{Error, Result, at};
+use crate::input::text;
+use crate::output::read_back::consists_of;
+use crate::output::s3::{changed_between, half_published, is_being_published};
+use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile, Rendering};
+use sluice_storage::{Object, ObjectInfo, is_s3};
+use std::collections::HashSet;
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// As many as a job may read.
+const MAX_OBJECTS: usize = 500_000;
+const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
+const STEP_BYTES: u64 = 32 << 20;
+
+/// The objects that some URLs name. One that ends in a slash, or names no object, stands for all
+/// objects below it, less indexes and those whose names begin with `.` or `_`.
+fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
+    use rayon::prelude::*;
+    let find = |url: &&Path| {
+        let url = text(url)?;
+        let object = Object::parse(url)?;
+        let may_be_object = !url.ends_with('/') && !object.is_bucket();
+        let named = if may_be_object { object.find()? } else { None };
+        // Consoles, and some servers, show a folder as an empty object.
+        if let Some(named) = named.clone().filter(|it| it.bytes > 0) {
+            return Ok(vec![named]);
+        }
+        let prefix = format!("{}/", url.trim_end_matches('/'));
+        let mut found = object.list(MAX_OBJECTS + 1)?;
+        if found.len() > MAX_OBJECTS {
+            return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
+        }
+        // The pages of a listing are of different moments, and a delivery may have begun between them.
+        let again = object.list(MAX_OBJECTS + 1)?;
+        let is_read = |url: &str| url.strip_prefix(&prefix).is_none_or(is_data);
+        // An output may have a folder of its own, as that of Parquet has.
+        let above = url.trim_end_matches('/').rsplit_once('/').map(|it| it.0);
+        let claimed = || above.filter(|it| !found.is_empty() && is_being_published(it));
+        let unended = half_published(&found).chain(half_published(&again)).find(|it| is_read(it));
+        if let Some(folder) = unended.or_else(claimed) {
+            return Err(Error::Local(format!(
+                "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite. \
+                 If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
+            )));
+        }
+        if let Some(folder) = changed_between([&found, &again], is_read) {
+            return Err(Error::Local(format!(
+                "{folder} changed while it was listed; run again once it is complete"
+            )));
+        }
+        let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));
+        let folders: HashSet<_> = listed.iter().flat_map(|it| it.ancestors().skip(1)).collect();
+        found.retain(|it| {
+            let is_folder = it.bytes == 0 && folders.contains(Path::new(&it.url));
+            !is_folder && it.url.strip_prefix(&prefix).is_some_and(is_data)
+        });
+        // The listing drops the slash that ends the name of an empty folder, so that is not found.
+        let keep = |it: ObjectInfo| match it.bytes {
+            0 => Ok(Object::parse(&it.url)?.find()?.map(|_| it)),
+            _ => Ok(Some(it)),
+        };
+        let found = found.into_par_iter().map(keep).collect::<Result<Vec<_>>>()?;
+        let found = Vec::from_iter(found.into_iter().flatten());
+        match named {
+            _ if !found.is_empty() => Ok(found),
+            Some(empty) => Ok(vec![empty]),
+            None => Err(Error::Local(format!("{url} was not found, and has no objects below it"))),
+        }
+    };
+    let found = urls.par_iter().map(find).collect::<Result<Vec<_>>>()?.concat();
+    let mut seen = HashSet::new();
+    match found.iter().find(|object| !seen.insert(&object.url)) {
+        Some(twice) => Err(Error::Local(format!("{} is given twice; give it once", twice.url))),
+        None => Ok(found),
+    }
+}
+
+fn is_data(name: &str) -> bool {
+    let is_index = name.rsplit_once('.').is_some_and(|(_, end)| INDEX_EXTENSIONS.contains(&end));
+    !is_index && !name.split('/').any(|step| step.starts_with(['.', '_']))
+}
+
+/// The objects that some URLs name, as a job's input.
+pub(crate) fn input_files(urls: &[&Path]) -> Result<Vec<DataFile>> {
+    let file = |object: ObjectInfo| {
+        let listed =
+            PlainFile { path: object.url.clone(), modified_ns: 0, changed_ns: object.version() };
+        let location = Location::Shared(listed);
+        DataFile::new(object.url, object.bytes, None, location)
+    };
+    Ok(list(urls)?.into_iter().map(file).collect())
+}
+
+/// Copies the objects among these inputs into `folder`, and returns the inputs as ordinary files.
+/// Each copy comes with its object's URL.
+pub fn copy_objects(inputs: &[PathBuf], folder: &Path) -> Result<Vec<(Option<String>, PathBuf)>> {
+    let (urls, files): (Vec<_>, Vec<_>) =
+        inputs.iter().map(PathBuf::as_path).partition(|it| is_s3(it));
+    let objects = list(&urls)?;
+    let copies = objects.iter().map(|object| Ok((Some(object.url.clone()), copy(object, folder)?)));
+    files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
+}
+
+/// A copy of an object in the user's cache, which is downloaded only if it is not there yet, or is
+/// damaged.
+pub fn cached_copy(url: &str) -> Result<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    let cache = cache.ok_or_else(|| Error::Local("set XDG_CACHE_HOME or HOME".into()))?;
+    copy(&Object::parse(url)?.info()?, &cache.join("sluice/s3"))
+}
+
+/// Each version of an object gets a folder of its own, so that the copy can keep its name. Beside that
+/// folder lies the hash of what was downloaded, without which no copy is used again.
+fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
+    let folder = folder.join(ContentHash::of(format!("{object:?}").as_bytes()).to_string());
+    let path = folder.join(object.url.rsplit('/').next().unwrap_or_default());
+    let hash_path = folder.with_extension("hash");
+    let hash = fs::read(&hash_path).ok().and_then(|it| it.try_into().ok()).map(ContentHash);
+    let expected = hash.map(|hash| Rendering { bytes: object.bytes, hash });
+    if expected.is_some_and(|it| consists_of(&path, &[it]).unwrap_or(false)) {
+        return Ok(path);
+    }
+    let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
+    let (mut file, source) = (made.map_err(at(&folder))?, Object::parse(&object.url)?);
+    let mut hasher = ContentHasher::default();
+    for start in (0..object.bytes).step_by(STEP_BYTES as usize) {
+        let range = start..object.bytes.min(start + STEP_BYTES);
+        let content = source.read(Some(range), object.etag.clone())?;
+        hasher.update(&content);
+        file.write_all(&content).map_err(at(&path))?;
+    }
+    let content = Rendering { bytes: object.bytes, hash: hasher.finish() };
+    fs::write(&hash_path, content.hash.0).map_err(at(&hash_path))?;
+    put_in_place(file, &path, content).map_err(at(&path))?;
+    Ok(path)
+}
+
+/// Gives a download its name, unless a sound copy has that by now. Another command may be reading
+/// that copy, and would take its replacement for a change. A lock would let a paused command hold
+/// up all others.
+fn put_in_place(download: NamedTempFile, path: &Path, content: Rendering) -> io::Result<()> {
+    download.as_file().sync_all()?;
+    let Err(refused) = download.persist_noclobber(path) else { return Ok(()) };
+    let is_sound = || consists_of(path, std::slice::from_ref(&content)).unwrap_or(false);
+    let inode = || path.metadata().ok().map(|it| it.ino());
+    // Another command may replace a damaged copy while this one reads it.
+    let first = inode();
+    if !(is_sound() || inode() != first && is_sound()) {
+        refused.file.persist(path)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,6 @@
+//! What is particular to a destination that is a folder.
+
+pub(crate) mod adoption_notes;
+pub(crate) mod marks;
+pub(crate) mod open_files;
+pub(crate) mod permissions;

@@ -1,0 +1,8 @@
+//! Bringing an output to its destination, where it appears whole or not at all.
+
+pub(crate) mod delivery;
+pub(crate) mod destination;
+pub(crate) mod export;
+pub(crate) mod folder;
+pub(crate) mod read_back;
+pub(crate) mod s3;

@@ -1,0 +1,94 @@
+//! Every number that the slot table's decisions depend on, with the reason for it.
+//!
+//! None of these affects the number of transfers that may run. The terms of a lease do, and are in
+//! [`LeaseTerms`](crate::LeaseTerms). See `journal/slot-table.md` and `journal/convoys.md`.
+
+use std::time::Duration;
+
+/// After this many tries in a row that got no further, the owner is told to find another way.
+pub(crate) const MAX_TRANSFER_TRIES: u32 = 3;
+/// A transfer that must start over has got further than before if it gained one part in so many.
+pub(crate) const RESTART_GAIN_DIVISOR: u64 = 16;
+/// How much longer a broken transfer keeps its slot if its sender is silent. A socket's buffer
+/// holds 20 ms of a port's rate, so this is enough for a link with a 750th of that rate.
+pub const SILENT_SENDER_HOLD: Duration = Duration::from_secs(15);
+/// If a sender says that its port has packets queued and then says no more, they are taken to leave
+/// at this many bytes a second...
+pub(crate) const CRAWLING_PORT_RATE: u64 = 500;
+/// ...and within this time. A client is not believed for longer, however often it says so.
+pub(crate) const QUEUE_HOLD: Duration = Duration::from_secs(30);
+/// How many interrupted uploads a new leader remembers for clients that are back before their
+/// receivers. Any further one costs a slot for [`SILENT_SENDER_HOLD`].
+pub(crate) const MAX_RETURNED_UPLOADS: usize = 1 << 16;
+/// A worker is believed for this long. A port that takes longer is stuck, and sends nothing.
+pub(crate) const WORKER_QUEUE_HOLD: Duration = Duration::from_secs(120);
+/// A pair that could not even connect is left alone for this long.
+pub(crate) const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
+/// A disk that holds a transfer still for longer than this is failing, and not merely slow.
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
+/// A disk holds a transfer up if, for this long, it gives or takes less than one part in so many of
+/// the port's rate. Write-back pauses are shorter, and a busy disk that is sound is faster.
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(4);
+/// The "so many" of that measure.
+pub const CRAWL_FACTOR: f64 = 128.0;
+/// By that measure a large transfer's sync could take minutes. It gets no more than this, besides
+/// the patience and the time that its bytes need at the port's rate.
+pub(crate) const LONG_SYNC: Duration = Duration::from_secs(15);
+/// A transfer that has given way, and whose disk is still not ready, keeps its ports for this long.
+pub(crate) const SHORT_DISK_PATIENCE: Duration = Duration::from_millis(500);
+/// After a try that moved less than this, the ends have so many times as long to connect. The
+/// queue of a crawling port takes that long to empty.
+pub(crate) const CRAWLING_TRY_BYTES: u64 = 64 << 10;
+pub(crate) const CRAWLING_CONNECT_FACTOR: u32 = 4;
+/// A disk that holds transfers up again within this time has not recovered in between.
+pub(crate) const STALL_GAP: Duration = Duration::from_secs(15);
+/// More items would make the order that prepares them a large message.
+pub(crate) const MAX_ITEMS_PER_TRANSFER: usize = 1024;
+/// A copy of output may hold a sender up while so many wait for the average receiver...
+pub(crate) const CROWDED_RECEIVER: usize = 4;
+/// ...and it is under so many times the bytes that they have for it (`journal/layout.md`).
+pub(crate) const SHORT_COPY_BACKLOGS: u64 = 3;
+/// The most transfers that are chained at a sender. Each reserves a receiver's port, for which
+/// other senders may soon be waiting, and two are enough to hide the leader.
+pub(crate) const MAX_CHAINED_AT_SENDER: usize = 2;
+/// Transfers are added to a chain while it has less than this queued, which covers a short stall of
+/// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
+/// its sender's port while it waits.
+pub(crate) const CHAIN_QUEUED_MS: u64 = 150;
+/// One slot in this many is given only to transfers that have shown that they can connect.
+pub(crate) const SPARE_SLOT_IN: u32 = 8;
+/// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
+/// chained.
+pub(crate) const CHAIN_TURN_MS: u64 = 500;
+/// For how many seconds of the whole switch a user can make up turns that were missed.
+pub(crate) const MAX_CREDIT_S: u64 = 2;
+/// A job that has only so many copies of output left to make keeps their ports from later jobs'
+/// copies. With more, one of them usually finds both of its ports free.
+pub(crate) const LAST_COPIES: usize = 3;
+/// A flow is starved if its batches have waited this long and none has been taken.
+pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(2);
+/// How long its ports stay reserved once it is served again.
+pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(5);
+/// How long a loan may keep a slot or a port that another user needs.
+pub(crate) const LOAN_TURN: Duration = Duration::from_secs(5);
+
+// Slow ports (`journal/sick-machines.md`).
+
+/// A port is slow if its transfers take this many times as long as is usual.
+pub const SLOW_PORT_FACTOR: f64 = 3.0;
+/// A port is judged each time that its transfers have taken this long together.
+pub(crate) const PORT_WINDOW_S: f64 = 0.25;
+/// It must be slow in this many windows in a row, and with this many peers.
+pub(crate) const MIN_SLOW_WINDOWS: u32 = 3;
+pub(crate) const MIN_SLOW_PEERS: usize = 3;
+/// How long a verdict stands without new evidence. After that the port is given work again.
+pub const VERDICT_LASTS: Duration = Duration::from_secs(60);
+/// The usual pace is the median over this many groups of ports, which one port cannot move.
+pub(crate) const PACE_GROUPS: usize = 16;
+pub(crate) const MIN_PACE_GROUPS: usize = 2;
+/// A group's pace is a moving average in which each transfer has this weight.
+pub(crate) const NEW_PACE_WEIGHT: f64 = 0.125;
+/// A pace that is older than this says nothing about the present.
+pub(crate) const PACE_LASTS: Duration = Duration::from_secs(20);
+/// Latency matters little to transfers that need this long, so they are all of one size class.
+pub(crate) const LONG_TRANSFER_MS: u64 = 50;

@@ -1,0 +1,128 @@
+//! What a worker keeps on behalf of an open job: its program, its folder, and the bytes that other
+//! workers sent for it.
+//!
+//! Tasks and transfers each hold a reference to the context, and its folder is removed when the
+//! last of them ends. Nothing touches the disk until it is needed.
+
+use crate::files::sightings::Sightings;
+use crate::input::remote_ranges::RemoteRanges;
+use crate::transfer::inbox::Inbox;
+use sluice_mapreduce::{Host, Result, remove_tree};
+use sluice_protocol::{BlobId, Failure, Program};
+use sluice_store::Store;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+use tokio::task::spawn_blocking;
+
+pub struct JobContext {
+    pub inbox: Inbox,
+    pub remote_ranges: RemoteRanges,
+    pub sightings: Sightings,
+    pub user: Arc<str>,
+    program: Arc<Program>,
+    folder: PathBuf,
+}
+
+impl JobContext {
+    pub fn new(program: Arc<Program>, age: Duration, folder: PathBuf) -> JobContext {
+        let (inbox, remote_ranges) = (Inbox::new(folder.join("inbox")), RemoteRanges::default());
+        let (sightings, user) = (Sightings::new(age), program.user.as_str().into());
+        JobContext { inbox, remote_ranges, sightings, user, program, folder }
+    }
+
+    /// The job's folder, which this creates if need be.
+    pub fn folder(&self) -> Result<&Path> {
+        make_folder(&self.folder).map(|()| self.folder.as_path())
+    }
+
+    /// Where a part's [compressed form](crate::transfer::compressed_part) lies, if it has one.
+    pub fn compressed_part(&self, blob: BlobId) -> Result<PathBuf> {
+        Ok(self.folder()?.join(format!("part-{blob}.zst")))
+    }
+
+    /// What the job may use of the worker's `host`.
+    pub fn host(&self, host: &Host) -> Host {
+        Host {
+            common_folder: Some(self.folder.clone()),
+            on_demand: self.program.on_demand.clone(),
+            ..host.confined_to(&self.program.folders)
+        }
+    }
+
+    pub fn program(&self) -> &Program {
+        &self.program
+    }
+}
+
+impl Drop for JobContext {
+    fn drop(&mut self) {
+        remove_scratch(&self.folder);
+    }
+}
+
+/// Makes a job's folder. No job chooses its name, so whatever goes wrong is this machine's fault.
+pub fn make_folder(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).map_err(|why| Failure::Disk(format!("{}: {why}", folder.display())))
+}
+
+/// Starts to remove what an earlier process left in the scratch folder. The worker does not wait
+/// for that, since a job may have left any number of files.
+pub fn remove_leftovers(store: &Store) -> io::Result<()> {
+    let entries = store.scratch().read_dir()?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own));
+    spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));
+    Ok(())
+}
+
+/// Whether a worker gives this name to a job's folder, a rendering or a temporary file. An earlier
+/// release may have taken over a folder that people use too.
+pub fn is_own(name: &str) -> bool {
+    let is_job = |(job, random): (&str, &str)| {
+        job.parse::<u64>().is_ok() && random.len() == 16 && u64::from_str_radix(random, 16).is_ok()
+    };
+    let is_random =
+        |rest: &str| rest.len() == 6 && rest.chars().all(|it| it.is_ascii_alphanumeric());
+    name.strip_prefix("job-").and_then(|rest| rest.split_once('.')).is_some_and(is_job)
+        || ["rendering-", ".tmp"]
+            .iter()
+            .any(|prefix| name.strip_prefix(prefix).is_some_and(is_random))
+}
+
+/// The disk's fault may pass, so what cannot be removed is tried again, for about an hour.
+fn remove_scratch(path: &Path) {
+    if let Err(error) = remove_tree(path) {
+        tracing::warn!(path = %path.display(), %error, "cannot remove a job's files");
+        let path = path.to_owned();
+        let is_gone_after = move |doublings: u32| {
+            std::thread::sleep(Duration::from_secs(1 << doublings));
+            remove_tree(&path).is_ok()
+        };
+        _ = std::thread::Builder::new().spawn(move || (0..12).any(is_gone_after));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn a_folder_that_could_not_be_removed_goes_when_the_fault_has_passed() {
+        let top = tempfile::tempdir().unwrap();
+        let [scratch, mended] = ["scratch", "mended"].map(|name| top.path().join(name));
+        fs::create_dir_all(mended.join("job")).unwrap();
+        // A link to itself fails every call below it, until it is replaced.
+        std::os::unix::fs::symlink(&scratch, &scratch).unwrap();
+        remove_scratch(&scratch.join("job"));
+        std::os::unix::fs::symlink(&mended, top.path().join("next")).unwrap();
+        fs::rename(top.path().join("next"), &scratch).unwrap();
+        let is_gone = |_| {
+            std::thread::sleep(Duration::from_millis(100));
+            !mended.join("job").exists()
+        };
+        assert!((0..1200).any(is_gone));
+    }
+}

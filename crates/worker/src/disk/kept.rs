@@ -1,0 +1,262 @@
+//! The folder in which runs are [kept](crate::state::KeptRun) for later jobs.
+//!
+//! A run's file has its name, so listing the folder is all that a restart needs. It is a second
+//! link to the file that the map wrote, and so costs no second write. A job that takes a run up
+//! makes a link of its own, which outlasts any deletion.
+
+use crate::files::file_hashes::Stamp;
+use crate::files::plain::{Seen, open_regular};
+use crate::state::{Audience, KeptRun};
+use crate::worker::Worker;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
+use sluice_mapreduce::{Host, remove_tree};
+use sluice_protocol::{
+    Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, StorageAccess,
+};
+use sluice_storage::{Object, is_s3};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+/// Raise this if a run's name changes after a release, or its [`Trailer`] does in a way that the
+/// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
+const FORMAT: &str = "2";
+const IN_USE: &str = "in-use";
+/// Pileups are a twenty-fifth of their input, which is on the same disk.
+const DEFAULT_DISK_PART: u64 = 10;
+
+/// All that is known of a kept run besides its name.
+#[derive(Serialize, Deserialize)]
+pub struct Trailer {
+    pub contents: Contents,
+    boundaries: RecordBoundaries,
+    watermark: Option<Vec<u8>>,
+    took: Duration,
+    reading: Duration,
+    pub accumulators: Accumulators,
+    /// The file as this worker found it, unless every read of it was checked against a hash.
+    pub stamp: Option<Seen>,
+}
+
+impl Trailer {
+    pub fn new(
+        contents: Contents,
+        mapped: &Mapped,
+        accumulators: &Accumulators,
+        stamp: Option<Seen>,
+    ) -> Trailer {
+        let Mapped { boundaries, took, reading, .. } = *mapped;
+        let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
+        Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp }
+    }
+
+    /// What the map reported, without its samples.
+    pub fn mapped(&self, split: Split) -> Mapped {
+        let Trailer { boundaries, ref watermark, took, reading, .. } = *self;
+        Mapped {
+            split,
+            boundaries,
+            watermark: watermark.clone(),
+            took,
+            reading,
+            ..Mapped::default()
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct KeptFolder(PathBuf);
+
+impl KeptFolder {
+    /// Returns the runs that are there, and removes all else that a worker has named.
+    pub fn open(path: PathBuf) -> io::Result<(KeptFolder, Vec<KeptRun>)> {
+        let mut private = fs::DirBuilder::new();
+        private.recursive(true).mode(0o700).create(&path)?;
+        let (mut runs, mut obsolete) = (Vec::new(), Vec::new());
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(is_of_format_1) {
+                obsolete.push(entry.path());
+                continue;
+            }
+            match entry.file_name().to_str().and_then(parse) {
+                Some(run) => runs.push(run),
+                None if is_own(&entry) => remove_tree(&entry.path())?,
+                None => {}
+            }
+        }
+        private.create(path.join(IN_USE))?;
+        // There may be millions, and the worker does not wait for them. Nor need it fail for them.
+        let remove = move || obsolete.into_iter().for_each(|path| _ = fs::remove_file(path));
+        _ = std::thread::Builder::new().spawn(remove);
+        Ok((KeptFolder(path), runs))
+    }
+
+    /// Keeps the run in the file at `path`, and counts the trailer in its size.
+    pub fn add(&self, path: &Path, mut run: KeptRun, trailer: &Trailer) -> io::Result<KeptRun> {
+        write_trailer(path, &name(&KeptRun { bytes: 0, ..run }), trailer)?;
+        run.bytes = fs::metadata(path)?.len();
+        self.link(path, &self.path(&run)).map(|()| run)
+    }
+
+    pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
+        read_trailer(&self.path(run), &name(&KeptRun { bytes: 0, ..*run }))
+    }
+
+    /// Takes a run up for a job.
+    pub fn attach(&self, run: &KeptRun, contents: Contents) -> io::Result<ReusedRun> {
+        let link = self.0.join(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
+        self.link(&self.path(run), &link)?;
+        contents.attach(link)
+    }
+
+    /// Reads all of a run.
+    pub fn verify(&self, run: &KeptRun) -> io::Result<()> {
+        self.trailer(run)?.contents.verify(&self.path(run))
+    }
+
+    pub fn delete(&self, runs: &[KeptRun]) {
+        for path in runs.iter().map(|run| self.path(run)) {
+            if let Err(error) = fs::remove_file(&path)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot delete a kept run");
+            }
+        }
+    }
+
+    /// Makes the folders again if need be, since an operator may remove them to make room.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to).or_else(|_| {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))?;
+            fs::hard_link(from, to)
+        })
+    }
+
+    fn path(&self, run: &KeptRun) -> PathBuf {
+        self.0.join(name(run))
+    }
+}
+
+/// Takes over the runs that were found at the start, and has them give way when the disk is full.
+pub fn adopt(worker: &Arc<Worker>, runs: Vec<KeptRun>) {
+    worker.update(|state| state.restore_kept(runs));
+    let weak = Arc::downgrade(worker);
+    worker.store.on_shortage(move |bytes| {
+        if let Some(worker) = weak.upgrade() {
+            worker.kept.delete(&worker.update(|state| state.yield_room(bytes)));
+        }
+    });
+}
+
+/// Fits the kept runs to their limit and to the room on the disk. Returns that room, counting
+/// theirs, since they give way to all else.
+pub fn measure_room(worker: &Arc<Worker>, limit_bytes: Option<u64>) -> u64 {
+    let free_bytes = worker.store.free_bytes();
+    let limit_bytes = limit_bytes.unwrap_or_else(|| worker.store.disk_bytes() / DEFAULT_DISK_PART);
+    worker.update(|state| {
+        let room = free_bytes.saturating_add(state.kept_bytes());
+        state.limit_kept(limit_bytes.min(room / 2));
+        room
+    })
+}
+
+/// Drops the runs of files on shared storage that have been deleted or changed, of which no leader
+/// is told. It stops when the worker has other work.
+pub fn drop_orphans(worker: &Arc<Worker>) {
+    let is_shared = |run: &&KeptRun| !run.file.is_in_catalog;
+    let runs = worker.update(|state| Vec::from_iter(state.kept_runs().filter(is_shared).copied()));
+    let mut files = Vec::from_iter(runs.chunk_by(|a, b| a.file == b.file));
+    files.shuffle(&mut rand::rng());
+    for runs in files.into_iter().take_while(|_| worker.pool.is_idle()) {
+        let newest = runs.iter().max_by_key(|run| run.serial).expect("a chunk is not empty");
+        let Ok(Trailer { stamp: Some(stamp), .. }) = worker.kept.trailer(newest) else { continue };
+        if is_gone_or_changed(&worker.host, &stamp.file) {
+            worker.update(|state| state.drop_kept(runs));
+        }
+    }
+}
+
+/// A file that merely cannot be reached is neither.
+fn is_gone_or_changed(host: &Host, listed: &PlainFile) -> bool {
+    let changed_ns = match is_s3(&listed.path) {
+        true => Object::admit(&listed.path, Some(host), StorageAccess::Read)
+            .and_then(|object| object.find())
+            .map(|found| found.map(|info| info.version())),
+        false if host.is_missing(listed.path.as_ref()) => Ok(None),
+        false => {
+            open_regular(host, listed.path.as_ref()).map(|it| Some(Stamp::of(&it.1).changed_ns))
+        }
+    };
+    changed_ns.is_ok_and(|now| now != Some(listed.changed_ns))
+}
+
+fn name(&KeptRun { file, audience, recipe, start, end, bytes, job, serial }: &KeptRun) -> String {
+    let (is_in_catalog, file) = (u8::from(file.is_in_catalog), u128::from_be_bytes(file.hash));
+    let whose = format!("{is_in_catalog}-{file:x}-{:x}-{recipe:x}", audience.0);
+    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{:x}-{serial:x}", job.0)
+}
+
+/// Whether this is a run of any format, or the folder of those in use.
+fn is_own(entry: &fs::DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy().into_owned();
+    let has_numbers = name.split('-').all(|number| u128::from_str_radix(number, 16).is_ok());
+    let is_run =
+        has_numbers && name.contains('-') && entry.file_type().is_ok_and(|it| it.is_file());
+    is_run || name == IN_USE
+}
+
+/// Whether this is exactly the name of a run, or that of the folder of those in use.
+pub fn is_own_name(name: &str) -> bool {
+    parse(name).is_some() || is_of_format_1(name) || name == IN_USE
+}
+
+fn parse(text: &str) -> Option<KeptRun> {
+    let numbers = text.split('-').skip(1).map(|number| u128::from_str_radix(number, 16).ok());
+    let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 9] =
+        numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let [start, end, bytes, job, serial] = rest.map(|number| number as u64);
+    let file = FileKey { hash: file.to_be_bytes(), is_in_catalog: is_in_catalog == 1 };
+    let (audience, job) = (Audience(audience), JobId(job));
+    let run = KeptRun { file, audience, recipe, start, end, bytes, job, serial };
+    (name(&run) == text && start < end).then_some(run)
+}
+
+/// Such runs may have wrong counts, and nothing bounded their number.
+fn is_of_format_1(name: &str) -> bool {
+    name.strip_prefix("1-").is_some_and(|rest| parse(&format!("{FORMAT}-{rest}-0")).is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_finds_the_runs_by_their_names_and_removes_all_else() {
+        let (folder, file) =
+            (tempfile::tempdir().unwrap(), FileKey::in_catalog("", <_>::default()));
+        let (audience, recipe) = (Audience::of("ada"), u128::MAX);
+        let run = KeptRun {
+            file,
+            audience,
+            recipe,
+            start: 0,
+            end: 1 << 40,
+            bytes: 9,
+            job: JobId(3),
+            serial: 7,
+        };
+        let open = || KeptFolder::open(folder.path().into()).unwrap().1;
+        assert_eq!(open(), []);
+        let others = [name(&run).replacen(FORMAT, "0", 1), format!("{IN_USE}/link"), "1-2".into()];
+        for name in others.iter().chain([&name(&run)]) {
+            fs::write(folder.path().join(name), "").unwrap();
+        }
+        assert_eq!(open(), [run]);
+        assert!(others.iter().all(|name| !folder.path().join(name).exists()));
+    }
+}

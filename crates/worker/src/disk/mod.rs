@@ -1,0 +1,78 @@
+//! The real worker's handles to what lies on its disk.
+
+pub(crate) mod context;
+pub(crate) mod kept;
+pub(crate) mod own_files;
+pub(crate) mod remembered;
+pub(crate) mod scrub;
+
+use crate::disk::context::JobContext;
+use crate::state::Disk;
+use sluice_mapreduce::kept::ReusedRun;
+use sluice_mapreduce::{Extent, Run};
+use sluice_protocol::{BlobId, JobId, Partition, Program};
+use sluice_store::Store;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Where a segment lies. All that were received for a job share one path.
+#[derive(Clone, PartialEq)]
+pub struct SegmentLocation {
+    pub path: Arc<Path>,
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+impl From<&SegmentLocation> for Extent {
+    fn from(SegmentLocation { path, offset, bytes }: &SegmentLocation) -> Extent {
+        Extent { path: path.to_path_buf(), offset: *offset, bytes: *bytes }
+    }
+}
+
+/// The records of one attempt.
+pub enum RunFiles {
+    Mapped(Run),
+    Reused(Vec<ReusedRun>),
+}
+
+impl Disk for Store {
+    type Context = Arc<JobContext>;
+    type Run = RunFiles;
+    /// A task that was divided among threads makes a run on each, of different partitions. Kept
+    /// runs that stage maps read in place are here too.
+    type Output = Vec<Run>;
+    type Segment = SegmentLocation;
+
+    fn new_context(&self, job: JobId, program: Arc<Program>, age: Duration) -> Arc<JobContext> {
+        // An earlier folder of this job, of this process or the last, may not be gone yet.
+        let name = format!("job-{job}.{:016x}", rand::random::<u64>());
+        Arc::new(JobContext::new(program, age, self.scratch().join(name)))
+    }
+
+    fn segment(output: &Vec<Run>, partition: Partition) -> Option<SegmentLocation> {
+        Self::segments(output, partition).pop()
+    }
+
+    fn segments(output: &Vec<Run>, partition: Partition) -> Vec<SegmentLocation> {
+        let locate =
+            |Extent { path, offset, bytes }| SegmentLocation { path: path.into(), offset, bytes };
+        output.iter().filter_map(|run| run.extent(partition)).map(locate).collect()
+    }
+
+    fn join(first: RunFiles, next: RunFiles) -> RunFiles {
+        let (RunFiles::Reused(mut runs), RunFiles::Reused(more)) = (first, next) else {
+            unreachable!("only kept runs are offered")
+        };
+        runs.extend(more);
+        RunFiles::Reused(runs)
+    }
+
+    fn blobs(&self) -> Vec<BlobId> {
+        Store::blobs(self)
+    }
+
+    fn has_blob(&self, blob: BlobId) -> bool {
+        self.contains(blob)
+    }
+}

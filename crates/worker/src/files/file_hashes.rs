@@ -1,0 +1,390 @@
+//! Content hashes of ordinary files, remembered for as long as a file stays untouched.
+//!
+//! Hashing terabytes takes hours. The cache lets an adoption that is repeated after a change of
+//! leader carry on where it was, and lets all the splits of a touched file share one pass over it.
+//!
+//! A file's chunks may be hashed in any order, by a pass over the file or by the tasks that read it
+//! anyway. A pass reads only the chunks that are still missing. The
+//! [hashes of the chunks](crate::files::chunk_hashes) are kept.
+
+use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder, ReadLog};
+use crate::files::plain::unreadable;
+use crate::lock;
+use sluice_mapreduce::Result;
+use sluice_protocol::{
+    ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, PlainFile,
+};
+use std::collections::BTreeMap;
+use std::fs::{File, Metadata};
+use std::mem::replace;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+const MAX_CACHED: usize = 100_000;
+/// A file that is touched during each of so many passes is given up.
+const MAX_PASSES: usize = 5;
+const READ_BYTES: usize = 4 * HASH_CHUNK_BYTES;
+/// The chunks that are remembered beyond a file's first gap, which is 64 GiB of it. Others are read
+/// again.
+const MAX_CHUNKS_AHEAD: usize = 1 << 20;
+/// The kernel stamps files by a clock that ticks every 10 ms at worst. A second write within one
+/// tick would leave the stamp as it is, so a file is not read until its stamp is this old.
+const STAMP_RESOLUTION: Duration = Duration::from_millis(20);
+
+/// What the file system says about a file. Every write changes it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    pub changed_ns: i64,
+    pub modified_ns: i64,
+    pub bytes: u64,
+    inode: (u64, u64),
+}
+
+impl Stamp {
+    pub fn of(file: &Metadata) -> Stamp {
+        let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
+        Stamp {
+            changed_ns: ns(file.ctime(), file.ctime_nsec()),
+            modified_ns: ns(file.mtime(), file.mtime_nsec()),
+            bytes: file.len(),
+            inode: (file.dev(), file.ino()),
+        }
+    }
+
+    /// The number of its inode. That of its device may change whenever it is mounted.
+    pub fn inode(&self) -> u64 {
+        self.inode.1
+    }
+
+    pub fn device(&self) -> u64 {
+        self.inode.0
+    }
+
+    /// Its `ctime`.
+    pub fn changed(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_nanos(self.changed_ns.max(0) as u64)
+    }
+
+    /// How a file with this stamp is listed.
+    pub fn listed(&self, path: String) -> PlainFile {
+        PlainFile { path, modified_ns: self.modified_ns, changed_ns: self.changed_ns }
+    }
+
+    fn of_open(file: &File, path: &Path) -> Result<Stamp> {
+        file.metadata().map(|it| Stamp::of(&it)).map_err(|error| unreadable(path, error))
+    }
+}
+
+/// Whether a file with this `ctime` could be written now and keep it.
+pub fn is_recent(changed_ns: i64) -> bool {
+    let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns.max(0) as u64);
+    changed.elapsed().unwrap_or_else(|ahead| ahead.duration()) < STAMP_RESOLUTION
+}
+
+/// What a worker knows of the hashes of its files.
+#[derive(Clone)]
+pub struct FileHashes {
+    pub folder: HashFolder,
+    /// A pass locks its tree during each read, so that passes over one file share the work.
+    trees: Arc<Mutex<BTreeMap<Stamp, Arc<Mutex<Tree>>>>>,
+    /// The stamp under which each unproved copy has been read.
+    listed: Arc<Mutex<BTreeMap<PlainFile, Stamp>>>,
+}
+
+impl FileHashes {
+    pub fn new(folder: HashFolder) -> FileHashes {
+        FileHashes { folder, trees: Arc::default(), listed: Arc::default() }
+    }
+
+    /// The hash of `file`, and the stamp that goes with it. `progress` is told of each further amount
+    /// that is done, and of each further amount that there is to do. It may take its time.
+    ///
+    /// A file that is touched meanwhile, as by a `chmod` or a new hard link, is read again. One that
+    /// is being written is refused.
+    pub fn hash(
+        &self,
+        file: &File,
+        path: &Path,
+        progress: &dyn Fn(HashProgress),
+    ) -> Result<(Stamp, ContentHash)> {
+        self.hash_while(&|| true, file, path, progress)
+    }
+
+    /// The same, but it fails as soon as it is no longer wanted. The next call goes on from there.
+    pub fn hash_while(
+        &self,
+        is_wanted: &dyn Fn() -> bool,
+        file: &File,
+        path: &Path,
+        progress: &dyn Fn(HashProgress),
+    ) -> Result<(Stamp, ContentHash)> {
+        let first = Stamp::of_open(file, path)?;
+        let (mut stamp, mut buffer) = (first, vec![0; READ_BYTES]);
+        for pass in 0..MAX_PASSES {
+            let total_bytes = if pass > 0 { stamp.bytes } else { 0 };
+            progress(HashProgress { bytes: 0, total_bytes });
+            let (tree, mut told) = (self.tree(stamp), 0);
+            let hash = loop {
+                let mut tree = lock(&tree);
+                let gap = tree.first_gap();
+                let bytes = &mut buffer[..(gap.end - gap.start) as usize];
+                file.read_exact_at(bytes, gap.start).map_err(|error| unreadable(path, error))?;
+                let offsets = gap.step_by(HASH_CHUNK_BYTES);
+                for (offset, chunk) in offsets.zip(bytes.chunks(HASH_CHUNK_BYTES)) {
+                    tree.add(offset, ContentHash::of_chunk(chunk));
+                }
+                let (done, hash) = (tree.first_gap().start, tree.hash);
+                drop(tree);
+                let bytes = done.saturating_sub(replace(&mut told, done));
+                progress(HashProgress { bytes, total_bytes: 0 });
+                if let Some(hash) = hash {
+                    break hash;
+                } else if !is_wanted() {
+                    return Err(Failure::Retryable("the hashing was stopped".into()));
+                }
+            };
+            let before = replace(&mut stamp, Stamp::of_open(file, path)?);
+            if stamp == before {
+                return Ok((stamp, hash));
+            } else if (stamp.bytes, stamp.modified_ns) != (first.bytes, first.modified_ns) {
+                break;
+            }
+        }
+        Err(Failure::Input(format!("{} has changed while it was being hashed", path.display())))
+    }
+
+    /// Finds it in the cache. This returns only once a write would change the stamp.
+    fn tree(&self, stamp: Stamp) -> Arc<Mutex<Tree>> {
+        if let Some(tree) = lock(&self.trees).get(&stamp) {
+            return tree.clone();
+        }
+        let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(stamp.changed_ns.max(0) as u64);
+        std::thread::sleep(STAMP_RESOLUTION.saturating_sub(changed.elapsed().unwrap_or_default()));
+        let mut trees = lock(&self.trees);
+        if trees.len() >= MAX_CACHED {
+            trees.pop_first();
+        }
+        let new = || Arc::new(Mutex::new(Tree::new(stamp.bytes, &self.folder)));
+        trees.entry(stamp).or_insert_with(new).clone()
+    }
+
+    /// Has the file read anew, although nothing has touched it, unless that has begun.
+    pub fn doubt(&self, stamp: Stamp) {
+        let tree = self.tree(stamp);
+        let mut tree = lock(&tree);
+        if tree.hash.is_some() || !tree.is_doubted {
+            *tree = Tree { is_doubted: true, ..Tree::new(stamp.bytes, &self.folder) };
+        }
+    }
+
+    /// Whether the file was doubted, and has not since been found to have this hash.
+    pub fn is_doubted(&self, stamp: Stamp, hash: ContentHash) -> bool {
+        let tree = lock(&self.trees).get(&stamp).cloned();
+        tree.is_some_and(|tree| {
+            let tree = lock(&tree);
+            tree.is_doubted && tree.hash != Some(hash)
+        })
+    }
+
+    /// For an unproved copy that has this stamp, before any of it is read.
+    pub fn read_hasher(&self, listed: &PlainFile, stamp: Stamp) -> ReadHasher {
+        let mut all = lock(&self.listed);
+        if all.len() >= MAX_CACHED {
+            all.pop_first();
+        }
+        all.insert(listed.clone(), stamp);
+        drop(all);
+        ReadHasher(self.tree(stamp), self.folder.read_log(listed))
+    }
+
+    /// Whether tasks have read a chunk of a copy that the content with this hash does not have.
+    /// They may have done so before the worker last started.
+    pub fn has_read_other_bytes(&self, listed: &PlainFile, hash: ContentHash) -> bool {
+        if self.folder.has_logged_other_bytes(listed, hash) {
+            return true;
+        }
+        let stamp = lock(&self.listed).get(listed).copied();
+        let Some(tree) = stamp.and_then(|it| lock(&self.trees).get(&it).cloned()) else {
+            return false;
+        };
+        let (tree, now) = (lock(&tree), self.folder.get(hash));
+        let differs = |offset| tree.get(offset) != now.as_ref().and_then(|it| it.get(offset));
+        let prefix = (0..tree.prefix_bytes()).step_by(HASH_CHUNK_BYTES);
+        match tree.hash {
+            Some(before) => before != hash,
+            None => prefix.chain(tree.ahead.keys().copied()).any(differs),
+        }
+    }
+}
+
+/// What is known of the hash of a file with a certain stamp.
+///
+/// A chunk may have been read just after a write. But the stamp has then moved on for good, so
+/// whoever finds the file with this stamp after the last chunk was added has the right hash.
+struct Tree {
+    bytes: u64,
+    /// The chunks from the start of the file up to the first that is missing, if there are any.
+    prefix: Option<Box<(ContentHasher, Draft)>>,
+    /// The hashes of later chunks, by their offsets.
+    ahead: BTreeMap<u64, ChunkHash>,
+    hash: Option<ContentHash>,
+    folder: HashFolder,
+    /// Whether it was begun because the stamp alone could not be believed.
+    is_doubted: bool,
+}
+
+impl Tree {
+    fn new(bytes: u64, folder: &HashFolder) -> Tree {
+        let (hash, folder) = ((bytes == 0).then(|| ContentHash::of(&[])), folder.clone());
+        Tree { bytes, prefix: None, ahead: BTreeMap::new(), hash, folder, is_doubted: false }
+    }
+
+    fn prefix_bytes(&self) -> u64 {
+        if self.hash.is_some() {
+            self.bytes
+        } else {
+            self.prefix.as_ref().map_or(0, |it| it.0.bytes())
+        }
+    }
+
+    /// The hash of the chunk at this offset, if it is known.
+    fn get(&self, offset: u64) -> Option<ChunkHash> {
+        match (self.hash, &self.prefix) {
+            (Some(hash), _) => self.folder.get(hash)?.get(offset),
+            (None, Some(prefix)) if offset < prefix.0.bytes() => prefix.1.get(offset),
+            _ => self.ahead.get(&offset).copied(),
+        }
+    }
+
+    /// The first missing chunks, as many as one read takes.
+    fn first_gap(&self) -> Range<u64> {
+        let start = self.prefix_bytes();
+        let end = self.ahead.keys().next().copied().unwrap_or(self.bytes);
+        start..end.min(start + READ_BYTES as u64)
+    }
+
+    fn add(&mut self, offset: u64, chunk_hash: ChunkHash) {
+        let start = self.prefix_bytes();
+        if offset == start || (offset > start && self.ahead.len() < MAX_CHUNKS_AHEAD) {
+            self.ahead.insert(offset, chunk_hash);
+        }
+        while let Some(next) = self.ahead.remove(&self.prefix_bytes()) {
+            let begin = || Box::new((ContentHasher::default(), self.folder.draft()));
+            let (hasher, draft) = &mut **self.prefix.get_or_insert_with(begin);
+            hasher.add_chunk(&next, (self.bytes - hasher.bytes()).min(CHUNK_BYTES));
+            draft.push(&next);
+        }
+        if let Some(whole) = self.prefix.take_if(|it| it.0.bytes() == self.bytes) {
+            let (hasher, draft) = *whole;
+            draft.finish(*self.hash.insert(hasher.finish()));
+        }
+    }
+}
+
+/// Hashes whatever tasks read of a file, so that the file need not be read for its hash.
+pub struct ReadHasher(Arc<Mutex<Tree>>, ReadLog);
+
+impl ReadHasher {
+    /// Takes in a chunk that was read at this offset. Returns false if it was read otherwise before.
+    pub fn saw(&self, offset: u64, hash: ChunkHash) -> bool {
+        let mut tree = lock(&self.0);
+        let known = tree.get(offset);
+        if known.is_none() {
+            tree.add(offset, hash);
+        }
+        drop(tree);
+        let is_sound = known.is_none_or(|known| known == hash);
+        if is_sound {
+            self.1.note(offset, &hash);
+        }
+        is_sound
+    }
+
+    /// The file's hash, once all of it has been read. It holds only if the file is then found
+    /// untouched.
+    pub fn hash(&self) -> Option<ContentHash> {
+        lock(&self.0).hash
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::chunk_hashes::ChunkReader;
+    use std::cell::Cell;
+    use std::fs;
+
+    /// Hashes a file, and does something to it just after it has been read.
+    fn hash_during(disturb: impl Fn(&Path)) -> Result<ContentHash> {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("reads");
+        fs::write(&path, "ACGT").unwrap();
+        let file = File::open(&path).unwrap();
+        let sum = Cell::new(HashProgress { bytes: 0, total_bytes: 4 });
+        let hashes = FileHashes::new(HashFolder::open(folder.path().join("hashes")));
+        let (stamp, hash) = hashes.hash(&file, &path, &|more| {
+            let HashProgress { bytes, total_bytes } = sum.get();
+            (bytes == 0 && more.bytes > 0).then(|| disturb(&path));
+            let (bytes, total_bytes) = (bytes + more.bytes, total_bytes + more.total_bytes);
+            sum.set(HashProgress { bytes, total_bytes });
+        })?;
+        assert_eq!(sum.get(), HashProgress { bytes: 8, total_bytes: 8 }, "both passes are told");
+        assert!(stamp == Stamp::of(&file.metadata().unwrap()));
+        Ok(hash)
+    }
+
+    #[test]
+    fn a_file_that_is_touched_is_hashed_again_and_one_that_is_written_is_refused() {
+        let link = |path: &Path| fs::hard_link(path, path.with_extension("backup")).unwrap();
+        assert_eq!(hash_during(link), Ok(ContentHash::of(b"ACGT")));
+        assert!(hash_during(|path| fs::write(path, "TTTT").unwrap()).is_err());
+
+        let forge = |path: &Path| {
+            let modified = fs::metadata(path).unwrap().modified().unwrap();
+            fs::write(path, "TTTT").unwrap();
+            File::open(path).unwrap().set_modified(modified).unwrap();
+        };
+        assert_eq!(hash_during(forge), Ok(ContentHash::of(b"TTTT")));
+    }
+
+    #[test]
+    fn splits_hash_a_file_in_any_order_and_a_pass_reads_only_what_they_skipped() {
+        let content = Vec::from_iter((0..1_000_000u32).map(|at| (at % 251) as u8));
+        for skipped in [None, Some(300_000..700_000)] {
+            let mut file = tempfile::tempfile().unwrap();
+            std::io::Write::write_all(&mut file, &content).unwrap();
+            let stamp = Stamp::of(&file.metadata().unwrap());
+            let folder = tempfile::tempdir().unwrap();
+            let hashes = FileHashes::new(HashFolder::open(folder.path().into()));
+            let hasher = hashes.read_hasher(&PlainFile::default(), stamp);
+            for split in [700_000..1_000_000, 10..300_000, 300_000..700_000, 0..10] {
+                let (mut reader, chunks) = (ChunkReader::new(stamp.bytes), Cell::new(0));
+                let saw = |offset, hash| {
+                    chunks.set(chunks.get() + 1);
+                    hasher.saw(offset, hash)
+                };
+                let mut at = split.start;
+                while at < split.end && skipped != Some(split.clone()) {
+                    let buffer = &mut vec![0; (split.end - at).min(at / 5 + 7001) as usize];
+                    let bytes = reader.read_at(&file, at, buffer, saw).unwrap();
+                    assert_eq!(buffer[..bytes], content[at as usize..][..bytes]);
+                    at += bytes as u64;
+                }
+                let touched = split.end.div_ceil(CHUNK_BYTES) - split.start / CHUNK_BYTES;
+                assert!(chunks.get() <= touched, "a chunk was read twice");
+            }
+            assert_eq!(hasher.hash().is_some(), skipped.is_none());
+            assert!(!hasher.saw(0, ChunkHash::default()), "other bytes pass for the same");
+            let reads = Cell::new(0);
+            let count = |more: HashProgress| reads.set(reads.get() + u32::from(more.bytes > 0));
+            assert_eq!(
+                hashes.hash(&file, Path::new(""), &count).unwrap().1,
+                ContentHash::of(&content)
+            );
+            assert_eq!(reads.get(), if skipped.is_some() { 2 } else { 1 });
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! Finding the files of a folder that is to be adopted as a data set.
+//!
+//! Only hidden files and indexes are left out. Anything else that cannot be listed fails the
+//! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
+//! that fails, the worker reports itself absent, as it does when the folder is not mounted.
+
+use crate::files::file_hashes::Stamp;
+use crate::files::plain::{open_regular, unreadable};
+use crate::worker::Worker;
+use crate::{files::mounts, lock};
+use rustix::fs::{AtFlags, Dir, OFlags, StatxFlags, statx};
+use rustix::io::Errno;
+use sluice_mapreduce::{Host, Result, hidden_content};
+use sluice_protocol::{
+    AdoptOptions, ContentHash, Failure, FileId, FoundFile, HashProgress, PlainFile, ToLeader,
+};
+use sluice_wire::{PerUser, Uplink};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
+/// What is read at each end of a file if copies are trusted.
+const END_BYTES: u64 = 4096;
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// Keeps the answer within one frame, and ends a walk that links have made endless.
+const MAX_ENTRIES: usize = 100_000;
+/// How often a walk is begun again because mounts have changed under it.
+const MAX_REPEATS: usize = 3;
+
+/// A listing can take hours, so only a few of one user's run at once.
+const LISTINGS_PER_USER: usize = 4;
+
+/// The listings that were ordered in this session, by their numbers.
+pub struct Listings {
+    tasks: BTreeMap<u64, JoinHandle<()>>,
+    turns: PerUser,
+}
+
+impl Default for Listings {
+    fn default() -> Listings {
+        Listings { tasks: BTreeMap::new(), turns: PerUser::new(LISTINGS_PER_USER) }
+    }
+}
+
+impl Listings {
+    pub fn start(&mut self, listing: Listing, user: &str, uplink: Uplink) {
+        self.tasks.retain(|_, task| !task.is_finished());
+        self.stop(listing.number);
+        self.tasks.insert(listing.number, tokio::spawn(listing.run(self.turns.of(user), uplink)));
+    }
+
+    pub fn is_any_running(&self) -> bool {
+        self.tasks.values().any(|task| !task.is_finished())
+    }
+
+    pub fn stop(&mut self, number: u64) {
+        self.tasks.remove(&number).inspect(JoinHandle::abort);
+    }
+
+    pub fn stop_all(&mut self) {
+        std::mem::take(&mut self.tasks).values().for_each(JoinHandle::abort);
+    }
+}
+
+/// One order to list a folder.
+pub struct Listing {
+    pub number: u64,
+    pub folder: String,
+    pub options: AdoptOptions,
+    /// The folders in which the catalog has files of this worker's.
+    pub known: Vec<String>,
+    /// What the user may see.
+    pub host: Host,
+    pub worker: Arc<Worker>,
+}
+
+#[derive(Default)]
+struct Progress {
+    bytes: AtomicU64,
+    total_bytes: AtomicU64,
+}
+
+impl Listing {
+    /// Lists the folder, and tells the leader of the progress and the result. If this future is
+    /// dropped, hashing stops within one read. What has been hashed is kept for the next listing.
+    async fn run(self, turns: Arc<Semaphore>, uplink: Uplink) {
+        let (number, permit) = (self.number, turns.acquire_owned().await);
+        let (progress, wanted) = (Arc::new(Progress::default()), Arc::new(()));
+        let (counter, is_wanted) = (progress.clone(), Arc::downgrade(&wanted));
+        let warning = uplink.clone();
+        let list = move || {
+            let _permit = permit;
+            let Listing { folder, known, host, worker, .. } = &self;
+            let top = find(host, folder)?;
+            let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
+            let mut repeats = 0..MAX_REPEATS;
+            let (files, why) = loop {
+                // A mount may come or go during the walk.
+                let (mounts_before, before, mut linked) = (mounts::mounted(), doubt(), Vec::new());
+                let mut read = Vec::new();
+                let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked, &mut read));
+                let doubt_links = || worker.mounts.doubt_links(host, folder, &linked);
+                let why = before.or_else(doubt).or_else(doubt_links);
+                // Where links lead is known only now. The walk itself may have set off an automount.
+                let changed = mounts::changed_near(&mounts_before, &linked);
+                match changed.or_else(|| covered_since(host, read)).filter(|_| why.is_none()) {
+                    None => break (files, why),
+                    Some(point) if repeats.next().is_none() => {
+                        break (
+                            files,
+                            Some(format!("what is mounted at {} keeps changing", point.display())),
+                        );
+                    }
+                    Some(_) => {}
+                }
+            };
+            let is_doubted = why.is_some();
+            if let Some(why) = why {
+                warning.send(ToLeader::Unmounted((number, why)));
+            }
+            let files = files.transpose()?.unwrap_or_default();
+            worker.mounts.remember(
+                host,
+                top.as_deref(),
+                if is_doubted { &[] } else { &files },
+                known,
+            );
+            self.hash_all(files, &counter, &|| is_wanted.strong_count() > 0)
+        };
+        // It has a thread of its own, so that no number of listings holds up the disk's other work.
+        let (sender, mut work) = tokio::sync::oneshot::channel();
+        let unstarted = Arc::new(Mutex::new(Some(move || sender.send(list()))));
+        let mut has_thread = false;
+        let found = loop {
+            // The machine may have none to spare for a while.
+            if !has_thread {
+                let (unstarted, thread) = (unstarted.clone(), std::thread::Builder::new());
+                let run = move || lock(&unstarted).take().map(|list| list());
+                has_thread = thread.name("listing".into()).spawn(run).is_ok();
+            }
+            match tokio::time::timeout(REPORT_EVERY, &mut work).await {
+                Ok(Ok(Err(Failure::Outage(why)))) => {
+                    uplink.send(ToLeader::Unmounted((number, why)));
+                    break Ok(Vec::new());
+                }
+                Ok(Ok(found)) => break found.map_err(|failure| failure.to_string()),
+                Ok(Err(_)) => break Err("the worker could not run the listing".into()),
+                Err(_) => {
+                    let [bytes, total_bytes] =
+                        [&progress.bytes, &progress.total_bytes].map(|count| count.load(Relaxed));
+                    uplink.send(ToLeader::Hashed(number, HashProgress { bytes, total_bytes }));
+                }
+            }
+        };
+        uplink.send(ToLeader::Listed(number, found));
+    }
+
+    fn hash_all(
+        &self,
+        mut files: Vec<FoundFile>,
+        progress: &Progress,
+        is_wanted: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<FoundFile>> {
+        let only = &self.options.only;
+        files.retain(|file| only.is_empty() || only.contains(&file.name));
+        // The largest first, so that the threads end at about the same time.
+        files.sort_by_key(|file| Reverse(file.bytes));
+        progress.total_bytes.store(files.iter().map(|file| file.bytes).sum(), Relaxed);
+        let threads = self.worker.budget.threads.min(files.len());
+        let (queue, failure) = (Mutex::new(files.iter_mut()), Mutex::new(None));
+        let hash_some = || {
+            while is_wanted() && lock(&failure).is_none() {
+                let Some(file) = lock(&queue).next() else { break };
+                if let Err(failed) = self.hash(file, progress, is_wanted) {
+                    *lock(&failure) = Some(failed);
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            (1..threads)
+                .for_each(|_| _ = std::thread::Builder::new().spawn_scoped(scope, hash_some));
+            hash_some()
+        });
+        if let Some(failure) = lock(&failure).take() {
+            return Err(failure);
+        }
+        files.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(files)
+    }
+
+    /// Fills in the file's hash, unless the listing is lazy, with the length and the times that go with it.
+    fn hash(
+        &self,
+        found: &mut FoundFile,
+        progress: &Progress,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<()> {
+        let path = Path::new(&found.file.path);
+        let (file, metadata) = open_regular(&self.host, path)?;
+        if let Some(why) = hidden_content(&file) {
+            let path = path.display();
+            return Err(Failure::Fatal(format!("{path}: {why}; copy it, and adopt the copy")));
+        }
+        let hashed = if self.options.is_lazy {
+            Ok((Stamp::of(&metadata), ContentHash::default()))
+        } else if self.options.trust_copies {
+            let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error));
+            hash.map(|hash| (Stamp::of(&metadata), hash))
+        } else {
+            self.worker.hashes.hash_while(is_wanted, &file, path, &|more| {
+                progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
+                progress.bytes.fetch_add(more.bytes, Relaxed);
+            })
+        };
+        // A read that meets the end of a file which has shrunk is no fault of the storage.
+        let has_changed =
+            || file.metadata().is_ok_and(|now| Stamp::of(&now) != Stamp::of(&metadata));
+        let stamp;
+        (stamp, found.hash) = hashed.map_err(|failure| match failure {
+            Failure::Outage(_) if has_changed() => {
+                Failure::Input(format!("{} has changed while it was being hashed", path.display()))
+            }
+            failure => failure,
+        })?;
+        found.bytes = stamp.bytes;
+        found.id = Some(FileId::of(self.worker.machine, &metadata));
+        found.file = stamp.listed(found.file.path.clone());
+        Ok(())
+    }
+}
+
+fn hash_ends(file: &File, bytes: u64) -> std::io::Result<ContentHash> {
+    let end_bytes = bytes.min(END_BYTES);
+    let mut ends = vec![0; 2 * end_bytes as usize];
+    let (first, last) = ends.split_at_mut(end_bytes as usize);
+    file.read_exact_at(first, 0)?;
+    file.read_exact_at(last, bytes - end_bytes)?;
+    Ok(ContentHash::of(&ends))
+}
+
+/// A mount's device and its id, which is 0 on kernels that do not give one.
+type Mount = (u32, u32, u64);
+
+fn mount_of(folder: &OwnedFd) -> Option<Mount> {
+    let found = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
+    Some((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
+}
+
+/// A folder that was read on another mount than it is on now. The table of mounts would not show a disk
+/// that went and came back.
+fn covered_since(host: &Host, read: Vec<(PathBuf, Mount)>) -> Option<PathBuf> {
+    let now = |path| mount_of(&host.open(path, OFlags::PATH | OFlags::DIRECTORY).ok()?.1);
+    read.iter().find(|(path, then)| now(path).is_some_and(|it| it != *then)).map(|it| it.0.clone())
+}
+
+/// The files below `folder`, which is at `top`. They are not yet hashed. The places to which links
+/// have led are added to `linked`, and all folders to `read`.
+fn walk(
+    host: &Host,
+    folder: &str,
+    top: &Path,
+    linked: &mut Vec<PathBuf>,
+    read: &mut Vec<(PathBuf, Mount)>,
+) -> Result<Vec<FoundFile>> {
+    let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
+    while let Some(below) = folders.pop() {
+        let (here, opened) =
+            host.open_to_list(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
+        read.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
+        let failed = |error: Errno| unreadable(&here, error.into());
+        for entry in Dir::new(opened).map_err(failed)? {
+            let name = OsStr::from_bytes(entry.map_err(failed)?.file_name().to_bytes()).to_owned();
+            let (path, below) = (here.join(&name), below.join(&name));
+            entries += 1;
+            if entries > MAX_ENTRIES {
+                return Err(Failure::Fatal(format!(
+                    "{folder} has over {MAX_ENTRIES} files; adopt it in parts"
+                )));
+            } else if name.as_bytes().starts_with(b".") || host.is_private(&path) {
+                continue;
+            }
+            match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
+                Ok((real, _)) => {
+                    linked.extend((real != path).then_some(real));
+                    folders.push(below);
+                }
+                Err(fault @ Failure::Outage(_)) => return Err(fault),
+                Err(_) if is_index(&path) => {}
+                Err(_) => {
+                    let file = describe(host, &path, &below)?;
+                    let real = Path::new(&file.file.path);
+                    linked.extend((real != path).then(|| real.into()));
+                    found.push(file);
+                }
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Where `folder` is on this worker. It is absolute, or below the one root that has it. Roots in which
+/// it would not be shared are passed over, unless that is all of them.
+fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
+    if Path::new(folder).components().any(|step| step == Component::ParentDir) {
+        return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
+    }
+    let (mut found, mut refusal, mut is_missing) = (BTreeSet::new(), None, false);
+    // Joining an absolute path gives that path.
+    for path in host.roots.iter().map(|root| root.join(folder)) {
+        match host.open_to_list(&path, OFlags::PATH) {
+            Ok((real, _)) => _ = found.insert(real),
+            // Any other error, such as that of a stale mount, may be hiding files.
+            Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
+            Err(failure @ Failure::NotShared(_)) => refusal = refusal.or(Some(failure)),
+            Err(failure) => return Err(failure),
+        }
+    }
+    match (found.pop_first(), found.first()) {
+        (Some(one), Some(other)) => Err(Failure::Fatal(format!(
+            "{folder} could be {} or {}; adopt one by its absolute path, and add the other",
+            one.display(),
+            other.display()
+        ))),
+        (None, _) => refusal.filter(|_| !is_missing).map_or(Ok(None), Err),
+        (one, None) => Ok(one),
+    }
+}
+
+fn is_index(path: &Path) -> bool {
+    path.extension()
+        .is_some_and(|extension| INDEX_EXTENSIONS.iter().any(|index| extension == *index))
+}
+
+fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
+    // An attempt to read a socket or a loop of links would pass for a fault of the storage.
+    let (real, place) = host.open_to_list(path, OFlags::PATH)?;
+    if !File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
+        return Err(Failure::Fatal(format!("{} is not a regular file", path.display())));
+    }
+    let bytes = open_regular(host, path)?.1.len();
+    let text = |path: &Path| {
+        let text = path.to_str().map(str::to_owned);
+        text.ok_or_else(|| {
+            Failure::Fatal(format!("{}: its name is not UTF-8; rename it", path.display()))
+        })
+    };
+    let file = PlainFile { path: text(&real)?, ..PlainFile::default() };
+    Ok(FoundFile { name: text(name)?, bytes, hash: ContentHash::default(), file, id: None })
+}

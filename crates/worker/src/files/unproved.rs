@@ -1,0 +1,196 @@
+//! Hashing the copies of lazily adopted files that no job has read in full.
+//!
+//! Those that a job waits for are hashed at once. The others are hashed only while no job wants the
+//! worker, and that stops within one read when a task comes. A copy that cannot be read is tried again.
+
+use crate::worker::Worker;
+use crate::{files::plain, lock};
+use sluice_exchange::Exchange;
+use sluice_mapreduce::Result;
+use sluice_protocol::{FileId, HashProgress, HashedCopy, PlainFile, ToLeader};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+/// The worker must have been idle for so many looks, at this interval. An open job usually has more
+/// work within seconds. But one may also be stuck for long, and that must not stop the hashing.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const IDLE_LOOKS: u32 = 5;
+const IDLE_LOOKS_BESIDE_A_JOB: u32 = 100;
+/// The pause before a further try grows by so much each time. The last try comes after about a day,
+/// and the leader asks again in each session and for each job.
+const RETRY_STEP: Duration = Duration::from_millis(500);
+const MAX_TRIES: u32 = 600;
+/// Later tries do not count as progress, or a file that is always being written would hold up a job.
+const TRIES_WITH_PROGRESS: u32 = 5;
+/// A huge file is hashed for so long at a time, and then lets the others go first.
+const TURN: Duration = Duration::from_secs(10);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// The copies that the leader wants hashed. It asks again in each session for those that it has not
+/// heard of, so a report may be lost.
+#[derive(Default)]
+pub struct UnprovedCopies {
+    at_leisure: Arc<Queue>,
+    urgent: Arc<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Mutex<Waiting>,
+    added: Notify,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// How often each copy has failed.
+    failures: BTreeMap<PlainFile, u32>,
+    /// When to try each. Those that have not failed come first.
+    due: BTreeSet<(Option<Instant>, PlainFile)>,
+}
+
+impl UnprovedCopies {
+    pub fn add(&self, copies: Vec<PlainFile>) {
+        self.at_leisure.add(copies);
+    }
+
+    pub fn hurry(&self, copies: Vec<PlainFile>) {
+        self.urgent.add(copies);
+    }
+
+    pub async fn hash(self: Arc<Self>, worker: Arc<Worker>, exchange: Arc<Exchange>) -> Infallible {
+        let own = worker.clone();
+        let at_leisure = self.at_leisure.work_off(move |queue| {
+            let idle_looks = Cell::new(0);
+            queue.hash_all(&own, |_| wait_until_idle(&own, &exchange, &idle_looks))
+        });
+        let urgent = self.urgent.work_off(move |queue| {
+            let reported = Cell::new(Instant::now());
+            queue.hash_all(&worker, |is_progress| {
+                if is_progress && reported.get().elapsed() >= REPORT_EVERY {
+                    reported.set(Instant::now());
+                    worker.report(ToLeader::Hashing(()));
+                }
+            })
+        });
+        tokio::select! { never = at_leisure => never, never = urgent => never }
+    }
+}
+
+fn wait_until_idle(worker: &Arc<Worker>, exchange: &Exchange, idle_looks: &Cell<u32>) {
+    loop {
+        let is_idle = worker.pool.is_idle() && exchange.transfers() == 0;
+        let has_jobs = worker.update(|state| state.jobs().next().is_some());
+        let enough = if has_jobs { IDLE_LOOKS_BESIDE_A_JOB } else { IDLE_LOOKS };
+        if is_idle && idle_looks.get() >= enough {
+            return;
+        }
+        idle_looks.set(if is_idle { idle_looks.get() + 1 } else { 0 });
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+impl Queue {
+    fn add(&self, copies: Vec<PlainFile>) {
+        let (Waiting { failures, due }, copies) =
+            (&mut *lock(&self.waiting), BTreeSet::from_iter(copies));
+        failures.retain(|copy, _| !copies.contains(copy));
+        due.retain(|(_, copy)| !copies.contains(copy));
+        due.extend(copies.into_iter().map(|copy| (None, copy)));
+        self.added.notify_one();
+    }
+
+    /// Runs `work` on another thread whenever some copy is due.
+    async fn work_off(
+        self: &Arc<Self>,
+        work: impl Fn(&Queue) + Clone + Send + 'static,
+    ) -> Infallible {
+        loop {
+            let next =
+                lock(&self.waiting).due.first().map(|(at, _)| at.unwrap_or_else(Instant::now));
+            match next {
+                Some(at) => _ = tokio::time::timeout_at(at.into(), self.added.notified()).await,
+                None => self.added.notified().await,
+            }
+            let (queue, work) = (self.clone(), work.clone());
+            _ = spawn_blocking(move || work(&queue)).await;
+        }
+    }
+
+    /// Takes out a copy that is due, and says how often it has failed.
+    fn next(&self) -> Option<(PlainFile, u32)> {
+        let Waiting { failures, due } = &mut *lock(&self.waiting);
+        due.first().filter(|(at, _)| *at <= Some(Instant::now()))?;
+        let (_, copy) = due.pop_first()?;
+        let failed = failures.remove(&copy).unwrap_or(0);
+        Some((copy, failed))
+    }
+
+    /// Hashes those that are due, one at a time. `step` is called around each read, and is told
+    /// whether that was progress.
+    fn hash_all(&self, worker: &Arc<Worker>, step: impl Fn(bool)) {
+        while let Some((listed, failed)) = self.next() {
+            let progress =
+                |more: HashProgress| step(more.bytes > 0 && failed < TRIES_WITH_PROGRESS);
+            step(false);
+            let (began, has_yielded) = (Instant::now(), Cell::new(false));
+            let has_turn = || {
+                has_yielded.set(began.elapsed() >= TURN && !lock(&self.waiting).due.is_empty());
+                !has_yielded.get()
+            };
+            let Err(failure) = report_hash_while(&has_turn, worker, &listed, &progress) else {
+                continue;
+            };
+            if has_yielded.get() {
+                let Waiting { failures, due } = &mut *lock(&self.waiting);
+                failures.insert(listed.clone(), failed);
+                due.insert((Some(Instant::now()), listed));
+                continue;
+            }
+            if failed == 0 {
+                tracing::warn!(%failure, "a copy cannot be compared with the others yet");
+            }
+            let Waiting { failures, due } = &mut *lock(&self.waiting);
+            if failed + 1 < MAX_TRIES && !due.contains(&(None, listed.clone())) {
+                failures.insert(listed.clone(), failed + 1);
+                due.insert((Some(Instant::now() + RETRY_STEP * (failed + 1)), listed));
+            }
+        }
+    }
+}
+
+/// Hashes a copy as it is now, and tells the leader.
+pub fn report_hash(
+    worker: &Arc<Worker>,
+    listed: &PlainFile,
+    progress: &dyn Fn(HashProgress),
+) -> Result<()> {
+    report_hash_while(&|| true, worker, listed, progress)
+}
+
+fn report_hash_while(
+    is_wanted: &dyn Fn() -> bool,
+    worker: &Arc<Worker>,
+    listed: &PlainFile,
+    progress: &dyn Fn(HashProgress),
+) -> Result<()> {
+    // The listing was allowed to see this file, but not one that a link has since put in its place.
+    let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
+    let path = Path::new(&listed.path);
+    let (file, metadata) = plain::open_regular(&host, path)?;
+    let (stamp, hash) = worker.hashes.hash_while(is_wanted, &file, path, progress)?;
+    worker.report(ToLeader::HashedCopy(HashedCopy {
+        listed: listed.clone(),
+        found: stamp.listed(listed.path.clone()),
+        bytes: stamp.bytes,
+        hash,
+        id: Some(FileId::of(worker.machine, &metadata)),
+        has_other_bytes: worker.hashes.has_read_other_bytes(listed, hash),
+    }));
+    Ok(())
+}

@@ -1,0 +1,349 @@
+//! One input file, pieced together from whatever this worker has of it: the file itself, blobs, or
+//! remote ranges.
+
+pub(crate) mod attachments;
+pub(crate) mod remote_ranges;
+pub(crate) mod shared_input;
+pub(crate) mod storage_slots;
+
+use crate::files::plain::{FileIdentity, Plain, Reopened, Seen};
+use crate::files::sightings::Sightings;
+use crate::files::unproved;
+use crate::input::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
+use crate::input::shared_input::SharedInput;
+use crate::lock;
+use crate::worker::Worker;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Host, Result, disk};
+use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
+use sluice_store::{Blob, Store, checked};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+pub struct Input {
+    bytes: u64,
+    backing: Backing,
+}
+
+enum Backing {
+    Plain(Plain),
+    Shared(SharedInput),
+    Blobs { store: Store, extents: Vec<Extent>, open: Mutex<Open> },
+}
+
+/// A range of the file that a blob holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Extent {
+    range: Range<u64>,
+    blob: BlobId,
+    hash: ContentHash,
+    offset_in_blob: u64,
+}
+
+/// Reads are mostly in order, so it is enough to keep open what was read last.
+#[derive(Default)]
+struct Open {
+    blob: Option<Blob>,
+    remote_range: Option<(Arc<RemoteRange>, checked::Reader)>,
+}
+
+impl Input {
+    pub fn open(worker: &Arc<Worker>, job: JobId, source: &Source, bytes: u64) -> Result<Input> {
+        let host = || -> Result<Host> { Ok(worker.context(job)?.host(&worker.host)) };
+        // Whoever may read a data set may read its adopted file, but not one that a link has since put
+        // in its place.
+        let host_with = |listed: &PlainFile| {
+            let mut host = host()?;
+            host.shared.iter_mut().for_each(|shared| shared.push(listed.path.clone().into()));
+            Ok(host)
+        };
+        let excuse = |listed: &PlainFile, failure| match (host(), failure) {
+            (Ok(host), Failure::Fatal(why)) if host.is_outside_roots(listed.path.as_ref()) => {
+                Failure::OutsideRoots(why)
+            }
+            (Ok(host), failure) => worker.mounts.excuse(&host, &listed.path, failure),
+            (Err(_), failure) => failure,
+        };
+        let backing = match source {
+            Source::Plain(listed)
+                if sluice_storage::is_s3(&listed.path)
+                    || worker.storage_slots.is_behind_switch() =>
+            {
+                let slots = worker.storage_slots.clone();
+                Backing::Shared(
+                    SharedInput::open(
+                        &host()?,
+                        &worker.context(job)?.sightings,
+                        slots,
+                        listed,
+                        bytes,
+                    )
+                    .map_err(|failure| excuse(listed, failure))?,
+                )
+            }
+            Source::Plain(listed) => Backing::Plain(
+                Plain::open(&host()?, &worker.context(job)?.sightings, listed, bytes)
+                    .map_err(|failure| excuse(listed, failure))?,
+            ),
+            Source::Adopted(listed, hash) => Backing::Plain(match hash {
+                Some(hash) => {
+                    Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
+                        .inspect_err(|_| crate::files::look::suspect(&listed.path))?
+                }
+                None => Plain::open(
+                    &host_with(listed)?,
+                    &worker.context(job)?.sightings,
+                    listed,
+                    bytes,
+                )?,
+            }),
+            Source::Unproved(listed) => {
+                let opened =
+                    Plain::open_unproved(&host_with(listed)?, &worker.hashes, listed, bytes);
+                if let Err(Failure::Touched(_)) = opened {
+                    unproved::report_hash(worker, listed, &drop)?;
+                }
+                Backing::Plain(opened?)
+            }
+            Source::Blobs(blobs) => {
+                let mut extents = Vec::new();
+                for &(blob, hash, ref ranges) in blobs {
+                    let mut offset_in_blob = 0u64;
+                    for range in ranges {
+                        extents.push(Extent { range: range.clone(), blob, hash, offset_in_blob });
+                        offset_in_blob =
+                            offset_in_blob.saturating_add(range.end.saturating_sub(range.start));
+                    }
+                }
+                Backing::Blobs { store: worker.store.clone(), extents, open: Mutex::default() }
+            }
+        };
+        Ok(Input { bytes, backing })
+    }
+
+    /// Reads up to the end of one piece, which may be among the `remote_ranges` of the file with
+    /// that key.
+    pub fn read_at(
+        &self,
+        offset: u64,
+        buffer: &mut [u8],
+        remote_ranges: Option<(&RemoteRanges, FileContent)>,
+    ) -> Result<usize> {
+        let buffer = clip(buffer, offset, self.bytes);
+        match &self.backing {
+            _ if buffer.is_empty() => Ok(0),
+            Backing::Plain(plain) => {
+                let read = plain.read_exact_at(offset, buffer).map(|()| buffer.len());
+                read.inspect_err(|_| crate::files::look::suspect(&plain.stamp().file.path))
+            }
+            Backing::Shared(shared) => shared.read_at(offset, buffer),
+            Backing::Blobs { store, extents, open } => {
+                let mut open = lock(open);
+                let extent = find(extents, offset, open.blob.as_ref().map(Blob::id));
+                match (extent, remote_ranges) {
+                    (Some(extent), _) => open.read_blob(store, extent, offset, buffer),
+                    (None, Some((remote_ranges, file))) => {
+                        open.read_remote_range(remote_ranges, file, offset, buffer)
+                    }
+                    (None, None) => Err(Failure::NotLocal(offset)),
+                }
+            }
+        }
+    }
+
+    pub fn blobs(&self) -> Vec<BlobId> {
+        let Backing::Blobs { extents, .. } = &self.backing else { return Vec::new() };
+        extents.iter().map(|extent| extent.blob).collect()
+    }
+
+    pub fn shortcut(&self) -> Option<Shortcut> {
+        match &self.backing {
+            Backing::Plain(plain) => plain.identity().map(Shortcut::File),
+            Backing::Shared(_) => None,
+            Backing::Blobs { store, extents, .. } => {
+                let locate = |extent: &Extent| (extent.blob, store.path(extent.blob));
+                let paths = extents.iter().map(locate).collect();
+                Some(Shortcut::Blobs { paths, extents: extents.clone() })
+            }
+        }
+    }
+
+    /// See [`Plain::finish_hashing`].
+    pub fn finish_hashing(&self) -> Option<ContentHash> {
+        if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
+    }
+
+    /// See [`Sightings::view`]. An object on S3 needs none, since every read names its ETag.
+    pub fn view(&self, seen: &Sightings) -> Option<u64> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain.view(seen)),
+            Backing::Shared(shared) => shared.plain().map(|plain| plain.view(seen)),
+            Backing::Blobs { .. } => None,
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn seen(&self) -> Option<Seen> {
+        match &self.backing {
+            Backing::Plain(plain) => Some(plain.stamp()),
+            Backing::Shared(shared) => Some(shared.stamp()),
+            Backing::Blobs { .. } => None,
+        }
+    }
+
+    /// The file as it was when it was opened, unless every read of it is checked against a hash.
+    pub fn stamp(&self) -> Option<Seen> {
+        self.seen().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
+    }
+
+    /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
+    pub fn is_as_stamped(&self, stamp: Option<&Seen>) -> bool {
+        stamp.cloned() == if stamp.is_some() { self.seen() } else { self.stamp() }
+    }
+
+    /// Whether any write from now on is sure to change the [`Input::stamp`], or to fail a check.
+    pub fn would_show_changes(&self) -> bool {
+        match &self.backing {
+            Backing::Plain(plain) => plain.is_hashed() || plain.would_show_changes(),
+            Backing::Shared(shared) => shared.plain().is_none_or(Plain::would_show_changes),
+            Backing::Blobs { .. } => true,
+        }
+    }
+
+    /// Nothing that was read counts until this has passed.
+    pub fn check_unchanged(&self) -> Result<()> {
+        match &self.backing {
+            Backing::Plain(plain) => plain.check_unchanged(),
+            Backing::Shared(shared) => shared.check_unchanged(),
+            Backing::Blobs { .. } => Ok(()),
+        }
+    }
+}
+
+impl Open {
+    fn read_blob(
+        &mut self,
+        store: &Store,
+        extent: &Extent,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<usize> {
+        let blob = match &mut self.blob {
+            Some(blob) if blob.id() == extent.blob => blob,
+            other => other.insert(Blob::open(store, extent.blob, extent.hash)?),
+        };
+        let buffer = clip(buffer, offset, extent.range.end);
+        blob.read_exact_at(extent.in_blob(offset), buffer)?;
+        Ok(buffer.len())
+    }
+
+    fn read_remote_range(
+        &mut self,
+        remote_ranges: &RemoteRanges,
+        file: FileContent,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<usize> {
+        let (remote_range, reader) =
+            match self.remote_range.take().filter(|(open, _)| open.range.contains(&offset)) {
+                Some((remote_range, reader)) => (remote_range, Ok(reader)),
+                None => {
+                    let remote_range =
+                        remote_ranges.find(file, offset).ok_or(Failure::NotLocal(offset))?;
+                    (remote_range.clone(), remote_range.open())
+                }
+            };
+        let buffer = clip(buffer, offset, remote_range.range.end);
+        let read = |mut reader: checked::Reader| {
+            reader.read_exact_at(offset - remote_range.range.start, buffer).map(|()| reader)
+        };
+        match reader.and_then(read) {
+            Ok(reader) => {
+                self.remote_range = Some((remote_range, reader));
+                Ok(buffer.len())
+            }
+            Err(error) if checked::is_loss(&error) => {
+                let path = remote_range.path();
+                tracing::warn!(path = %path.display(), %error, "dropped a damaged remote range");
+                remote_ranges.discard(&remote_range);
+                self.read_remote_range(remote_ranges, file, offset, buffer)
+            }
+            Err(error) => Err(disk(remote_range.path())(error)),
+        }
+    }
+}
+
+impl Extent {
+    fn in_blob(&self, offset: u64) -> u64 {
+        self.offset_in_blob.saturating_add(offset - self.range.start)
+    }
+}
+
+/// The extent from which to read at `offset`. Every blob has the file's header, so this prefers the
+/// one that is `open`, which is known to be here.
+fn find(extents: &[Extent], offset: u64, open: Option<BlobId>) -> Option<&Extent> {
+    let holders = extents.iter().filter(|extent| extent.range.contains(&offset));
+    holders.max_by_key(|extent| (open == Some(extent.blob), extent.range.end))
+}
+
+/// How an executor can read an [`Input`] by itself, which saves copying it through a socket.
+///
+/// It has no failures of its own. Whatever it cannot read is asked of the worker, which then meets
+/// the same fault and knows what to do about it.
+#[derive(Serialize, Deserialize)]
+pub enum Shortcut {
+    File(FileIdentity),
+    Blobs { paths: BTreeMap<BlobId, PathBuf>, extents: Vec<Extent> },
+}
+
+pub enum ShortcutReader {
+    File(Reopened),
+    Blobs {
+        paths: BTreeMap<BlobId, PathBuf>,
+        extents: Vec<Extent>,
+        open: Option<(BlobId, checked::Reader)>,
+    },
+}
+
+impl ShortcutReader {
+    pub fn open(shortcut: Shortcut) -> Option<ShortcutReader> {
+        match shortcut {
+            Shortcut::File(identity) => identity.reopen().map(ShortcutReader::File),
+            Shortcut::Blobs { paths, extents } => {
+                Some(ShortcutReader::Blobs { paths, extents, open: None })
+            }
+        }
+    }
+
+    /// Reads up to the end of one piece. The buffer must not reach past the end of the file.
+    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
+        match self {
+            ShortcutReader::File(file) => file.read_at(offset, buffer).ok(),
+            ShortcutReader::Blobs { paths, extents, open } => {
+                let extent = find(extents, offset, open.as_ref().map(|(id, _)| *id))?;
+                let (_, reader) = match open {
+                    Some(open) if open.0 == extent.blob => open,
+                    other => {
+                        let file = File::open(paths.get(&extent.blob)?).ok()?;
+                        let reader = checked::Reader::open(file, extent.blob.0).ok();
+                        other.insert((extent.blob, reader.filter(|it| it.hash() == extent.hash)?))
+                    }
+                };
+                let buffer = clip(buffer, offset, extent.range.end);
+                reader.read_exact_at(extent.in_blob(offset), buffer).ok().map(|()| buffer.len())
+            }
+        }
+    }
+}
+
+/// As much of `buffer` as lies before `end`, if it begins at `offset`.
+pub fn clip(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
+    let bytes = end.saturating_sub(offset).min(buffer.len() as u64);
+    &mut buffer[..bytes as usize]
+}

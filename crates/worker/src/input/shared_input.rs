@@ -1,0 +1,112 @@
+//! An input file for which every read is costly: an object on S3, or a file on storage that lies
+//! behind the switch. It is read ahead, in steps that grow while the reads are in order.
+
+use crate::files::plain::{Plain, Seen};
+use crate::files::sightings::Sightings;
+use crate::input::storage_slots::StorageSlots;
+use crate::lock;
+use sluice_mapreduce::{Host, Result};
+use sluice_protocol::{Failure, PlainFile, StorageAccess};
+use sluice_storage::{Gate, Lease, Object, is_s3};
+use std::sync::{Arc, Mutex};
+
+const FIRST_STEP_BYTES: u64 = 256 << 10;
+const MAX_STEP_BYTES: u64 = 8 << 20;
+
+pub struct SharedInput {
+    origin: Origin,
+    listed: PlainFile,
+    bytes: u64,
+    slots: Arc<StorageSlots>,
+    /// What was read last, and where it begins.
+    window: Mutex<(u64, Vec<u8>)>,
+}
+
+enum Origin {
+    File(Box<Plain>),
+    /// Every read names the ETag, and so fails if the object has been replaced.
+    Object(Object, Option<String>),
+}
+
+impl SharedInput {
+    pub fn open(
+        host: &Host,
+        seen: &Sightings,
+        slots: Arc<StorageSlots>,
+        listed: &PlainFile,
+        bytes: u64,
+    ) -> Result<SharedInput> {
+        let origin = if is_s3(&listed.path) {
+            let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?.for_input();
+            let found = object.info()?;
+            if (found.bytes, found.version()) != (bytes, listed.changed_ns) {
+                return Err(changed(&object));
+            }
+            Origin::Object(object, found.etag)
+        } else {
+            Origin::File(Plain::open(host, seen, listed, bytes)?.into())
+        };
+        Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
+    }
+
+    /// Reads at an offset that lies before the file's end.
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let (start, window) = &mut *lock(&self.window);
+        let end = *start + window.len() as u64;
+        if !(*start..end).contains(&offset) {
+            let step = if offset == end { 2 * window.len() as u64 } else { 0 };
+            let step = step.clamp(FIRST_STEP_BYTES, MAX_STEP_BYTES).min(self.bytes - offset);
+            (*start, *window) = (offset, Vec::new());
+            let mut content = Vec::with_capacity(step as usize);
+            let read = self.slots.pass(StorageAccess::Read, step, &mut |lease| {
+                self.origin.read_on(lease, offset, step, &mut content)
+            });
+            // No code of the job's has run, so a slot that did not come is not its fault either.
+            read.map_err(
+                |it| if let Failure::Retryable(why) = it { Failure::Outage(why) } else { it },
+            )?;
+            *window = content;
+        }
+        let ahead = &window[(offset - *start) as usize..];
+        let bytes = ahead.len().min(buffer.len());
+        buffer[..bytes].copy_from_slice(&ahead[..bytes]);
+        Ok(bytes)
+    }
+
+    /// Its times when it was opened. An object's were found to be as they were listed.
+    pub fn stamp(&self) -> Seen {
+        self.plain().map_or_else(|| Seen { file: self.listed.clone(), inode: 0 }, Plain::stamp)
+    }
+
+    pub fn plain(&self) -> Option<&Plain> {
+        if let Origin::File(plain) = &self.origin { Some(plain) } else { None }
+    }
+
+    pub fn check_unchanged(&self) -> Result<()> {
+        self.plain().map_or(Ok(()), Plain::check_unchanged)
+    }
+}
+
+impl Origin {
+    /// Reads what `content` still lacks of these bytes, for as long as the lease lasts.
+    fn read_on(&self, lease: &Lease, offset: u64, bytes: u64, content: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Origin::File(plain) => {
+                while let (done, left @ 1..) = (content.len(), bytes as usize - content.len()) {
+                    content.resize(done + left.min(lease.next_piece_bytes()?), 0);
+                    let read = plain.read_exact_at(offset + done as u64, &mut content[done..]);
+                    read.inspect_err(|_| content.truncate(done))?;
+                }
+                Ok(())
+            }
+            Origin::Object(object, etag) => {
+                object.under(lease).read_on(offset..offset + bytes, etag.clone(), content)?;
+                if content.len() as u64 == bytes { Ok(()) } else { Err(changed(object)) }
+            }
+        }
+    }
+}
+
+fn changed(object: &Object) -> Failure {
+    Failure::Fatal(format!("{} has changed since it was listed; submit it again", object.url()))
+}

@@ -1,0 +1,381 @@
+//! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for
+//! ever.
+
+use crate::disk::context::remove_leftovers;
+use crate::disk::kept::{self, KeptFolder};
+use crate::disk::remembered::Remembered;
+use crate::disk::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
+use crate::export::Exports;
+use crate::files::list::{Listing, Listings};
+use crate::files::unproved::UnprovedCopies;
+use crate::session::sync_timer::{self, SyncTimer};
+use crate::tasks::budget::{Budget, tune_allocator};
+use crate::tasks::pool::Pool;
+use crate::transfer::item_store::WorkerItemStore;
+use crate::worker::Worker;
+use crate::{Config, files::look, files::witness, session::speed};
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sluice_exchange::Exchange;
+use sluice_mapreduce::{Cache, Host, Registry};
+use sluice_protocol::{
+    FromLeader, Hello, Inventory, Landmark, PROGRESS_INTERVAL, ToLeader, Withdrawal,
+};
+use sluice_store::Store;
+use sluice_wire::{Dialer, Security, Session};
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior, interval, interval_at, sleep};
+
+/// The delay between tries to connect grows with the outage. Workers are thus back soon after an
+/// election, and cost little during a long outage.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Each thread keeps some memory of its own, and a disk gains nothing from more.
+const MAX_DISK_THREADS: usize = 32;
+const MIN_DISK_THREADS: usize = 4;
+const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
+/// A mount may come up a little after the worker.
+const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(10);
+/// How long a worker that is told to end waits for its tasks to stop.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs a worker until SIGTERM or SIGINT. It fails only at the start.
+pub fn serve(config: Config, registry: Registry) -> anyhow::Result<()> {
+    tune_allocator(config.memory);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_DISK_THREADS)
+        .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
+        .enable_all()
+        .build()?;
+    // With these in hand, work waits for a thread if the machine can start no more. Tokio would panic.
+    let started = Arc::new(Barrier::new(MIN_DISK_THREADS));
+    for started in vec![started; MIN_DISK_THREADS] {
+        runtime.spawn_blocking(move || started.wait());
+    }
+    let served = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let signalled = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        serve_until(config, registry, signalled).await
+    });
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    served
+}
+
+/// Runs a worker on the caller's runtime until `end`.
+pub async fn serve_until(
+    config: Config,
+    registry: Registry,
+    end: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut node = Node::start(config, registry)?;
+    let (worker, exchange, exports) =
+        (node.worker.clone(), node.exchange.clone(), node.exports.clone());
+    let hashing = node.unproved.clone().hash(worker.clone(), exchange.clone());
+    tokio::select! {
+        never = hashing => match never {},
+        never = node.keep_in_session() => match never {},
+        never = scrub::scrub(&worker, &exchange, &exports) => match never {},
+        never = scrub::time_reads(&worker.store) => match never {},
+        never = scrub::read_interrupted(&worker, &exchange, &exports) => match never {},
+        never = scrub::read_damaged_again(&worker.store) => match never {},
+        never = sweep_kept(&worker) => match never {},
+        never = watch_mounts(&worker) => match never {},
+        () = end => {}
+    }
+    node.exchange.detach();
+    worker.close_all_jobs();
+    let began = Instant::now();
+    while !worker.pool.is_idle() && began.elapsed() < SHUTDOWN_TIMEOUT {
+        sleep(SHUTDOWN_TIMEOUT / 100).await;
+    }
+    Ok(())
+}
+
+struct Node {
+    config: Config,
+    name: String,
+    machine: String,
+    listening: SocketAddr,
+    speed: f64,
+    worker: Arc<Worker>,
+    dialer: Dialer,
+    security: Security,
+    withdrawals: Remembered<Withdrawal>,
+    landmarks: Remembered<Landmark>,
+    exchange: Arc<Exchange>,
+    /// The listings that were ordered in this session.
+    listings: Listings,
+    unproved: Arc<UnprovedCopies>,
+    exports: Exports,
+    sync_timer: SyncTimer,
+}
+
+impl Node {
+    fn start(config: Config, registry: Registry) -> anyhow::Result<Node> {
+        // Merges open many files. Where the limit cannot be raised, a task that meets it says so.
+        let files = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
+
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let budget = Budget::new(config.memory, config.threads.map_or(cores, usize::from))?;
+        let security = config.security.load()?;
+        let store = Store::open(&config.dir)
+            .and_then(|store| remove_leftovers(&store).map(|()| store))
+            .with_context(|| format!("cannot use {}", config.dir.display()))?;
+        security.keep_revocations_in(&config.dir)?;
+        let listener = security.listen(config.listen(&security))?;
+        let listening = listener.local_addr()?;
+        let cache = Cache::open(&config.dir.join("cache"))
+            .with_context(|| format!("cannot use {}/cache", config.dir.display()))?;
+        let host = Host {
+            roots: config.roots.clone(),
+            shared: None,
+            common_folder: None,
+            private: config
+                .security
+                .credential
+                .iter()
+                .chain([&config.dir])
+                .chain(&config.private)
+                .cloned()
+                .collect(),
+            allow_programs: config.allow_stream,
+            budget: Some(budget.for_host()),
+            folder: store.scratch().to_owned(),
+            cache: Some(cache),
+            small_cache: Cache::open(&config.dir.join("small-cache")).ok(),
+            on_demand: Vec::new(),
+        };
+        let pool = Pool::new(budget, config.executor_arguments.clone());
+        let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
+            .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
+        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, &config));
+        kept::adopt(&worker, runs);
+        scrub::report_changes(&worker);
+        let machine = config.machine();
+        let name =
+            config.name(&security)?.unwrap_or_else(|| format!("{machine}:{}", listening.port()));
+        tracing::info!(name, %listening, threads = budget.threads, "the worker has started");
+        Ok(Node {
+            speed: speed::calibrate(budget.threads.min(cores)),
+            dialer: Dialer::new(config.cluster.clone(), security.clone()),
+            security: security.clone(),
+            withdrawals: Remembered::open(config.dir.join("withdrawals")),
+            landmarks: Remembered::open(config.dir.join("sluice-landmarks")),
+            exchange: Arc::new(Exchange::new(
+                security,
+                Arc::new(WorkerItemStore(worker.clone())),
+                Some(listener),
+            )),
+            exports: Exports::new(&worker.store, budget.threads, config.memory),
+            config,
+            name,
+            machine,
+            listening,
+            sync_timer: SyncTimer::new(worker.store.scratch()),
+            worker,
+            listings: Listings::default(),
+            unproved: Arc::default(),
+        })
+    }
+
+    async fn keep_in_session(&mut self) -> Infallible {
+        let (mut outage_began, mut last_error) = (Instant::now(), String::new());
+        loop {
+            let error = match self.connect().await {
+                Ok(session) => {
+                    let Err(error) = self.follow(session).await;
+                    outage_began = Instant::now();
+                    last_error.clear();
+                    error
+                }
+                Err(error) => error,
+            };
+            self.exchange.detach();
+            self.listings.stop_all();
+            self.exports.stop_all();
+            self.worker.detach();
+            if error.to_string() != last_error {
+                last_error = error.to_string();
+                tracing::warn!(%error, "no session with a leader; trying again");
+            }
+            // Try again even after a refusal. Its cause may be fixed at the scheduler, and then
+            // nobody has to restart a thousand workers.
+            let pause = match error.kind() {
+                ErrorKind::PermissionDenied => MAX_RETRY_DELAY,
+                _ => (outage_began.elapsed() / 20).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+            };
+            sleep(pause.mul_f64(rand::random_range(0.75..1.5))).await;
+        }
+    }
+
+    async fn connect(&mut self) -> io::Result<Session> {
+        self.worker.scrub_watch.check()?;
+        let address = self.config.advertise(self.listening).await?;
+        let store = self.worker.store.clone();
+        let free_bytes = kept::measure_room(&self.worker, self.config.keep_limit);
+        let hello = || {
+            let held = self.worker.update(|state| state.take_inventory(&store));
+            let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
+            Hello {
+                name: self.name.clone(),
+                machine: self.machine.clone(),
+                cluster: store.cluster(),
+                clock: sluice_wire::now(),
+                resumes: true,
+                worker: Some(Inventory {
+                    address,
+                    threads,
+                    speed,
+                    free_bytes,
+                    damaged: store.damaged(),
+                    revisions: self.worker.registry.revisions_on(&self.worker.host),
+                    withdrawals: self.withdrawals.held(),
+                    landmarks: self.landmarks.held(),
+                    ..held
+                }),
+            }
+        };
+        let session = self.dialer.open(hello).await?;
+        let cluster = session.cluster;
+        if store.cluster() != Some(cluster) {
+            let joined = spawn_blocking(move || store.join(cluster)).await?;
+            joined.map_err(|error| io::Error::new(ErrorKind::PermissionDenied, error))?;
+        }
+        // If this fails or is slow, the first blob does it again.
+        let store = self.worker.store.clone();
+        spawn_blocking(move || store.sync_membership());
+        Ok(session)
+    }
+
+    async fn follow(&mut self, mut session: Session) -> io::Result<Infallible> {
+        tracing::info!(leader = session.leader, term = session.term, "in session");
+        self.worker.attach(session.uplink());
+        self.exchange.attach(session.uplink(), session.socket_limits);
+        let mut measure = interval(MEASURE_ROOM_EVERY);
+        measure.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut renew = interval(session.socket_limits.progress_every);
+        renew.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sync_tick = interval(sync_timer::TICK);
+        sync_tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut watch = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+        watch.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let storage_slots = self.worker.storage_slots.clone();
+        loop {
+            tokio::select! {
+                _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
+                order = session.recv() => self.obey(order?, &session)?,
+                _ = measure.tick() => {
+                    self.worker.scrub_watch.check()?;
+                    session.set_free_bytes(kept::measure_room(&self.worker, self.config.keep_limit));
+                    self.exports.trim_renderings(&self.worker.store);
+                }
+                _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
+                    self.worker.report(ToLeader::Progress(job));
+                },
+                _ = sync_tick.tick() => {
+                    self.time_syncs(&session);
+                    self.worker.pool.tick();
+                }
+            }
+        }
+    }
+
+    fn time_syncs(&mut self, session: &Session) {
+        let has_jobs = self.worker.update(|state| state.jobs().next().is_some());
+        if let Some(took) = self.sync_timer.tick(has_jobs || self.listings.is_any_running()) {
+            session.uplink().send(ToLeader::SlowSync(took));
+        }
+    }
+
+    fn obey(&mut self, order: FromLeader, session: &Session) -> io::Result<()> {
+        let worker = &self.worker;
+        match order {
+            FromLeader::Loan(number, answer) => worker.storage_slots.answered(number, answer),
+            FromLeader::Export(order) => {
+                self.exports.start(worker.clone(), *order, session.uplink())
+            }
+            FromLeader::Delivered(part) => self.exports.drop_renderings_of(part),
+            FromLeader::StopExport(number) => self.exports.stop(number),
+            FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
+            FromLeader::Transfer(order) => self.exchange.order(order),
+            FromLeader::List(number, folder, options, folders, known, user) => {
+                let (host, worker) = (worker.host.confined_to(&folders), worker.clone());
+                let listing = Listing { number, folder, options, known, host, worker };
+                // The number means nothing outside this session, so the answer bypasses the outbox.
+                self.listings.start(listing, &user, session.uplink());
+            }
+            FromLeader::StopList(number) => self.listings.stop(number),
+            FromLeader::Hash(copies) => self.unproved.add(copies),
+            FromLeader::HashNow(copies) => self.unproved.hurry(copies),
+            FromLeader::Identify((job, paths)) => {
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || look::identify(&worker, job, paths, &uplink));
+            }
+            FromLeader::Witness((job, queries)) => {
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || witness::answer(&worker, job, queries, &uplink));
+            }
+            FromLeader::LookAt((number, copies)) => {
+                let (worker, uplink) = (worker.clone(), session.uplink());
+                spawn_blocking(move || look::answer(&worker, number, copies, &uplink));
+            }
+            FromLeader::ReadBlobs((number, blobs)) => {
+                let (store, uplink) = (worker.store.clone(), session.uplink());
+                spawn_blocking(move || {
+                    uplink.send(ToLeader::BlobsRead((number, scrub::sound_among(&store, blobs))))
+                });
+            }
+            FromLeader::DropDamaged(blobs) => {
+                let store = worker.store.clone();
+                spawn_blocking(move || store.drop_damaged(&blobs));
+            }
+            FromLeader::Withdrawn(more) => self.withdrawals.add(more),
+            FromLeader::Landmark(new) => self.landmarks.change(|held| new.enter(held)),
+            FromLeader::Revoked(serials) => self.security.revoke(serials),
+            FromLeader::Attach(file) => worker.arrivals.add(file),
+            FromLeader::Goodbye(why) => {
+                return Err(io::Error::other(format!("the leader ended the session: {why}")));
+            }
+            order => {
+                worker.update(|state| state.obey(order, &worker.store)).map_err(io::Error::other)?
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A mount may come after the worker has started, and be gone again before anything is adopted from it.
+async fn watch_mounts(worker: &Arc<Worker>) -> Infallible {
+    loop {
+        sleep(Duration::from_secs(5)).await;
+        let worker = worker.clone();
+        _ = spawn_blocking(move || worker.mounts.look(&worker.host)).await;
+    }
+}
+
+/// Looks now and then for kept runs whose files are gone.
+async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
+    sleep(FIRST_SWEEP_AFTER).await;
+    loop {
+        while !worker.pool.is_idle() {
+            sleep(SCRUB_EVERY).await;
+        }
+        let worker = worker.clone();
+        _ = spawn_blocking(move || {
+            kept::drop_orphans(&worker);
+            worker.hashes.folder.remove_unused();
+        })
+        .await;
+        sleep(SCRUB_PAUSE.mul_f64(rand::random_range(0.5..1.0))).await;
+    }
+}

@@ -1,18 +1,0 @@
-# A reduce that hung was waited for, though others could have done it
-
-**How it showed.** In the simulator, a reducer's tasks hung while its syncs still worked, in a job without a base. The job waited for two minutes at least,
-and for four times its own age.
-
-**Cause.** Only the timeout of tasks noticed it. That grows with the job, so that no task is repeated without end.
-
-**Fix.** A reduce of which no progress has been reported for 50 s is tried on another worker too, as one on a base is. This happens once for each
-partition, and the first result is used. A worker whose tasks get on says so within 40 s, so a reduce that is merely long stays where it is.
-
-**Test.** `a_reduce_that_hangs_is_soon_tried_elsewhere_though_its_disk_still_syncs` in `sim`.
-
-**Cost.** A reducer that sleeps for 50 s may be run twice, and its segments then cross the switch again.
-
-**Left.** If the second try hangs too, or a mapper's segments are out of reach, the timeout still applies, as [the limits](../docs/limits.md) say.
-These waits, and the 50 s, fall short of B10, so they are among the README's known issues. `a_reduce_that_hangs_is_tried_elsewhere_as_soon_as_a_map` in `sim` is expected to fail.
-
-With real processes, a `stream` reducer that slept was replaced after about a minute, once [another bug](bug-watching-counts-as-progress.md) was fixed.

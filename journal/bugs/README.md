@@ -1,0 +1,366 @@
+# Bugs
+
+Each page says how a bug showed, what caused it, how it was fixed and which test shows it. What is still open is under
+[known issues](../../README.md#known-issues).
+
+- [--allow-absent left files out without naming their worker](allow-absent-omits-without-warning.md)
+- [A CIGAR in the CG tag counted only in BAM](long-cigar-in-sam.md)
+- [A CRAM slice without any checksum took any reference](cram-without-any-checksum.md)
+- [A `bgzip` that was killed before its first block left a file that passed](bgzip-killed-before-its-first-block.md)
+- [A `stream` reducer that hung was said to make progress](watching-counts-as-progress.md)
+- [A `touch` of an adopted file failed its job](touched-adopted-file-fails-its-job.md)
+- [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
+- [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
+- [A base kept the counts of a changed copy](base-forgets-a-changed-copy.md)
+- [A base outlived a mended index](base-outlives-a-mended-index.md)
+- [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
+- [A client on a slow link lost every transfer while others waited](slow-client-on-a-busy-cluster.md)
+- [A client that was cut off from the leader found none](client-cut-from-the-leader.md)
+- [A client's slow storage failed its upload, and the firewall was blamed](slow-client-disk-fails-upload.md)
+- [A cloned scheduler made the winner delete confirmed blobs](clone-deletes-confirmed-blobs.md)
+- [A command was refused for what its own first try had done](lost-answer-then-refused.md)
+- [A copy that could not be read once was never compared](unread-copy-is-never-compared.md)
+- [A copy that could not be read was counted for ever](unreadable-copy-counts-as-good.md)
+- [A copy that is rewritten while its worker restarts becomes the file](copy-rewritten-while-its-worker-restarts.md)
+- [A copy that was rewritten during a first night became the file](first-night-counts-a-rewritten-copy.md)
+- [A copy whose reading hung was still counted](hung-read-counts-as-a-copy.md)
+- [A crawling copy kept the port that its replacement needed](job-waits-for-a-crawling-disk.md)
+- [A crawling port emptied its queue after the margin](crawling-port-outlasts-the-margin.md)
+- [A cut that leaves a valid file: no fix is possible](cuts-that-leave-a-valid-file.md)
+- [A damaged copy of a reference on S3 gave false variants](damaged-copy-of-an-s3-object.md)
+- [A damaged copy that a check of the input met was never repaired](dropped-copy-is-never-repaired.md)
+- [A damaged index crashed the client](damaged-index-crashes-client.md)
+- [A damaged log silently forgot its last commit](damaged-log-silently-forgets-last-commit.md)
+- [A data set without hashes vouched for a rotten copy in one that has them](one-data-set-vouches-for-another.md)
+- [A data set's own `_SUCCESS` was emptied on S3](s3-data-set-file-named-success.md)
+- [A delivered file had zeros in place of one worker's parts](delivery-with-a-hole.md)
+- [A delivery could not be stopped](delivery-cannot-be-stopped.md)
+- [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
+- [A download waited 120 s for each transfer that it had asked of a dead disk](download-waits-for-a-dead-disk.md)
+- [A drain did not end if the workers had tens of thousands of adopted files](drain-never-ends-with-many-files.md)
+- [A drain fails the running job whose file only that worker can read](drain-fails-the-job-that-needs-its-root.md)
+- [A drain relied on an adopted copy that had rotted](drain-relies-on-a-rotten-copy.md)
+- [A drain relied on copies of blobs that nobody had read](drain-relies-on-rotten-blobs.md)
+- [A drained worker that still runs stands in for its replacement](drained-worker-stands-in-for-its-replacement.md)
+- [A failed join left a file behind](failed-join-leaves-a-file.md)
+- [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
+- [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
+- [A file that all workers had in place of the client's was counted](no-worker-has-the-clients-file.md)
+- [A file that could not be split was never mapped if no worker reached all of its blocks](unsplittable-file-across-a-cut.md)
+- [A file that gives its length as 0 was stored and counted as empty](file-without-a-length-is-stored-empty.md)
+- [A file that reached a job twice through adoption was counted twice](adopted-file-counted-twice.md)
+- [A file that was added again after a restore was deleted by another restore](file-added-after-a-restore-is-deleted.md)
+- [A file that was moved or restored after its adoption was counted twice](moved-file-counted-twice.md)
+- [A file that was rewritten under a job gave a mixture](shared-file-rewritten-under-a-job.md)
+- [A file was read with the header of a namesake](header-of-a-namesake.md)
+- [A file whose length was given too small was cut short](length-given-too-small.md)
+- [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
+- [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
+- [A flood erased its author's own read from the audit log](flood-erases-own-read-from-audit.md)
+- [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
+- [A follower with a stalled disk served a revoked credential over HTTP](stalled-follower-serves-a-revoked-credential.md)
+- [A full audit log of different entries slowed every scheduler](full-audit-log-slows-every-scheduler.md)
+- [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
+- [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
+- [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
+- [A job counted a half-published prefix whose listing had spanned the start of an overwrite](s3-listing-spans-an-overwrite.md)
+- [A job counted whole files of two versions](whole-files-of-two-versions.md)
+- [A job did not say that it was waiting for S3](status-is-silent-while-s3-hangs.md)
+- [A job did without a slow worker, though the only other had a stale mount](silent-worker-avoided-beside-a-stale-mount.md)
+- [A job did without the only worker that could read its input](only-reader-avoided.md)
+- [A job failed while the worker with its root was away](job-fails-while-its-root-is-away.md)
+- [A job lost a small reference when its workers restarted](small-reference-lost-in-a-restart.md)
+- [A job mixed two versions of a file that was written through a mapping](write-through-a-mapping-under-a-job.md)
+- [A job moved to the side that lacked its mount](job-moves-to-the-side-without-the-mount.md)
+- [A job stood still for minutes after disks had stalled](job-stands-still-after-slow-disks.md)
+- [A job that was run again deleted its committed parts](rollback-deletes-committed-parts.md)
+- [A job waited for ever if no worker reached all the others](partial-partition-waits-for-ever.md)
+- [A job waited for its base's last holder, which hung](base-with-one-hung-holder.md)
+- [A job was refused when an upgraded client repeated it](upgraded-client-cannot-repeat-a-job.md)
+- [A job with regions reported the read counters of whole files](regions-reuse-wrong-read-counters.md)
+- [A job without a cluster counted a mixture if its input folder was replaced and put back](local-run-reads-a-folder-that-is-put-back.md)
+- [A job without a cluster counted a part of a folder that was replaced as it began](local-run-counts-part-of-a-replaced-folder.md)
+- [A job without room for a second copy never ended](no-room-for-the-second-copy.md)
+- [A job's scratch files stayed after one failed removal](scratch-stays-after-one-failed-removal.md)
+- [A join took noise over a sound chunk whose hash was damaged](join-prefers-noise-to-a-sound-chunk.md)
+- [A kept run that did not join up failed its job](kept-run-that-does-not-join.md)
+- [A killed client's uploads stayed on S3 for ever](killed-client-leaves-s3-upload.md)
+- [A large piece of an index hung a delivery](large-index-piece-hangs-delivery.md)
+- [A late deletion on S3 hit the next delivery's object](s3-late-deletion-hits-the-same-bytes.md)
+- [A late mount failed a job that had only just begun](late-mount-fails-a-new-job.md)
+- [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](relative-lazy-adoption-leaves-no-note.md)
+- [A lazy adoption often left no note, so `--overwrite` still replaced its files](lazy-adoption-leaves-no-note.md)
+- [A leader that could accept no connection led on](leader-that-accepts-no-connection.md)
+- [A leader that no worker could reach led for ever](leader-cut-from-workers.md)
+- [A leader whose clock said 1970 refused everyone](leader-clock-1970-stops-cluster.md)
+- [A living link of 40 kbit/s looked dead](crawling-holder-remaps-for-ever.md)
+- [A long deletion killed workers](long-deletion-kills-workers.md)
+- [A long error dropped workers for ever](long-error-drops-workers-for-ever.md)
+- [A long listing dropped every worker](long-listing-drops-every-worker.md)
+- [A long name of a sample shut workers out](long-sample-name-shuts-workers-out.md)
+- [A machine that could start no thread stopped its scheduler](no-thread-stops-a-scheduler.md)
+- [A misspelt line was dropped in silence if its sample had other reads](misspelt-line-of-a-sample-with-other-reads.md)
+- [A monitor could read data in the reason for a failure](monitor-reads-failures.md)
+- [A mount that was over a minute late failed a job](very-late-mounts.md)
+- [A new leader dropped the answers of its candidates for referee](new-leader-drops-a-witness.md)
+- [A new leader held no slot for a paused client](paused-client-is-unknown-to-a-new-leader.md)
+- [A new leader showed a worker as drained without knowing what it held](new-leader-drains-an-unknown-worker.md)
+- [A new worker counted as up, but did nothing until its membership was synced](worker-is-idle-until-its-membership-is-synced.md)
+- [A node that was restarted at once found its folder in use](restart-meets-a-dying-predecessor.md)
+- [A numbered contig was read as digits of a position](region-list-swallows-numbered-contig.md)
+- [A page of zeros in a text file gave a wrong answer](page-of-zeros-in-text.md)
+- [A partial partition took time that grew with the square of the workers](partial-partition-stalls-a-job.md)
+- [A pause in writing kept transfers from ever ending](a-pause-in-writing-breaks-transfers.md)
+- [A paused backup could replace a newer one](paused-backup-replaces-a-newer-one.md)
+- [A paused client spoiled another's output on S3](s3-paused-client-spoils-published-output.md)
+- [A paused sender made one late write](late-write-after-a-pause.md)
+- [A plan could invent workers](plan-invents-workers.md)
+- [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
+- [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
+- [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
+- [A reduce that hung was waited for, though others could have done it](hung-reduce-is-waited-for.md)
+- [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
+- [A refused first night left its data set](first-night-leaves-its-data-set.md)
+- [A removed output left its options after a restart](removed-options-stay-after-a-restart.md)
+- [A repeated read group gave reads to another sample](cram-repeated-read-group.md)
+- [A repeated removal deleted a new data set](repeated-rm-deletes-new-data-set.md)
+- [A repeated upload was confirmed by copies that were gone](repeated-upload-relies-on-lost-copies.md)
+- [A repeated upload was confirmed though its blocks were lost](repeated-upload-after-restore-stores-nothing.md)
+- [A repeated upload was refused after one of its files was dropped](repeated-upload-after-a-drop-is-refused.md)
+- [A replaced scheduler voted again](replaced-scheduler-votes-again.md)
+- [A report of a refused write passed for a quotation](stream-refusal-passes-for-a-quotation.md)
+- [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
+- [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
+- [A restore forgot a check with `--reuse none`](restore-forgets-a-reread.md)
+- [A restore gave back adopted files that an operator had taken away](removed-adoption-returns-with-a-restore.md)
+- [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
+- [A restore retired a worker again](restore-retires-a-worker-again.md)
+- [A resumed upload committed blobs that counted as removed](resumed-upload-commits-removed-blobs.md)
+- [A resumed upload was confirmed by copies that were gone](resumed-upload-relies-on-lost-copies.md)
+- [A resumed upload was confirmed without its blocks](resumed-upload-confirmed-without-blocks.md)
+- [A revocation went to another cluster](revoke-goes-to-another-cluster.md)
+- [A revocation without an answer was undone by `renew`](own-revocation-is-undone-by-renew.md)
+- [A revoked credential was served just after a restore](revoked-credential-just-after-a-restore.md)
+- [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)
+- [A rollback expired outputs that were to be kept](rollback-expires-outputs.md)
+- [A running job lost its reference](reference-replaced-under-a-job.md)
+- [A sandbox outlived its killed worker](sandbox-outlives-a-killed-worker.md)
+- [A scheduler exited when its disk was full](scheduler-exits-on-a-full-disk.md)
+- [A scheduler with an empty folder lets a revoked scheduler in](new-scheduler-lets-a-revoked-one-in.md)
+- [A scheduler's folder could be read by every user of its machine](scheduler-folder-is-public.md)
+- [A second damaged log replaced the first](second-damaged-log-replaces-the-first.md)
+- [A shared path outside one worker's roots failed the job](shared-path-outside-one-workers-roots.md)
+- [A sheet's line for a missing read group was dropped](sheet-line-for-a-missing-group.md)
+- [A sheet's path missed a data set's file](sheet-path-misses-data-set-file.md)
+- [A shipped script that quoted a lack of room failed its job](shipped-script-quotes-a-lack-of-room.md)
+- [A short outage of S3 ended a command](short-s3-outage-fails-a-delivery.md)
+- [A silent sender idles its slot](silent-sender-idles-its-slot.md)
+- [A site that was not shifted left was called 0/0](unshifted-site-is-called-reference.md)
+- [A skipped transfer read its bytes twice](skipped-transfer-reads-twice.md)
+- [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
+- [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
+- [A split was raced only once](two-hung-tries-of-one-split.md)
+- [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
+- [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
+- [A stream program filled the disks](stream-fills-the-disks.md)
+- [A stream program filled the table of processes](stream-fills-the-process-table.md)
+- [A stream program got the files that were left open for its worker](stream-program-inherits-open-files.md)
+- [A stream program ignored the signals that its worker was started without](stream-program-inherits-ignored-signals.md)
+- [A stream program read the worker's keyring](stream-program-reads-workers-keyring.md)
+- [A stream program was refused a process unseen](stream-program-refused-a-process-unseen.md)
+- [A stream program's memory had no limit](stream-memory-has-no-limit.md)
+- [A survivor that had lagged deleted confirmed blobs](lagging-survivor-sweeps-confirmed-blobs.md)
+- [A table's lines for a sex that no sample had were dropped](table-spells-a-sex-otherwise.md)
+- [A task that had never been measured was said to make progress](late-tick-reports-progress.md)
+- [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
+- [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
+- [A token ignored `--reuse none`](token-ignores-reuse-none.md)
+- [A transfer could start over for ever](transfer-starts-over-for-ever.md)
+- [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
+- [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
+- [A worker replaced a user's file named `withdrawals`](worker-replaces-a-file-named-withdrawals.md)
+- [A worker that had missed a revocation ended the wait for the rights](stale-worker-ends-the-wait-for-rights.md)
+- [A worker that kept restarting was given its lost work again](crash-looping-worker.md)
+- [A worker that was never idle was never scrubbed](busy-worker-is-never-scrubbed.md)
+- [A worker was drained though its machine had the only copy of an adopted file](drain-relies-on-the-same-machine.md)
+- [A worker was shown as drained while an adoption was hashing its files](drained-in-the-middle-of-an-adoption.md)
+- [A worker was shown as drained with the only whole copy of a file](drained-with-a-copy-that-differs.md)
+- [A worker whose folders were removed while it ran never recovered](removed-folders-stop-a-worker.md)
+- [A worker whose root was not mounted answered that it had no files](adoption-skips-an-unmounted-root.md)
+- [A worker's death used up a try](dying-worker-uses-up-a-stream-tasks-tries.md)
+- [A worker's first start deleted its user's files](worker-start-deletes-user-files.md)
+- [A write through a mapping outlived the caches](mapped-write-outlives-the-caches.md)
+- [A write to S3 of over 120 s started over and over](long-s3-write-starts-over.md)
+- [A wrong guess was counted at each return of its worker](wrong-guess-returns-with-its-worker.md)
+- [A wrong guess was taken for bad input](wrong-guess-taken-for-bad-input.md)
+- [A wrong path was waited for, if the job had several files](wrong-path-of-several-files-waits.md)
+- [After a full disk, a revocation could revoke nothing](full-disk-spoils-the-record-of-credentials.md)
+- [After the .deb, the installer no longer upgraded its own program](deb-after-installer-keeps-the-old-program.md)
+- [An adopted file that gives its length as 0 was counted as empty](file-without-a-length-is-adopted-empty.md)
+- [An adopted file that rotted was counted as it was](adopted-file-rots-unnoticed.md)
+- [An adoption did not name a retired worker](adoption-does-not-name-a-retired-worker.md)
+- [An adoption discarded the copies of an uploaded file](adopt-discards-uploaded-copies.md)
+- [An adoption left out a worker that was only draining](adoption-skips-a-draining-worker.md)
+- [An adoption missed a linked disk that was mounted during its walk](linked-mount-returns-during-a-walk.md)
+- [An adoption took the name of another's reference](adoption-takes-anothers-reference-name.md)
+- [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
+- [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
+- [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
+- [An index of a file's first, unplaced reads hid all the others](index-of-leading-unplaced-reads.md)
+- [An index of other reads was believed](index-of-other-reads.md)
+- [An index was believed of a file on which it had not been proved](index-of-the-clients-copy.md)
+- [An old disk overruled a restored cluster](old-disk-overrules-restored-cluster.md)
+- [An older copy under a vanished mount was adopted in its place](older-copy-under-a-mount.md)
+- [An output folder lost its private mode and its group](replaced-output-folder-loses-its-mode.md)
+- [An output's copies were counted without its options](copies-of-an-output-leave-out-its-options.md)
+- [An overwrite that was undone deleted another command's output](undone-overwrite-deletes-a-later-output.md)
+- [An upload asked a dead disk for a block's second copy, for ever](upload-waits-for-a-dead-disk.md)
+- [An upload that version 4 had edited is refused when it is repeated](old-upload-is-not-repeated.md)
+- [An upload waited 120 s for one worker's syncs](upload-waits-for-slow-disk.md)
+- [An upload waited for a crawling disk to read its copy](proof-waits-for-a-slow-disk.md)
+- [An upload waited for a stalling disk to sync a large transfer](upload-waits-for-a-large-sync.md)
+- [An upload was counted twice beside its source after a `touch`](upload-counted-beside-its-touched-source.md)
+- [An upload with an adoption's token stored nothing](put-with-adoptions-token-stores-nothing.md)
+- [An uploaded file was counted twice beside the file that it came from](upload-counted-beside-its-source.md)
+- [Another file with the same times was taken for the old one](another-file-with-the-same-times.md)
+- [CRAM under a false `M5`: no fix is possible](cram-under-a-false-m5.md)
+- [CRAM's mate flags were not derived](cram-mate-flags-not-derived.md)
+- [Commands that started together with one reference on S3 failed each other](two-commands-spoil-a-cached-s3-reference.md)
+- [Conditional completions failed on stores other than the one in the tests](conditional-completion-on-other-stores.md)
+- [Contigs with odd names lost their rows](odd-contig-names.md)
+- [Copies that were damaged in different chunks were not joined](copies-damaged-in-different-chunks.md)
+- [Counting mates once refused CRAM 3.1](mates-need-the-codec-for-names.md)
+- [Counts of a damaged copy were kept under the sound file's hash](restored-file-keeps-damaged-counts.md)
+- [Different files at one path were mixed](different-files-at-one-path.md)
+- [Eight seconds of 503 from S3 failed a job](short-s3-outage.md)
+- [Empty blocks and long skips took quadratic time](empty-blocks-spin-the-guesser.md)
+- [Emptying the folder of kept runs ended reuse](emptied-kept-folder-ends-reuse.md)
+- [Every stream job hung where another filter refuses fallocate](stream-hangs-where-fallocate-is-refused.md)
+- [Failed jobs were forgotten at once when 10,000 outputs were kept](new-jobs-forgotten-once-outputs-fill-the-table.md)
+- [Four adoptions blocked all others](four-adoptions-block-all-others.md)
+- [Four of five schedulers waited for ever for the one that was gone](five-schedulers-wait-for-the-one-that-is-gone.md)
+- [HTTP requests were not slowed down](http-requests-are-not-paced.md)
+- [In Python a job stood for another cluster's](python-job-of-another-cluster.md)
+- [In Python a job stood for one of a cluster that was made anew](python-job-of-a-new-cluster.md)
+- [In Python an empty selection meant everything](python-empty-selection-means-all.md)
+- [Java lacked its settings in the sandbox](java-lacks-its-settings.md)
+- [Kept pileups locked a worker out](kept-pileups-lock-a-worker-out.md)
+- [Large options lay open in the temporary folder](options-lie-open-in-tmp.md)
+- [Late mounts failed a job after the whole cluster had restarted](late-mounts-after-a-full-restart.md)
+- [Lazy adoptions escaped the quota](lazy-adoptions-escape-the-quota.md)
+- [Listing the data sets stopped the leader](listing-data-sets-stops-the-leader.md)
+- [Many kept runs made the leader drop healthy workers](many-kept-runs-drop-all-workers.md)
+- [Many reducers dropped every worker](many-reducers-drop-every-worker.md)
+- [Mates that did not overlap lost bases](mates-that-do-not-overlap-lose-bases.md)
+- [Mates without names were confused between two files of one name](nameless-mates-of-namesakes.md)
+- [Nodes and `cluster down` still destroyed some files of their users](nodes-take-over-files-of-their-names.md)
+- [Of two `cluster up` for one folder, the slower deleted the other's cluster](second-cluster-up-deletes-the-first.md)
+- [On one machine an object on S3 lost its path](s3-input-loses-its-path.md)
+- [On two Debian nodes, a job under Slurm never ended](slurm-on-two-debian-nodes.md)
+- [One analyst's shares broke everybody's list](one-analysts-shares-break-the-list.md)
+- [One analyst's stream commands could make another's fail](neighbours-make-stream-tries-fail.md)
+- [One bad disk failed a job](one-bad-disk-fails-the-job.md)
+- [One bad machine used up all tries](one-bad-machine-uses-all-tries.md)
+- [One deleted scratch file failed a job](one-lost-scratch-file-fails-a-staged-job.md)
+- [One error in reading the old folder let `--overwrite` delete the job's input](overwrite-guard-opens-on-a-read-error.md)
+- [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
+- [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
+- [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)
+- [One job had every worker quarantined](one-job-quarantines-every-worker.md)
+- [One job that expanded its input had all large jobs of its kind refused](one-odd-job-has-others-refused.md)
+- [One outdated copy failed every job](old-copy-on-one-worker.md)
+- [One read error deleted the last copy](read-error-deletes-last-copy.md)
+- [One request took gigabytes](one-request-takes-gigabytes.md)
+- [One slow disk stopped jobs and downloads while every slot was idle](slow-disk-stalls-jobs-and-downloads.md)
+- [One submission stopped every scheduler](one-submission-kills-every-scheduler.md)
+- [One unreachable holder blocked all repair](repair-blocked-by-one-unreachable-holder.md)
+- [One unreadable disk failed a first night](one-unreadable-disk-fails-a-first-night.md)
+- [One worker without `--allow-stream` failed every `stream` job](one-worker-refuses-stream-jobs.md)
+- [One worker without the reference held a job up](reducer-without-the-reference.md)
+- [One worker's unusable copy failed a job, though another had a good one](copy-outside-the-roots-fails-a-job.md)
+- [One wrong clock deleted outputs](one-wrong-clock-deletes-outputs.md)
+- [Only the last 256 jobs were told that a copy differs](only-the-last-readers-are-warned.md)
+- [Packet sizes could confirm a guess at another user's names](compression-leaks-names.md)
+- [Proofs of indexes that a clock ended changed a command's repeat](proofs-by-the-clock-change-a-repeat.md)
+- [Python did not say that workers' files were left out](python-hides-absent-workers.md)
+- [Python took Sluice's own mark for a part of an output](python-takes-a-mark-for-a-part.md)
+- [Quick resets hid a transfer's progress](quick-resets-hide-progress.md)
+- [Reads of storage outlived their slot](storage-reads-outlive-their-slot.md)
+- [Reads without names were all each other's mates](nameless-reads-lose-bases.md)
+- [Regions skipped CRAM slices that had their reads](cram-regions-skip-later-slices.md)
+- [Requests just under the limit on memory dropped every worker](swelling-requests-drop-the-workers.md)
+- [Retired workers counted towards --expect-workers](lazy-adoption-counts-retired-workers.md)
+- [SIGHUP left the hidden folder behind](hangup-leaves-hidden-folder.md)
+- [Several analysts together filled the log](several-analysts-fill-the-log.md)
+- [Sexes that named no sample were dropped](sexes-that-name-no-sample.md)
+- [Slow disks missed their limit](slow-disks-miss-their-limit.md)
+- [Slow syncs prevented every election](no-election-with-slow-syncs.md)
+- [Slow syncs stopped repair and uploads](slow-syncs-stop-repair.md)
+- [Small faults in the operator's commands](operators-small-faults.md)
+- [Small jobs kept repair from starting](repair-starved-by-small-jobs.md)
+- [Some options came to nothing without a word](options-that-come-to-nothing.md)
+- [Some wrong keys for S3 were waited for](wrong-s3-key-waits.md)
+- [Tasks made the hidden folder again after Ctrl-C had removed it](interrupted-tasks-remake-the-hidden-folder.md)
+- [Ten analysts can use up the leader's time](ten-analysts-use-up-the-leader.md)
+- [Tests missed the moment between a wave's exchanges](tests-miss-the-moment-between-the-exchanges.md)
+- [The Python client took failures for successes in a process that ignores SIGCHLD](python-takes-failure-for-success.md)
+- [The audit log called a read refused](audit-calls-a-read-refused.md)
+- [The audit report could lack a refusal that had just been sent](audit-report-lacks-the-last-refusal.md)
+- [The chunks of an upload to S3 differed in length](s3-chunks-differ-in-length.md)
+- [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
+- [The holder of the last adopted copy was shown as drained](drained-with-last-adopted-copy.md)
+- [The leader took its own delay for a session's silence](decoding-counts-as-silence.md)
+- [The leader's metrics failed until a worker had joined](metrics-fail-without-a-worker.md)
+- [The new limits on stream programs gave short answers](stream-limits-gave-short-answers.md)
+- [The newest removals can be forgotten first](newest-removals-are-forgotten.md)
+- [The operator's guide prescribed a rolling upgrade that cannot work](guide-prescribes-a-rolling-upgrade.md)
+- [The repeat of an adopting edit was refused](repeated-adopting-edit-is-refused.md)
+- [The repeat of an upload was told too soon that its file was lost](upload-called-lost-too-soon.md)
+- [The report did not name a disk that the job had gone round](report-names-no-disk-that-was-gone-round.md)
+- [The signals of batch systems and limits left the hidden folder behind](other-signals-leave-the-hidden-folder.md)
+- [The simulator missed faults that are mixed or that last](simulator-missed-mixed-and-lasting-faults.md)
+- [The tests' S3 server sometimes did not start](tests-s3-server-loses-its-port.md)
+- [The tests' scripted leader took news of a slow sync for an answer](scripted-leader-takes-a-slow-sync-for-an-answer.md)
+- [The threads that render grew with the square of the cores](rendering-threads-grow-with-the-square.md)
+- [The token of a lax adoption confirmed a strict one](token-confirms-a-lax-adoption.md)
+- [The tracer of stream programs gave wrong answers of its own](tracer-gave-wrong-answers.md)
+- [The upload of a reference was given up for good](reference-upload-is-given-up.md)
+- [There was no reserve below eight places](no-reserve-below-eight-places.md)
+- [Tokens were forgotten too soon](forgotten-tokens.md)
+- [Tracing cut a stream program's calls short](tracing-cut-calls-short.md)
+- [Two kinds of surplus copy stayed for good](surplus-copies-stayed.md)
+- [Two machines that joined with fresh copies failed a job](late-copies-fail-a-job.md)
+- [Two passing read errors failed a job](late-mount-on-two-workers.md)
+- [Two quorums confirmed changes after `--presume-lost`](two-quorums-after-presume-lost.md)
+- [Two short outages counted as one long one](two-short-outages-count-as-one-long.md)
+- [Two short outages during one long split counted as one](two-outages-during-one-long-split.md)
+- [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
+- [Waiting loans wedged the leader](waiting-loans-wedge-the-leader.md)
+- [With both ends paused, a slow link outlasted the margin](both-ends-paused-on-a-slow-link.md)
+- [Without `_SUCCESS`, an edited object passed for Sluice's own](s3-edited-leftover-is-overwritten.md)
+- [Without a cluster, `--overwrite` replaced an adopted output](local-overwrite-replaces-an-adopted-output.md)
+- [Workers could not rejoin after mapping a file of many samples](many-samples-many-splits-lock-workers-out.md)
+- [Workers lose the cluster once all schedulers have moved](workers-lose-schedulers-that-have-all-moved.md)
+- [Workers that were long gone idled a new leader's slots](gone-workers-idle-a-new-leaders-slots.md)
+- [`--overwrite` asked about input before the delivery, and not after it](overwrite-asks-about-input-too-early.md)
+- [`--overwrite` deleted adopted files](overwrite-deletes-adopted-input.md)
+- [`--overwrite` deleted input on S3](overwrite-deletes-s3-input.md)
+- [`--overwrite` deleted input that it reached through a second mount](overwrite-through-bind-mount.md)
+- [`--overwrite` deleted input that it read through an overlay](overwrite-through-an-overlay.md)
+- [`--overwrite` lost what was written after its last check](overwrite-misses-a-late-write.md)
+- [`--overwrite` replaced a delivered file that had been edited](overwrite-replaces-an-edited-file.md)
+- [`--overwrite` replaced input that the leader did not recognize](overwrite-misses-input-under-other-names.md)
+- [`--overwrite` still replaced some earlier outputs that were in use](overwrite-misses-earlier-outputs.md)
+- [`--reuse none` did not retire older bases](reuse-none-does-not-retire-bases.md)
+- [`--reuse none` spared the pileups of a lost history](reread-spares-runs-of-a-lost-history.md)
+- [`cluster down` deleted a user's `.pem` files](down-deletes-a-users-pem.md)
+- [`cluster down` deleted a user's files in a node's subfolders](down-deletes-a-users-file-in-scratch.md)
+- [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
+- [`data add` of equal files made earlier backups lose them](adding-equal-files-voids-the-backup.md)
+- [`init` overwrote credentials that were in use](init-overwrites-credentials-in-use.md)
+- [`run --help` gave every job the same description](run-help-misdescribes-jobs.md)
+- [`run` refused an `--adopt-list` from a pipe](adopt-list-is-read-twice.md)
+- [`wait --overwrite` gave up in an outage](wait-with-overwrite-gives-up.md)
+- [`wait` and `fetch` with `--overwrite` deleted the job's input](overwrite-by-wait-deletes-input.md)
+- [`wait` with `--overwrite` deleted the job's reference on S3](overwrite-deletes-an-options-object.md)
+- [htsjdk's CRAM shortened reads without `SEQ`](htsjdk-shortens-reads-without-seq.md)
