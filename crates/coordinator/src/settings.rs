@@ -1,6 +1,5 @@
 //! What an operator tells the schedulers.
 
-use sluice_plan::Switch;
 use std::time::Duration;
 
 /// The cluster's settings. Every scheduler must be given the same.
@@ -40,11 +39,5 @@ impl Default for Settings {
             input_timeout: Duration::from_secs(1800),
             keep_outputs: None,
         }
-    }
-}
-
-impl Settings {
-    pub(crate) fn switch(&self) -> Switch {
-        Switch { slots: self.slots, port_rate: self.port_rate as f64 }
     }
 }

@@ -1,7 +1,7 @@
 //! Virtual output queues, as in a switch: one queue of batches for each pair of ports, so that a
 //! busy receiver never blocks the bytes for another. Senders and receivers are served round-robin.
 
-use super::topology::PortSet;
+use super::ports::PortSet;
 use super::{Batch, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;

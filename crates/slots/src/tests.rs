@@ -35,7 +35,7 @@ impl Scenario {
     }
 
     fn just_elected(slots: u32) -> Scenario {
-        let mut table = SlotTable::new(Box::new(Slotted), slots, RATE, 0, Time(0));
+        let mut table = SlotTable::new(Box::new(Slotted), Topology::new(slots, RATE), 0, Time(0));
         table.open(Flow::Job(JobId(1)), "ann", 0);
         table.open(Flow::Job(JobId(2)), "bo", 0);
         Scenario {
@@ -373,7 +373,7 @@ fn a_new_leader_holds_two_slots_for_each_worker_until_it_has_joined_but_not_for_
 #[test]
 fn a_new_leader_holds_a_slot_for_what_is_queued_of_an_earlier_leaders_transfer() {
     let mut scenario = Scenario::just_elected(1);
-    scenario.table = SlotTable::new(Box::new(Slotted), 1, RATE, 100, Time(0));
+    scenario.table = SlotTable::new(Box::new(Slotted), Topology::new(1, RATE), 100, Time(0));
     scenario.table.open(Flow::Job(JobId(1)), "ann", 0);
     scenario.want(1, 1, 11);
     for (seconds, bytes, grants) in [(5, 9000, 0), (5, 9000, 0), (1, 0, 1)] {

@@ -1,5 +1,11 @@
 //! The network as the leader models it: each machine has one port on one switch, and the nodes of
 //! a machine share its port.
+//!
+//! Every question about links, rates and failure domains is put to the [`Topology`], so that no
+//! other module assumes a shape.
+
+use rustc_hash::FxHashMap;
+use sluice_plan::Switch;
 
 /// A worker, or a client's session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,107 +34,92 @@ pub struct Endpoint {
     pub port: Port,
 }
 
-/// A set of ports as a bitmap, so that finding a free pair takes a few word operations.
-#[derive(Clone, Debug, Default)]
-pub(super) struct PortSet(Vec<u64>);
+/// Machines that can be lost together. A blob's copies belong in different ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FailureDomain(Port);
 
-impl PortSet {
-    pub fn set(&mut self, Port(port): Port, member: bool) {
-        let (word, bit) = (port as usize / 64, 1 << (port % 64));
-        if word >= self.0.len() {
-            self.0.resize(word + 1, 0);
+/// Something that a transfer crosses, and shares with others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// From a machine to the switch.
+    Out(Port),
+    /// The switch itself.
+    Core,
+    /// From the switch to a machine.
+    In(Port),
+}
+
+/// The machines, and the links between them.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    slots: u32,
+    port_rate: u64,
+    ports: FxHashMap<String, Port>,
+}
+
+impl Topology {
+    /// A switch that carries `slots` transfers of `port_rate` bytes a second, with no machine on it yet.
+    pub fn new(slots: u32, port_rate: u64) -> Topology {
+        Topology { slots, port_rate, ports: FxHashMap::default() }
+    }
+
+    /// How many transfers the core carries at once, each at the [full rate](Self::full_rate).
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    /// Changes that number. If there are fewer, transfers under way still finish.
+    pub fn set_slots(&mut self, slots: u32) {
+        self.slots = slots;
+    }
+
+    /// What one slot carries, in bytes a second. It is the rate to expect of a transfer whose ends
+    /// have yet to be chosen.
+    pub fn full_rate(&self) -> u64 {
+        self.port_rate
+    }
+
+    /// The core, as the planner's arithmetic takes it.
+    pub fn switch(&self) -> Switch {
+        Switch { slots: self.slots, port_rate: self.port_rate as f64 }
+    }
+
+    /// What a link carries, in bytes a second.
+    pub fn capacity(&self, link: Link) -> u64 {
+        match link {
+            Link::Out(_) | Link::In(_) => self.port_rate,
+            Link::Core => self.port_rate.saturating_mul(self.slots.into()),
         }
-        self.0[word] = if member { self.0[word] | bit } else { self.0[word] & !bit };
     }
 
-    pub fn contains(&self, Port(port): Port) -> bool {
-        self.0.get(port as usize / 64).is_some_and(|word| word >> (port % 64) & 1 == 1)
+    /// The links that a transfer crosses, in order.
+    pub fn route(&self, from: Port, to: Port) -> impl Iterator<Item = Link> + use<> {
+        [Link::Out(from), Link::Core, Link::In(to)].into_iter()
     }
 
-    pub fn union(mut self, other: &PortSet) -> PortSet {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
-        self
+    /// The bytes a second of a transfer that has its route to itself.
+    pub fn rate(&self, from: Port, to: Port) -> u64 {
+        self.route(from, to).map(|link| self.capacity(link)).fold(self.port_rate, u64::min)
     }
 
-    pub fn len(&self) -> usize {
-        self.len_without(&PortSet::default())
+    /// The failure domain of the machine on this port.
+    pub fn failure_domain(&self, port: Port) -> FailureDomain {
+        FailureDomain(port)
     }
 
-    pub fn len_without(&self, except: &PortSet) -> usize {
-        let except = except.0.iter().chain(std::iter::repeat(&0));
-        self.0.iter().zip(except).map(|(word, except)| (word & !except).count_ones() as usize).sum()
+    /// The port of a machine. One that is new gets the next.
+    pub fn connect(&mut self, machine: &str) -> Port {
+        let next = Port(self.ports.len() as u32);
+        *self.ports.entry(machine.to_owned()).or_insert(next)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|word| *word == 0)
+    /// The port of a machine, unless it is new.
+    pub fn port_of(&self, machine: &str) -> Option<Port> {
+        self.ports.get(machine).copied()
     }
 
-    /// The members that are not in `except`, going round from the one after `last`.
-    pub fn after<'a>(
-        &'a self,
-        Port(last): Port,
-        except: &'a PortSet,
-    ) -> impl Iterator<Item = Port> + 'a {
-        let words = self.0.len();
-        let first = if (last as usize + 1) < words * 64 { last as usize + 1 } else { 0 };
-        let later = u64::MAX << (first % 64);
-        // The first word is visited twice: its later bits at the start, and its earlier bits at the
-        // end.
-        (0..words + usize::from(words > 0)).flat_map(move |step| {
-            let index = (first / 64 + step) % words;
-            let mask = if step == 0 {
-                later
-            } else if step == words {
-                !later
-            } else {
-                u64::MAX
-            };
-            let mut bits = self.0[index] & !except.0.get(index).unwrap_or(&0) & mask;
-            std::iter::from_fn(move || {
-                let bit = (bits != 0).then(|| bits.trailing_zeros())?;
-                bits &= bits - 1;
-                Some(Port(index as u32 * 64 + bit))
-            })
-        })
-    }
-}
-
-/// How many transfers hold each port in one direction.
-#[derive(Debug, Default)]
-pub(super) struct PortUse {
-    counts: Vec<u32>,
-    pub full: PortSet,
-}
-
-impl PortUse {
-    pub fn hold(&mut self, port: Port, limit: u32) {
-        let index = port.0 as usize;
-        if index >= self.counts.len() {
-            self.counts.resize(index + 1, 0);
-        }
-        self.counts[index] += 1;
-        self.full.set(port, self.counts[index] >= limit);
-    }
-
-    pub fn release(&mut self, port: Port) {
-        self.counts[port.0 as usize] -= 1;
-        self.full.set(port, false);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn goes_round_once_and_skips_the_busy() {
-        let (mut set, mut busy) = (PortSet::default(), PortSet::default());
-        [1, 5, 9, 70, 127].into_iter().for_each(|port| set.set(Port(port), true));
-        busy.set(Port(70), true);
-        let after = |last| set.after(Port(last), &busy).map(|port| port.0).collect::<Vec<_>>();
-        assert_eq!(after(5), [9, 127, 1, 5]);
-        assert_eq!(after(127), [1, 5, 9, 127]);
-        assert_eq!(after(900), [1, 5, 9, 127]);
+    /// How many machines have a port.
+    pub fn machines(&self) -> usize {
+        self.ports.len()
     }
 }

@@ -16,7 +16,7 @@ impl Cluster {
         let (caller, mut entries) = (self.caller(id), Vec::new());
         let verdict = self.with_facts(|facts| authorize(facts, &caller, request, &mut entries));
         self.charge(id.0, cost_of_audit(entries.len()));
-        self.unaudited.extend(entries);
+        self.log.audit(entries);
         verdict
     }
 
@@ -58,7 +58,7 @@ impl Cluster {
 
     /// The request has proved invalid, so the audit log gets only what it was denied.
     pub fn discard_audit(&mut self) {
-        self.unaudited.retain(|entry| !entry.allowed);
+        self.log.discard_allowed();
     }
 
     pub fn propose(&mut self, mut change: Change, request_id: Option<RequestId>) {
@@ -71,7 +71,7 @@ impl Cluster {
             (Some(id), Change::Edit(_) | Change::Remove(_)) => {
                 self.propose_together(vec![change], id)
             }
-            (Some(id), _) if self.tries.contains_key(&id) => {
+            (Some(id), _) if self.log.asker(id).is_some() => {
                 self.propose_together(vec![change], id)
             }
             (Some(_), _) => self.append(change, request_id),
@@ -81,44 +81,40 @@ impl Cluster {
     /// Proposes all that a request does as one entry, with a receipt.
     pub fn propose_together(&mut self, changes: Vec<Change>, id: RequestId) {
         self.propose_audit(None);
-        let requested = Requested { asker: self.tries.get(&id).cloned(), changes };
+        let requested = Requested { asker: self.log.asker(id).cloned(), changes };
         self.append(Change::Requested(requested.into()), Some(id));
     }
 
     fn append(&mut self, change: Change, request_id: Option<RequestId>) {
         self.quotas.proposes(&change);
         self.commands.push_back(Command::Propose(change.clone()));
-        self.proposed.push_back((change, request_id));
+        self.log.push(change, request_id);
     }
 
     /// Notes that a request is a command's latest try, until it is answered. Returns the try that it
     /// takes over from.
     pub fn open_try(&mut self, id: RequestId, asker: Asker) -> Option<RequestId> {
-        let earlier = self.try_of(&asker);
-        self.tries
-            .retain(|other, _| Some(*other) != earlier && self.sessions.contains_key(&other.0));
-        self.tries.insert(id, asker);
-        earlier
+        self.log.open_try(id, asker, |node| self.sessions.get(node).is_some())
     }
 
     /// Whether the program that makes a request has made up its token itself.
     pub fn is_own_token(&self, id: RequestId, token: &str) -> bool {
-        self.tries.get(&id).is_some_and(|it| sluice_protocol::is_own_token(token, it.1))
+        self.log.asker(id).is_some_and(|it| sluice_protocol::is_own_token(token, it.1))
     }
 
     /// The try of a command that waits for its answer.
     pub fn try_of(&self, asker: &Asker) -> Option<RequestId> {
-        self.tries.iter().find(|(_, other)| *other == asker).map(|(id, _)| *id)
+        self.log.try_of(asker)
     }
 
     /// Whether a try of this number waits for its answer.
     pub fn is_waiting(&self, id: RequestId) -> bool {
-        self.tries.contains_key(&id)
+        self.log.asker(id).is_some()
     }
 
     /// Whether what a command asks for is on its way into the log.
     pub fn has_proposed_for(&self, asker: &Asker) -> bool {
-        self.proposed.iter().any(|(change, _)| change.asker() == Some(asker))
+        self.log.pending().any(|(change, _)| change.asker() == Some(asker))
     }
 
     /// See [`MetaState::suppose`](sluice_catalog::MetaState::suppose).
@@ -133,27 +129,26 @@ impl Cluster {
     /// Proposes the entries that wait for the audit log. A request that is named does not go on
     /// until they are committed.
     pub fn propose_audit(&mut self, request_id: Option<RequestId>) {
-        if !self.unaudited.is_empty() {
-            let entries = std::mem::take(&mut self.unaudited);
+        let entries = self.log.take_unaudited();
+        if !entries.is_empty() {
             self.propose(Change::Audit(entries), request_id);
         }
     }
 
     /// The changes that are proposed and not yet applied, in order.
     pub fn proposed(&self) -> impl Iterator<Item = &Change> + Clone {
-        self.proposed.iter().flat_map(|(change, _)| change.parts())
+        self.log.pending().flat_map(|(change, _)| change.parts())
     }
 
     /// The requests that wait for those.
     pub fn proposers(&self) -> impl Iterator<Item = RequestId> {
-        self.proposed.iter().filter_map(|(_, request_id)| *request_id)
+        self.log.pending().filter_map(|(_, request_id)| *request_id)
     }
 
     /// Makes a committed change. Returns the request that waits for it, and why the metadata refused
     /// it, if it did.
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
-        // Matched by order, since a change that holds a NaN does not equal itself.
-        let request_id = self.proposed.pop_front().and_then(|(_, request_id)| request_id);
+        let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
         let seen = self.meta.withdrawals.seen.clone();
         self.apply_to_meta(change);
@@ -162,9 +157,7 @@ impl Cluster {
             self.send(worker, sluice_protocol::FromLeader::Withdrawn(withdrawn.clone()));
         }
         change.parts().iter().for_each(|part| self.follow(part, request_id));
-        self.applied += 1;
-        while let Some((_, node, reply)) = self.held_replies.pop_front_if(|it| it.0 <= self.applied)
-        {
+        while let Some((node, reply)) = self.log.release() {
             self.send(node, reply);
         }
         (request_id, verdict)
@@ -177,7 +170,7 @@ impl Cluster {
                 self.replicas.release(id.flow())
             }
             Change::Divide((job, _)) => self.charge_division(*job),
-            Change::Elapsed(_) => self.ages.logged = self.now,
+            Change::Elapsed(_) => self.ages.logged_at(self.now),
             Change::EndUpload(first) => self.upload_ended(*first),
             Change::Revoke(_) | Change::WithdrawAgain(_)
                 if let Some(message) = self.meta.revocations_for_workers() =>
@@ -229,12 +222,11 @@ impl Cluster {
     }
 
     fn configure(&mut self, setting: &Setting) {
-        self.settings.slots = self.meta.slots.unwrap_or(self.settings.slots);
-        self.table.set_slots(self.settings.slots);
+        self.table.topology_mut().set_slots(self.meta.slots.unwrap_or(self.settings.slots));
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;
-            self.proofs.drains.insert(worker, self.now);
+            self.proofs.drain_began(worker, self.now);
             self.look_at_all_copies();
             self.repair.review_soon(self.now);
         }

@@ -16,10 +16,14 @@ pub(super) struct Ages {
     /// When this leader first saw each output, and how old it was then at least.
     first_seen: BTreeMap<JobId, (Time, Duration)>,
     /// A time by which the latest [`Change::Elapsed`] was committed.
-    pub logged: Time,
+    logged: Time,
 }
 
 impl Ages {
+    pub fn logged_at(&mut self, now: Time) {
+        self.logged = now;
+    }
+
     pub fn new(now: Time) -> Ages {
         Ages { first_seen: BTreeMap::new(), logged: now }
     }
@@ -63,7 +67,7 @@ impl Cluster {
         }
         for (change, audit) in expired {
             if !self.proposed().any(|other| *other == change) && self.meta.check(&change).is_ok() {
-                self.unaudited.push(audit);
+                self.log.audit([audit]);
                 self.propose(change, None);
             }
         }

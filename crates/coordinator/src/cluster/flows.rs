@@ -43,7 +43,7 @@ impl Cluster {
 
     /// Asks for an item to be moved between two nodes that have sessions.
     pub fn want(&mut self, flow: Flow, purpose: Purpose, from: NodeId, to: NodeId, item: Item) {
-        let end = |node| Endpoint { node, port: self.sessions[&node].port };
+        let end = |node| Endpoint { node, port: self.sessions[node].port };
         self.table.want(Route { flow, purpose, from: end(from), to: end(to) }, item);
     }
 
@@ -62,7 +62,8 @@ impl Cluster {
 
     /// The port through which shared storage serves a worker's machine.
     pub fn storage_port(&mut self, worker: NodeId) -> Port {
-        self.workers.port(&format!("shared storage of {}", self.workers[worker].machine))
+        let storage = format!("shared storage of {}", self.workers[worker].machine);
+        self.table.topology_mut().connect(&storage)
     }
 
     /// Withdraws the flow's waiting items that are no longer `wanted`.
@@ -144,7 +145,7 @@ impl Cluster {
         may_reuse: bool,
     ) {
         let ticket = Ticket(self.rng.random());
-        let peer = |node| self.sessions.get(&node)?.peer.filter(|_| may_reuse);
+        let peer = |node| self.sessions.get(node)?.peer.filter(|_| may_reuse);
         let (sender, receiver) = peer(from).zip(peer(to)).unzip();
         // Clients do not listen, so a download is called for by its receiver.
         let receiver_calls = !self.workers.is_worker(to);
@@ -160,7 +161,7 @@ impl Cluster {
 
     fn grant(&mut self, transfer: TransferId, route: Route, until: Time) {
         for node in route.nodes() {
-            if let Some(until) = self.sessions.get(&node).map(|state| state.clock_by(until)) {
+            if let Some(until) = self.sessions.get(node).map(|state| state.clock_by(until)) {
                 self.send(node, FromLeader::Transfer(TransferOrder::Grant(transfer, until)));
             }
         }

@@ -324,7 +324,7 @@ impl Cluster {
 
     /// A disk that is read faster than this does not hold a transfer up for long.
     fn slow_read_rate(&self) -> f64 {
-        self.settings.port_rate as f64 / SLOW_PORT_FACTOR
+        self.topology().full_rate() as f64 / SLOW_PORT_FACTOR
     }
 
     /// What to tell users of a worker. A job goes round a disk on which a transfer has stalled, and can

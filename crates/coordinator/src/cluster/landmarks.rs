@@ -13,7 +13,8 @@
 //! After a cold start, or once this log has removed a blob with the landmark's id, no leader could tell
 //! that the landmark is another log's. So the first one that can has the worker mark it as a [`RIVAL`]'s.
 
-use super::{COUNTER_BITS, Cluster};
+use super::Cluster;
+use super::term::COUNTER_BITS;
 use rustc_hash::FxHashSet;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, Landmark, NewLandmark};
 use sluice_slots::NodeId;
@@ -54,7 +55,8 @@ impl Cluster {
         else {
             return;
         };
-        let latest = Landmark { epoch: self.meta.id_offset, blob, hash, last_id: self.next_id };
+        let latest =
+            Landmark { epoch: self.meta.id_offset, blob, hash, last_id: self.term.last_id() };
         let mut passed = std::mem::take(&mut self.landmarks.passed);
         passed.extend(self.landmarks.latest.replace(latest));
         let message = FromLeader::Landmark(NewLandmark { latest, passed });
@@ -100,7 +102,7 @@ impl Cluster {
         let is_strange =
             |it: &&BlobId| issued.contains(&it.0) && !self.replicas.is_held_by(**it, worker);
         self.landmarks.ambiguous.extend(held.iter().filter(is_strange));
-        let first_id = self.meta.id_offset + (self.term << COUNTER_BITS);
+        let first_id = self.term.first_id();
         let is_current = epoch == self.meta.id_offset;
         // A leader that has been deposed lacks the commits of later terms, which are no rival's.
         let is_later = is_current && missed.last_id >= first_id + (1 << COUNTER_BITS);
@@ -110,7 +112,7 @@ impl Cluster {
         }
         // Whatever a worker says, most of this term's ids are left.
         if is_current && missed.last_id < first_id + (1 << (COUNTER_BITS - 2)) {
-            self.next_id = self.next_id.max(missed.last_id);
+            self.term.skip_to(missed.last_id);
         }
     }
 

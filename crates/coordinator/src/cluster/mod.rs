@@ -2,12 +2,14 @@
 //! commands.
 //!
 //! Anyone may look at the metadata, the settings, the workers, the replicas and the slot table. They
-//! change only through the operations of these modules, which keep them in step.
+//! change only through the operations of these modules, which keep them in step. Each part keeps
+//! its fields to its own module, and [`Cluster`] only passes news between the parts.
 //!
 //! | module | holds |
 //! |---|---|
-//! | `sessions` | which nodes are connected, and what they are sent |
-//! | `changes` | what is proposed to the log, and what it does when it is committed |
+//! | `term` | when this leader began, and the ids that it gives out |
+//! | `session_table`, `sessions` | which nodes are connected, and what they are sent |
+//! | `proposals`, `changes` | what is proposed to the log, and what it does when it is committed |
 //! | `flows` | what is asked of the slot table, and what comes of it |
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `health`, `reachability`, `links` | which workers to avoid |
@@ -33,17 +35,20 @@ mod links;
 mod missing_files;
 mod pending_uploads;
 mod proofs;
+mod proposals;
 pub(crate) mod quota;
 mod reachability;
 mod recall;
 mod repair;
 pub(crate) mod replicas;
+mod session_table;
 mod sessions;
+mod term;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;
-pub(crate) use sessions::RequestId;
-pub use sessions::SessionId;
+pub(crate) use session_table::RequestId;
+pub use session_table::SessionId;
 
 use crate::settings::Settings;
 use crate::strategy::{Installments, Strategy};
@@ -51,22 +56,19 @@ use crate::tuning::*;
 use kept::KeptFiles;
 use missing_files::MissingFiles;
 use pending_uploads::PendingUploads;
+use proposals::Proposals;
 use quota::Quotas;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use reachability::ReachabilityChecks;
 use repair::Repair;
 use replicas::Replicas;
-use rustc_hash::FxHashMap;
-use sessions::SessionState;
+use session_table::SessionTable;
 use sluice_catalog::{Change, MetaState};
 use sluice_protocol::*;
-use sluice_slots::{Admission, Flow, NodeId, SlotTable, Slotted};
+use sluice_slots::{Admission, Flow, SlotTable, Slotted, Topology};
 use std::collections::VecDeque;
+use term::Tenure;
 use workers::WorkerRegistry;
-
-/// An id is its leader's term, followed by this many bits of a counter, plus the offset of the
-/// latest [`Change::ColdStart`].
-const COUNTER_BITS: u32 = 40;
 
 /// What a leader starts from.
 pub struct LeaderInit {
@@ -113,22 +115,14 @@ pub enum Command {
 }
 
 pub(crate) struct Cluster {
-    term: Term,
+    term: Tenure,
     now: Time,
-    /// When the term began, and the wall clock then. Only reports depend on the wall clock.
-    began: Time,
-    began_unix_ms: u64,
-    /// By then, every worker that could has had time to say what it holds.
-    settles: Time,
     settings: Settings,
     policies: Policies,
     meta: MetaState,
+    log: Proposals,
     workers: WorkerRegistry,
-    sessions: FxHashMap<NodeId, SessionState>,
-    nodes_by_session: FxHashMap<SessionId, NodeId>,
-    /// The nodes whose sessions have lately ended in silence, and when each last spoke.
-    fell_silent: FxHashMap<NodeId, Time>,
-    next_client: u32,
+    sessions: SessionTable,
     reachability: ReachabilityChecks,
     links: links::Links,
     replicas: Replicas,
@@ -144,20 +138,8 @@ pub(crate) struct Cluster {
     table: SlotTable,
     quotas: Quotas,
     rng: StdRng,
-    next_id: u64,
     effort: Effort,
     commands: VecDeque<Command>,
-    /// Changes proposed and not yet applied, in order, and who waits for each.
-    proposed: VecDeque<(Change, Option<RequestId>)>,
-    /// How many changes have been applied in this term.
-    applied: u64,
-    /// The replies that tell of entries for the audit log, each with what `applied` must reach first.
-    held_replies: VecDeque<(u64, NodeId, FromLeader)>,
-    /// The commands that wait for their answers, by their latest tries.
-    tries: std::collections::BTreeMap<RequestId, sluice_catalog::Asker>,
-    /// Entries for the audit log about the request that is being handled. They are proposed before
-    /// anything that it causes, and dropped if it proves to be invalid.
-    unaudited: Vec<AuditEntry>,
 }
 
 /// How much a leader has had to do. This measures its work without a clock.
@@ -172,17 +154,11 @@ pub struct Effort {
 
 impl Cluster {
     pub fn new(
-        LeaderInit { term, meta, mut settings, policies, seed, now, unix_ms }: LeaderInit,
+        LeaderInit { term, meta, settings, policies, seed, now, unix_ms }: LeaderInit,
     ) -> Cluster {
-        settings.slots = meta.slots.unwrap_or(settings.slots);
-        let first_id = meta.id_offset + (term << COUNTER_BITS);
-        let mut table = SlotTable::new(
-            (policies.admission)(),
-            settings.slots,
-            settings.port_rate,
-            first_id,
-            now,
-        );
+        let term = Tenure::new(term, meta.id_offset, now, unix_ms);
+        let topology = Topology::new(meta.slots.unwrap_or(settings.slots), settings.port_rate);
+        let mut table = SlotTable::new((policies.admission)(), topology, term.first_id(), now);
         table.open(Flow::Repair, "", 0);
         table.await_workers(meta.workers.not_gone().cloned());
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
@@ -201,18 +177,13 @@ impl Cluster {
         let mut cluster = Cluster {
             term,
             now,
-            began: now,
-            began_unix_ms: unix_ms,
-            settles: now + SETTLE,
             settings,
             policies,
             uploads: PendingUploads::inherit(&meta.uploads, now),
             meta,
             workers,
-            sessions: FxHashMap::default(),
-            nodes_by_session: FxHashMap::default(),
-            fell_silent: FxHashMap::default(),
-            next_client: NodeId::FIRST_CLIENT.0,
+            log: Proposals::default(),
+            sessions: SessionTable::default(),
             reachability: ReachabilityChecks::default(),
             links: Default::default(),
             replicas,
@@ -227,14 +198,8 @@ impl Cluster {
             table,
             quotas: Quotas::default(),
             rng: StdRng::from_seed(seed),
-            next_id: first_id,
             effort: Effort::default(),
             commands: VecDeque::new(),
-            proposed: VecDeque::new(),
-            applied: 0,
-            held_replies: VecDeque::new(),
-            tries: Default::default(),
-            unaudited: Vec::new(),
         };
         cluster.expect_workers();
         cluster.repair.review_soon(now);
@@ -242,7 +207,7 @@ impl Cluster {
     }
 
     pub fn term(&self) -> Term {
-        self.term
+        self.term.number()
     }
 
     pub fn now(&self) -> Time {
@@ -271,6 +236,10 @@ impl Cluster {
 
     pub fn table(&self) -> &SlotTable {
         &self.table
+    }
+
+    pub fn topology(&self) -> &Topology {
+        self.table.topology()
     }
 
     pub fn effort(&self) -> Effort {
@@ -307,27 +276,21 @@ impl Cluster {
 
     /// A number that no leader has used or will use.
     pub fn fresh_id(&mut self) -> u64 {
-        self.fresh_ids(1)
-    }
-
-    /// The first of so many in a row.
-    fn fresh_ids(&mut self, count: u64) -> u64 {
-        self.next_id += count;
-        self.next_id - count + 1
+        self.term.fresh_ids(1)
     }
 
     pub fn unix_ms(&self) -> u64 {
-        self.began_unix_ms + (self.now - self.began).as_millis() as u64
+        self.term.unix_ms(self.now)
     }
 
     pub fn is_settled(&self) -> bool {
-        self.now >= self.settles
+        self.term.is_settled(self.now)
     }
 
     /// Whether a worker that has not been heard from in this term may merely be slow to find its
     /// leader.
     pub fn awaits_returns(&self) -> bool {
-        self.now - self.began < 2 * SESSION_TIMEOUT
+        self.now - self.term.began() < 2 * SESSION_TIMEOUT
     }
 
     /// What a job will make of its input: as the last of its kind did, or else as it says itself.

@@ -52,7 +52,7 @@ impl Cluster {
             self.continue_upload(begun.first);
             return (begun, true);
         }
-        let first = BlobId(self.fresh_ids(blocks));
+        let first = BlobId(self.term.fresh_ids(blocks));
         let upload = PendingUpload { owner: owner.into(), request, first, blocks };
         let tracked =
             Tracked { upload: upload.clone(), last_active: Some(self.now), command: None };
@@ -64,7 +64,7 @@ impl Cluster {
     /// Notes which command works on an upload. Returns when it came to that, and whether another may have
     /// begun it. A command that merely calls again keeps its time, and so what has been proved for it.
     pub fn take_upload(&mut self, first: BlobId, by: RequestId, is_resumed: bool) -> (Time, bool) {
-        let (asker, anew) = (self.tries.get(&by), (self.now, is_resumed));
+        let (asker, anew) = (self.log.asker(by), (self.now, is_resumed));
         let Some(tracked) = self.uploads.0.get_mut(&first) else { return anew };
         let taken = match &tracked.command {
             Some((earlier, taken)) if Some(earlier) == asker => *taken,

@@ -20,12 +20,16 @@ pub(super) struct Proofs {
     unanswered: BTreeMap<NodeId, BTreeMap<Option<String>, (u64, Time)>>,
     orders: u64,
     /// When each worker was last told to drain, if that was in this term.
-    pub drains: BTreeMap<NodeId, Time>,
+    drains: BTreeMap<NodeId, Time>,
     /// When the draining workers' blobs are next gone through.
     due: Time,
 }
 
 impl Proofs {
+    pub fn drain_began(&mut self, worker: NodeId, now: Time) {
+        self.drains.insert(worker, now);
+    }
+
     pub fn worker_joined(&mut self, worker: NodeId) {
         self.unanswered.remove(&worker);
     }
@@ -105,7 +109,7 @@ impl Cluster {
     /// The blobs of data sets that would lose a copy with this worker, each with the start of its drain.
     /// It may be down, since its disk can still be kept.
     pub(super) fn to_prove_for(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, Time)> {
-        let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.began);
+        let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.term.began());
         let held = self.replicas.held_by(worker).map(|(blob, _)| blob);
         held.chain(self.replicas.damaged_on(worker))
             .filter(|blob| self.replicas.catalog_item(*blob).is_some())

@@ -98,7 +98,7 @@ impl Quotas {
 impl Cluster {
     /// Refuses an analyst who has used up her share of the leader's time.
     pub fn check_time(&self, client: NodeId) -> Result<(), Refusal> {
-        let analyst = self.sessions.get(&client).filter(|state| state.role == Role::Client);
+        let analyst = self.sessions.get(client).filter(|state| state.role == Role::Client);
         analyst.map_or(Ok(()), |state| self.quotas.check_time(self.now, &state.name))
     }
 
@@ -110,13 +110,13 @@ impl Cluster {
         bytes: u64,
         is_job: bool,
     ) -> Result<(), Refusal> {
-        let Cluster { sessions, meta, proposed, .. } = &*self;
-        let state = &sessions[&client];
+        let Cluster { sessions, meta, log, .. } = &*self;
+        let state = &sessions[client];
         if state.role != Role::Client {
             return Ok(());
         }
         let mut footprint = Footprint::of(meta, &state.name);
-        for change in proposed.iter().flat_map(|(change, _)| change.parts()) {
+        for change in log.pending().flat_map(|(change, _)| change.parts()) {
             if let Change::Submit { spec, .. } = change
                 && spec.user == state.name
             {
@@ -138,7 +138,7 @@ impl Cluster {
 
     /// [`Cluster::check_room`] for a session's user, if that is an analyst.
     pub fn check_room_of(&mut self, client: NodeId, bytes: u64) -> Result<(), Refusal> {
-        let analyst = self.sessions.get(&client).filter(|state| state.role == Role::Client);
+        let analyst = self.sessions.get(client).filter(|state| state.role == Role::Client);
         analyst.map(|state| state.name.clone()).map_or(Ok(()), |user| self.check_room(&user, bytes))
     }
 
@@ -171,7 +171,7 @@ impl Cluster {
 
     /// Charges work to the quota of a session's user, if that is an analyst.
     pub fn charge(&mut self, node: NodeId, work: Duration) {
-        if let Some(state) = self.sessions.get(&node).filter(|state| state.role == Role::Client) {
+        if let Some(state) = self.sessions.get(node).filter(|state| state.role == Role::Client) {
             self.quotas.charge(self.now, &state.name, work);
         }
     }
@@ -188,7 +188,7 @@ impl Cluster {
     /// Refuses an analyst a share that would make her lists too long. Everybody who is on them is
     /// sent them, when she asks what is shared with her.
     pub fn check_shares(&self, client: NodeId, sharing: &Sharing) -> Result<(), Refusal> {
-        let Some(state) = self.sessions.get(&client).filter(|it| it.role == Role::Client) else {
+        let Some(state) = self.sessions.get(client).filter(|it| it.role == Role::Client) else {
             return Ok(());
         };
         let is_hers = |resource: &Resource| self.meta.owner(resource) == Some(&state.name);
@@ -217,9 +217,10 @@ impl Cluster {
 
     /// The port of a machine that a client has named, unless too many new ones have been named.
     pub fn port_named_by(&mut self, user: &str, machine: &str) -> Option<Port> {
-        self.workers.port_within(machine, 0).or_else(|| {
-            let limit = if self.quotas.take_new_machine(user) { MAX_MACHINES } else { 0 };
-            self.workers.port_within(machine, limit)
+        let topology = self.table.topology_mut();
+        topology.port_of(machine).or_else(|| {
+            let may_add = self.quotas.take_new_machine(user) && topology.machines() < MAX_MACHINES;
+            may_add.then(|| topology.connect(machine))
         })
     }
 }

@@ -120,7 +120,7 @@ impl Cluster {
 
     /// Whether a worker has had its session since then, and is neither paused nor dying.
     pub(super) fn has_listened(&self, worker: NodeId, since: Time) -> bool {
-        let session = self.sessions.get(&worker);
+        let session = self.sessions.get(worker);
         self.workers[worker].since <= Some(since)
             && session.is_some_and(|it| self.now - it.last_heard < 2 * HEARTBEAT_INTERVAL)
     }

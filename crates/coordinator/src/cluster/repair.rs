@@ -64,7 +64,7 @@ impl Cluster {
         if self.repair.waiting.is_empty() {
             return;
         }
-        let (now, most) = (self.now, REPAIRS_PER_SLOT * self.settings.slots as usize);
+        let (now, most) = (self.now, REPAIRS_PER_SLOT * self.topology().slots() as usize);
         let mut loads = FxHashMap::<NodeId, usize>::default();
         let ends = self.repair.under_way.iter().flat_map(|(_, ends)| *ends);
         ends.for_each(|end| *loads.entry(end).or_default() += 1);
@@ -101,7 +101,7 @@ impl Cluster {
 
     /// Copies a data set's blob once more, if its proof [waits for a slow disk](Cluster::needs_spare).
     pub fn make_spare(&mut self, blob: BlobId, since: Time) {
-        if self.repair.under_way.len() >= REPAIRS_PER_SLOT * self.settings.slots as usize
+        if self.repair.under_way.len() >= REPAIRS_PER_SLOT * self.topology().slots() as usize
             || !self.needs_spare(blob, self.replicas.wanted_copies(blob), since)
         {
             return;

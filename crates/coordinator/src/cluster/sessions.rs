@@ -1,64 +1,14 @@
 //! Sessions: who may open one, what is known of each, and how its node is sent anything.
 
 use super::quota::cost_of_bytes;
-use super::{Cluster, Command};
+use super::session_table::SessionState;
+use super::{Cluster, Command, RequestId, SessionId};
 use crate::tuning::*;
 use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::limits::{check_name, shorten, size_of};
 use sluice_protocol::*;
-use sluice_slots::{Flow, NodeId, Port};
-
-/// The server's id for a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SessionId(pub u64);
-
-/// A request that has yet to be answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RequestId(pub NodeId, pub u64);
-
-impl RequestId {
-    pub fn flow(self) -> Flow {
-        Flow::Request(self.0, self.1)
-    }
-}
-
-/// A node's session.
-pub(crate) struct SessionState {
-    pub session: SessionId,
-    /// What other workers know this session by. A client has none.
-    pub peer: Option<PeerId>,
-    pub role: Role,
-    pub name: String,
-    pub port: Port,
-    /// When the node last spoke, and when it was last sent anything but a heartbeat.
-    pub last_heard: Time,
-    /// Its silence ends the session only as if it had begun then, if that is later.
-    excused: Time,
-    last_sent: Time,
-    /// The node's clock had passed the first reading when the leader's showed the second.
-    anchor: (Time, Time),
-}
-
-impl SessionState {
-    fn silent_since(&self) -> Time {
-        self.last_heard.max(self.excused)
-    }
-
-    /// A reading that the node's clock will have passed when the leader's shows `time`, even if it
-    /// runs slow by one part in a thousand.
-    pub(super) fn clock_by(&self, time: Time) -> Time {
-        self.anchor.0 + (time - self.anchor.1).mul_f64(0.999)
-    }
-
-    /// Takes a new anchor, unless the heartbeat was delayed on its way and the old anchor is
-    /// better.
-    fn heartbeat(&mut self, now: Time, clock: Time) {
-        if clock > self.clock_by(now) {
-            self.anchor = (clock, now);
-        }
-    }
-}
+use sluice_slots::NodeId;
 
 impl Cluster {
     /// Why this node may not open a session, if it may not.
@@ -224,38 +174,28 @@ impl Cluster {
         if hello.worker.is_some() {
             return self.workers.named(&hello.name);
         }
-        self.next_client = self.next_client.wrapping_add(1).max(NodeId::FIRST_CLIENT.0);
-        NodeId(self.next_client)
+        self.sessions.new_client()
     }
 
     /// Welcomes a node that has no other session.
     pub fn open_session(&mut self, node: NodeId, session: SessionId, hello: &Hello, role: Role) {
         let port = if hello.worker.is_some() {
-            self.workers.port(&hello.machine)
+            self.table.topology_mut().connect(&hello.machine)
         } else {
             // A user who names too many machines gets one port for all further ones.
             let named = self.port_named_by(&hello.name, &hello.machine);
-            named.unwrap_or_else(|| self.workers.port(&format!("other machines of {}", hello.name)))
+            named.unwrap_or_else(|| {
+                self.table.topology_mut().connect(&format!("other machines of {}", hello.name))
+            })
         };
-        let state = SessionState {
-            session,
-            peer: hello.worker.is_some().then(|| PeerId(self.fresh_id())),
-            role,
-            name: hello.name.clone(),
-            port,
-            last_heard: self.now,
-            excused: self.now,
-            last_sent: self.now,
-            anchor: (hello.clock, self.now),
-        };
-        self.sessions.insert(node, state);
+        let peer = hello.worker.is_some().then(|| PeerId(self.fresh_id()));
+        self.sessions.open(node, SessionState::new(session, peer, role, port, hello, self.now));
         if !hello.resumes {
             self.table.note_cannot_resume(node);
         }
-        self.nodes_by_session.insert(session, node);
         let (cluster, socket_limits) =
             (self.meta.cluster().unwrap_or_default(), self.table.socket_limits());
-        let (term, epoch) = (self.term, self.meta.id_offset);
+        let (term, epoch) = (self.term(), self.meta.id_offset);
         self.send(node, FromLeader::Welcome { cluster, term, socket_limits, epoch });
         if let Some(inventory) = &hello.worker {
             self.worker_joined(node, &hello.machine, inventory);
@@ -267,7 +207,7 @@ impl Cluster {
         self.expect_mounts(node);
         self.adopted.worker_joined(node);
         self.proofs.worker_joined(node);
-        self.workers.join(self.now, node, machine, inventory);
+        self.workers.join(self.now, node, (machine, self.sessions[node].port), inventory);
         self.recall_health(node);
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
@@ -292,7 +232,7 @@ impl Cluster {
         self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);
         if !inventory.jobs.is_empty() && !self.is_settled() && self.awaits_returns() {
-            self.settles = self.settles.max(self.now + QUIET_PERIOD);
+            self.term.settle_later(self.now);
         }
     }
 
@@ -304,13 +244,7 @@ impl Cluster {
 
     /// Forgets a session. Returns its node, if it was open.
     pub fn end_session(&mut self, session: SessionId) -> Option<NodeId> {
-        let node = self.nodes_by_session.remove(&session)?;
-        match self.sessions.remove(&node).map(|state| state.last_heard) {
-            Some(heard) if self.now - heard > 2 * HEARTBEAT_INTERVAL => {
-                self.fell_silent.insert(node, heard)
-            }
-            _ => self.fell_silent.remove(&node),
-        };
+        let node = self.sessions.close(session, self.now)?;
         self.table.node_left(self.now, node);
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
@@ -322,50 +256,40 @@ impl Cluster {
 
     /// Tells the slot table which senders of broken transfers may be paused.
     pub(super) fn note_silence(&mut self) {
-        let Cluster { now, table, sessions, fell_silent, .. } = self;
-        fell_silent.retain(|_, heard| *now - *heard < 2 * SILENT_SENDER_HOLD);
-        table.note_silence(*now, |node| {
-            sessions.get(&node).map(|state| &state.last_heard).or(fell_silent.get(&node)).copied()
-        });
+        self.sessions.forget_old_silences(self.now);
+        self.table.note_silence(self.now, |node| self.sessions.last_heard(node));
     }
 
     pub fn session(&self, node: NodeId) -> Option<&SessionState> {
-        self.sessions.get(&node)
+        self.sessions.get(node)
     }
 
     /// Who has made a request. Requests end with their sessions.
     pub fn caller(&self, RequestId(node, _): RequestId) -> Caller {
-        let state = &self.sessions[&node];
+        let state = &self.sessions[node];
         Caller { user: state.name.clone(), is_operator: state.role == Role::Operator }
     }
 
     pub fn silent_sessions(&self) -> Vec<SessionId> {
-        let silent =
-            self.sessions.values().filter(|it| self.now - it.silent_since() > SESSION_TIMEOUT);
-        silent.map(|state| state.session).collect()
+        self.sessions.timed_out(self.now)
     }
 
     pub fn excuse_silence(&mut self, now: Time, span: std::time::Duration) {
-        for state in self.sessions.values_mut() {
-            state.excused =
-                now.min(state.silent_since() + span).min(state.last_heard + MAX_EXCUSED);
-        }
+        self.sessions.excuse_silence(now, span);
     }
 
     /// Part of a message counts as a heartbeat, and is answered like one.
     pub fn receiving(&mut self, session: SessionId) {
-        let Some(&node) = self.nodes_by_session.get(&session) else { return };
-        self.sessions.entry(node).and_modify(|state| state.last_heard = self.now);
+        let Some((node, _)) = self.sessions.hear(session, self.now) else { return };
         self.send(node, FromLeader::Heartbeat);
     }
 
     /// Takes in what a message says about its node, its transfers and its blobs. Returns the
     /// message, with its node, if it also concerns others.
     pub fn receive(&mut self, session: SessionId, message: ToLeader) -> Option<(NodeId, ToLeader)> {
-        let node = *self.nodes_by_session.get(&session)?;
-        let (now, is_worker) = (self.now, self.workers.is_worker(node));
-        let state = self.sessions.get_mut(&node)?;
-        state.last_heard = now;
+        let now = self.now;
+        let (node, state) = self.sessions.hear(session, now)?;
+        let is_worker = self.workers.is_worker(node);
         match message {
             ToLeader::Transfer(transfer, TransferEvent::Interrupted(ticket)) => {
                 self.table.note_interrupted(now, (node, &state.name), transfer, ticket)
@@ -379,7 +303,7 @@ impl Cluster {
             }
             ToLeader::Heartbeat { clock, free_bytes } => {
                 state.heartbeat(now, clock);
-                if now - state.last_sent >= HEARTBEAT_INTERVAL / 2 {
+                if state.is_owed_a_heartbeat(now) {
                     self.send(node, FromLeader::Heartbeat);
                 }
                 if is_worker {
@@ -418,25 +342,21 @@ impl Cluster {
 
     /// Sends to a node, if it has a session.
     pub fn send(&mut self, node: NodeId, message: FromLeader) {
-        if let Some(state) = self.sessions.get_mut(&node) {
-            if !matches!(message, FromLeader::Heartbeat) {
-                state.last_sent = self.now;
-            }
-            self.commands.push_back(Command::Send(state.session, message));
+        if let Some(session) = self.sessions.send(node, &message, self.now) {
+            self.commands.push_back(Command::Send(session, message));
         }
     }
 
     pub fn reply(&mut self, RequestId(node, number): RequestId, mut reply: Result<Reply, Refusal>) {
-        self.tries.remove(&RequestId(node, number));
+        self.log.close_try(RequestId(node, number));
         match &mut reply {
             Ok(reply) => self.charge(node, cost_of_bytes(size_of(reply))),
             Err(refusal) => shorten(&mut refusal.reason),
         }
         let is_held = self.tells_of_proposed_audit(node, &reply);
-        let (due, reply) =
-            (self.applied + self.proposed.len() as u64, FromLeader::Reply(number, reply));
+        let reply = FromLeader::Reply(number, reply);
         match is_held {
-            true => self.held_replies.push_back((due, node, reply)),
+            true => self.log.hold(node, reply),
             false => self.send(node, reply),
         }
     }

@@ -14,7 +14,6 @@ use std::time::Duration;
 pub(crate) struct WorkerRegistry {
     workers: Vec<WorkerInfo>,
     by_name: FxHashMap<String, NodeId>,
-    ports: FxHashMap<String, Port>,
     last_join: Time,
     /// When the cluster last went from idle to busy. Workers are expected from then on.
     wanted_since: Time,
@@ -163,19 +162,13 @@ impl WorkerRegistry {
         self.by_name.get(name).copied()
     }
 
-    pub fn port(&mut self, machine: &str) -> Port {
-        let next = Port(self.ports.len() as u32);
-        *self.ports.entry(machine.to_owned()).or_insert(next)
-    }
-
-    /// The same, unless the machine is new and `most` are known.
-    pub fn port_within(&mut self, machine: &str, most: usize) -> Option<Port> {
-        let known = self.ports.get(machine).copied();
-        known.or_else(|| (self.ports.len() < most).then(|| self.port(machine)))
-    }
-
-    pub fn join(&mut self, now: Time, id: NodeId, machine: &str, inventory: &Inventory) {
-        let port = self.port(machine);
+    pub fn join(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        (machine, port): (&str, Port),
+        inventory: &Inventory,
+    ) {
         let worker = &mut self[id];
         (worker.up, worker.since, worker.port) = (true, Some(now), port);
         (worker.machine, worker.address) = (machine.to_owned(), inventory.address.clone());
@@ -299,7 +292,7 @@ impl Cluster {
             self.workers.find(name).is_none_or(|id| self.workers[id].since.is_none())
         };
         let staying = self.meta.workers.difference(&self.meta.draining);
-        if self.now - self.began < span { staying.filter(is_unseen).count() } else { 0 }
+        if self.now - self.term.began() < span { staying.filter(is_unseen).count() } else { 0 }
     }
 
     /// Describes the workers that keep calling under the name of another.

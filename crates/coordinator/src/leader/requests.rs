@@ -575,8 +575,8 @@ impl Leader {
         workers.sort_by(|a, b| a.name.cmp(&b.name));
         ClusterStatus {
             term: cluster.term(),
-            slots: cluster.settings().slots,
-            port_rate: cluster.settings().port_rate,
+            slots: cluster.topology().slots(),
+            port_rate: cluster.topology().full_rate(),
             busy_slots: cluster.table().counts().busy as u32,
             waiting_transfers: cluster.table().waiting_pairs() as u64,
             transfers: self.transfers,

@@ -41,9 +41,9 @@ impl Probe {
             });
         }
         Ok(Probe {
-            max_transfers: cluster.settings().slots.min(by_port.len() as u32),
+            max_transfers: cluster.topology().slots().min(by_port.len() as u32),
             workers: by_port.into_values().collect(),
-            transfer_bytes: cluster.settings().port_rate.saturating_mul(PROBE_STEP.as_secs()),
+            transfer_bytes: cluster.topology().full_rate().saturating_mul(PROBE_STEP.as_secs()),
             repeats: 0,
             traces: BTreeMap::new(),
             under_way: 0,
@@ -148,8 +148,8 @@ impl Probe {
             port_rate,
             slots: carried,
             filled,
-            configured_slots: cluster.settings().slots,
-            configured_port_rate: cluster.settings().port_rate,
+            configured_slots: cluster.topology().slots(),
+            configured_port_rate: cluster.topology().full_rate(),
         }
     }
 }

@@ -10,7 +10,9 @@ use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use sluice_protocol::{Item, JobId, MapOutputId, Purpose, Time, TransferEvent, TransferId};
-use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted};
+use sluice_slots::{
+    Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted, Topology,
+};
 use std::time::{Duration, Instant};
 
 const PORT_RATE: u64 = 1_250_000_000;
@@ -60,7 +62,8 @@ pub fn run(options: &Options) -> Result<Figures> {
 
 impl Shuffle {
     fn carry_out(&self, workers: u32, slots: u32, seed: u64) -> Count {
-        let mut table = SlotTable::new(Box::new(Slotted), slots, PORT_RATE, 0, Time(0));
+        let mut table =
+            SlotTable::new(Box::new(Slotted), Topology::new(slots, PORT_RATE), 0, Time(0));
         let mut count = Count { wanted: self.queue(&mut table, workers), ..Count::default() };
         let (mut now, mut rng) = (Time(0) + Duration::from_secs(60), StdRng::seed_from_u64(seed));
         let (mut reports, mut running) = (Vec::<(TransferId, NodeId, TransferEvent)>::new(), 0);

@@ -17,13 +17,14 @@ impl SlotTable {
     /// charged for. Otherwise a transfer of one byte could hold a slot for seconds, for nothing.
     pub(super) fn charge_overtime(&mut self, now: Time) {
         let since_last_tick = now - std::mem::replace(&mut self.ticked, now);
-        let bytes_in = |span: Duration| (span.as_secs_f64() * self.port_rate as f64) as u64;
+        let bytes_in =
+            |span: Duration| (span.as_secs_f64() * self.topology.full_rate() as f64) as u64;
         for Transfer { batch, user, phase, since, .. } in self.transfers.values() {
             if batch.route.involves_client()
                 && matches!(phase, Phase::Connecting | Phase::Granted { .. })
             {
-                let overtime_bytes =
-                    bytes_in(now - *since).saturating_sub(batch.cost_bytes(self.port_rate));
+                let overtime_bytes = bytes_in(now - *since)
+                    .saturating_sub(batch.cost_bytes(self.topology.full_rate()));
                 self.queue.charge_user(*user, overtime_bytes.min(bytes_in(since_last_tick)));
             }
         }
@@ -48,8 +49,8 @@ impl SlotTable {
         for it in self.transfers.values().filter(|it| !matches!(it.phase, Phase::Drained)) {
             *held.entry(it.user).or_default() += usize::from(is_granted(it));
         }
-        let equal_share = self.slots as usize / held.len();
-        let is_full = self.wanted_slots() >= self.slots as usize;
+        let equal_share = self.topology.slots() as usize / held.len();
+        let is_full = self.wanted_slots() >= self.topology.slots() as usize;
         let is_in_the_way = |id: &TransferId| {
             let Transfer { batch, user, .. } = &self.transfers[id];
             self.queue.is_wanted_by_others(*user, batch.route)

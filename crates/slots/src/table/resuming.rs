@@ -95,7 +95,7 @@ impl SlotTable {
 
     /// What a disk that crawls gives or takes at most in this time.
     fn crawl_bytes(&self, span: Duration) -> u64 {
-        (span.as_secs_f64() * self.port_rate as f64 / CRAWL_FACTOR) as u64
+        (span.as_secs_f64() * self.topology.full_rate() as f64 / CRAWL_FACTOR) as u64
     }
 
     /// Finds the transfers that a disk holds up. They give way if anything waits for them.
@@ -103,7 +103,7 @@ impl SlotTable {
         self.stalled.retain(|_, stall| now - stall.seen < VERDICT_LASTS);
         let mut held_up = Vec::new();
         for (&id, transfer) in &mut self.transfers {
-            transfer.review_disk(now, &self.lease, self.port_rate as f64);
+            transfer.review_disk(now, &self.lease, self.topology.full_rate() as f64);
             held_up.extend(transfer.held_up_by.map(|worker| (id, worker)));
         }
         for (id, worker) in held_up {
@@ -147,7 +147,7 @@ impl SlotTable {
     }
 
     fn is_in_the_way(&self, Transfer { batch, phase, .. }: &Transfer) -> bool {
-        let is_full = self.counts().total() >= self.admission.limits(self.slots).total;
+        let is_full = self.counts().total() >= self.admission.limits(self.topology.slots()).total;
         let is_wanted = match phase {
             Phase::Drained => return false,
             Phase::Granted { .. } => !self.ready.is_empty(),

@@ -31,7 +31,7 @@ pub(in crate::job) fn plan(cluster: &Cluster, spec: &JobSpec, files: &FileKeys) 
     let (bounds, fresh) = (base.layout.bounds.clone(), 1.0 - settled as f64 / files.bytes() as f64);
     let partitions = bounds.partitions();
     let output_bytes = base.parts().iter().map(|part| part.bytes).fold(0, u64::saturating_add);
-    let reducers = cluster.settings().slots.saturating_mul(REDUCERS_PER_SLOT).min(partitions);
+    let reducers = cluster.topology().slots().saturating_mul(REDUCERS_PER_SLOT).min(partitions);
     let transfers = cluster.workers().len().max(1) as u64 * u64::from(reducers);
     let affordable = (output_bytes / transfers / MIN_PART_BYTES_PER_TRANSFER).min(WAVES_ON_A_BASE);
     let needed = (f64::from(base.layout.waves) * fresh).ceil() as u32;
@@ -125,7 +125,7 @@ pub(super) fn patience(view: &ReduceView, partition: Partition) -> Option<Durati
 
 /// How long a reduce on a base may be silent before its disk is suspected.
 fn reading_time(cluster: &Cluster, bytes: u64) -> Duration {
-    let crawl_s = bytes as f64 * CRAWL_FACTOR / cluster.settings().port_rate.max(1) as f64;
+    let crawl_s = bytes as f64 * CRAWL_FACTOR / cluster.topology().full_rate().max(1) as f64;
     BASE_READ_PATIENCE + Duration::from_secs_f64(crawl_s.min(MIN_TASK_TIMEOUT.as_secs_f64()))
 }
 

@@ -87,7 +87,7 @@ fn is_better_for(
     let answers =
         if asked > 0.0 { load.broadcast_bytes * answered / asked } else { load.last_bytes };
     StagedLoad { last_bytes: answers + unsent_bytes, ..load }.is_direct_better(
-        view.cluster.settings().switch(),
+        view.cluster.topology().switch(),
         last.view(view.job, view.cluster).reducers,
         plan.partitions_of(wave).len() as u32,
     )
@@ -100,7 +100,7 @@ pub(in crate::job) fn is_first_stage_no_saving(view: &MapView, first: &Stage, wa
     let unsent =
         entries.filter(|it| !it.is_divided).map(|it| it.bytes as f64 - it.delivered_bytes as f64);
     let limit = (first.sources_of(wave).1 as f64 * MAX_FIRST_STAGE_PART)
-        .max(view.cluster.settings().port_rate as f64 * MIN_FIRST_STAGE_S);
+        .max(view.cluster.topology().full_rate() as f64 * MIN_FIRST_STAGE_S);
     is_allowed(view.job) && unsent.sum::<f64>() > limit
 }
 

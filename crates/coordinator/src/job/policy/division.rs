@@ -121,7 +121,8 @@ impl<'a> Scales<'a> {
             Some(limit) => (entry.bytes as f64 * self.growth / limit as f64).ceil() as u32,
             None => {
                 let (left, afresh) = self.work(partition, part_bytes);
-                let (view, port_rate) = (self.view, self.view.cluster.settings().port_rate as f64);
+                let (view, port_rate) =
+                    (self.view, self.view.cluster.topology().full_rate() as f64);
                 if view.job.waves() > 1
                     && left.alone_s(port_rate) < view.shares.schedule().left_s(view.now())
                 {
@@ -225,7 +226,7 @@ impl<'a> Scales<'a> {
         };
         let workers = cluster.workers().schedulable_for(view.now(), &view.job.program);
         Outlook {
-            switch: cluster.settings().switch(),
+            switch: cluster.topology().switch(),
             threads: workers.map(|(_, it)| f64::from(it.threads)).sum::<f64>().max(1.0),
             elapsed_s: view.running_s(),
             mapping_s: view.shares.schedule().left_s(view.now()),

@@ -141,7 +141,7 @@ impl MapView<'_> {
         let working = schedule.mappers.iter().filter(|mapper| mapper.start_s < schedule.end_s);
         let output_rate =
             self.load().selectivity() * working.map(|mapper| mapper.speed).sum::<f64>();
-        output_rate > crate::tuning::TIGHT_SWITCH_LOAD * self.cluster.settings().switch().capacity()
+        output_rate > crate::tuning::TIGHT_SWITCH_LOAD * self.cluster.topology().switch().capacity()
     }
 
     /// Whether a worker can read all of a split without a transfer.
@@ -168,7 +168,7 @@ impl JobView for MapView<'_> {
     }
 
     fn load_and_switch(&self) -> (Load, Switch) {
-        (self.load(), self.cluster.settings().switch())
+        (self.load(), self.cluster.topology().switch())
     }
 
     fn joins_s(&self, worker: NodeId, start_s: f64) -> f64 {

@@ -61,7 +61,7 @@ fn slots(job: &RunningJob, cluster: &Cluster) -> Slots {
         return Slots::default();
     }
     Slots {
-        busy: table.counts().busy as f64 / f64::from(cluster.settings().slots),
+        busy: table.counts().busy as f64 / f64::from(cluster.topology().slots()),
         own: 1.0 - (table.crossing().count() - own) as f64 / table.crossing().count().max(1) as f64,
     }
 }

@@ -164,7 +164,7 @@ fn outset(view: &MapView, mappers: Vec<Mapper>, to_read: &[u32]) -> Outset {
         file_bytes: to_read.iter().map(|file| bytes(*file) as f64).collect(),
         threads: expected.map(|(id, _)| threads(id) as usize).sum(),
         mappers,
-        switch: cluster.settings().switch(),
+        switch: cluster.topology().switch(),
         may_have: [!may_stage || spec.stages.or(spec.waves).is_none(), may_stage],
         waves: spec.waves,
         reducers: spec.reducers,

@@ -96,7 +96,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     let output_bytes = parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
     let (flushed_bytes, delivered_bytes) = (stages.shuffle_bytes(), stages.delivered_bytes());
 
-    let (mut load, switch) = (view.load(), cluster.settings().switch());
+    let (mut load, switch) = (view.load(), cluster.topology().switch());
     load.shuffle_bytes = shuffle_by_complete_waves(job).unwrap_or(load.shuffle_bytes);
     let made = parts.iter().map(|part| part.partition);
     let copy_bytes = parts.iter().map(|part| part.copy_bytes() as f64).sum();
@@ -182,7 +182,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
 
 /// The lower bound, and what it rests on.
 fn bounds(view: &MapView, load: Load) -> Option<(f64, Bounds)> {
-    let (mappers, switch) = (mappers_so_far(view), view.cluster.settings().switch());
+    let (mappers, switch) = (mappers_so_far(view), view.cluster.topology().switch());
     let workers = view.cluster.workers();
     let threads =
         workers.iter().map(|(_, it)| it.threads as usize).sum::<usize>().max(mappers.len());
@@ -317,7 +317,8 @@ fn mappers_so_far(view: &MapView) -> Vec<Mapper> {
 /// Adds a completed transfer to the trace, as if it had run at the full rate of a port.
 pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
     let (bytes, now_s) = (items.iter().map(Item::bytes).sum::<u64>(), cx.elapsed_s());
-    let began_s = now_s - bytes as f64 / cx.cluster.settings().port_rate as f64;
+    let began_s =
+        now_s - bytes as f64 / cx.cluster.topology().rate(route.from.port, route.to.port) as f64;
     cx.job.trace.transferred(route, bytes, began_s.max(cx.job.queued_for.as_secs_f64())..now_s);
 }
 

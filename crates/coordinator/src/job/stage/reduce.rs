@@ -206,7 +206,7 @@ impl Stage {
             },
             blob,
             expected: None,
-            may_compress: cluster.settings().port_rate <= MAX_COMPRESSED_PORT_RATE,
+            may_compress: cluster.topology().full_rate() <= MAX_COMPRESSED_PORT_RATE,
             digest: self.digest(partition),
         }
     }

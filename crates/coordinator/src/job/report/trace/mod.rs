@@ -249,7 +249,7 @@ impl Trace {
             inherited: view.job.is_inherited,
             ended_s: None,
             delivered_s: None,
-            slots: cluster.settings().slots,
+            slots: cluster.topology().slots(),
             bucket_s: bucket_s(now_s),
             plan: self.plan.clone(),
             progress: self.progress.iter().cloned().chain([now]).collect(),

@@ -1,0 +1,108 @@
+//! Which ports are in use.
+
+use crate::Port;
+
+/// A set of ports as a bitmap, so that finding a free pair takes a few word operations.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PortSet(Vec<u64>);
+
+impl PortSet {
+    pub fn set(&mut self, Port(port): Port, member: bool) {
+        let (word, bit) = (port as usize / 64, 1 << (port % 64));
+        if word >= self.0.len() {
+            self.0.resize(word + 1, 0);
+        }
+        self.0[word] = if member { self.0[word] | bit } else { self.0[word] & !bit };
+    }
+
+    pub fn contains(&self, Port(port): Port) -> bool {
+        self.0.get(port as usize / 64).is_some_and(|word| word >> (port % 64) & 1 == 1)
+    }
+
+    pub fn union(mut self, other: &PortSet) -> PortSet {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+        self
+    }
+
+    pub fn len(&self) -> usize {
+        self.len_without(&PortSet::default())
+    }
+
+    pub fn len_without(&self, except: &PortSet) -> usize {
+        let except = except.0.iter().chain(std::iter::repeat(&0));
+        self.0.iter().zip(except).map(|(word, except)| (word & !except).count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|word| *word == 0)
+    }
+
+    /// The members that are not in `except`, going round from the one after `last`.
+    pub fn after<'a>(
+        &'a self,
+        Port(last): Port,
+        except: &'a PortSet,
+    ) -> impl Iterator<Item = Port> + 'a {
+        let words = self.0.len();
+        let first = if (last as usize + 1) < words * 64 { last as usize + 1 } else { 0 };
+        let later = u64::MAX << (first % 64);
+        // The first word is visited twice: its later bits at the start, and its earlier bits at the
+        // end.
+        (0..words + usize::from(words > 0)).flat_map(move |step| {
+            let index = (first / 64 + step) % words;
+            let mask = if step == 0 {
+                later
+            } else if step == words {
+                !later
+            } else {
+                u64::MAX
+            };
+            let mut bits = self.0[index] & !except.0.get(index).unwrap_or(&0) & mask;
+            std::iter::from_fn(move || {
+                let bit = (bits != 0).then(|| bits.trailing_zeros())?;
+                bits &= bits - 1;
+                Some(Port(index as u32 * 64 + bit))
+            })
+        })
+    }
+}
+
+/// How many transfers hold each port in one direction.
+#[derive(Debug, Default)]
+pub(super) struct PortUse {
+    counts: Vec<u32>,
+    pub full: PortSet,
+}
+
+impl PortUse {
+    pub fn hold(&mut self, port: Port, limit: u32) {
+        let index = port.0 as usize;
+        if index >= self.counts.len() {
+            self.counts.resize(index + 1, 0);
+        }
+        self.counts[index] += 1;
+        self.full.set(port, self.counts[index] >= limit);
+    }
+
+    pub fn release(&mut self, port: Port) {
+        self.counts[port.0 as usize] -= 1;
+        self.full.set(port, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn goes_round_once_and_skips_the_busy() {
+        let (mut set, mut busy) = (PortSet::default(), PortSet::default());
+        [1, 5, 9, 70, 127].into_iter().for_each(|port| set.set(Port(port), true));
+        busy.set(Port(70), true);
+        let after = |last| set.after(Port(last), &busy).map(|port| port.0).collect::<Vec<_>>();
+        assert_eq!(after(5), [9, 127, 1, 5]);
+        assert_eq!(after(127), [1, 5, 9, 127]);
+        assert_eq!(after(900), [1, 5, 9, 127]);
+    }
+}
