@@ -34,8 +34,8 @@ edit Cargo.toml 's/^(version = ".*)"/\1+next"/'
 edit crates/protocol/src/encoding.rs "s/(SUPPORTED.*newest:) $newest/\1 $next/"
 edit crates/protocol/src/job.rs "s/^pub struct JobReport \{/& $field energy_joules: u64,/"
 edit crates/coordinator/src/job/report/mod.rs 's/^    JobReport \{/& energy_joules: 1000,/'
-edit crates/protocol/src/session.rs "s/^pub struct Inventory \{/& $field rack: String,/"
-edit crates/worker/src/session/serve.rs 's/Some\(Inventory \{/& rack: "rack 7".into(),/'
+edit crates/protocol/src/session.rs "s/^pub struct Inventory \{/& $field shelf: String,/"
+edit crates/worker/src/session/serve.rs 's/Some\(Inventory \{/& shelf: "shelf 7".into(),/'
 edit crates/jobs/src/wordcount.rs 's/const NAME.*;/& const REVISION: u32 = 1000;/'
 edit crates/jobs/src/wordcount.rs 's/add\((reader.take_until\(find_space\)\?)\)/add(\&\1.to_ascii_lowercase())/'
 

@@ -5,7 +5,7 @@
 //! change that was confirmed before the request. [`Change::Restore`](crate::Change::Restore) starts
 //! new schedulers from one.
 
-use crate::{MetaState, blocks};
+use crate::{MetaState, blocks, migrations};
 use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_protocol::{BackupPiece, ContentHash, Refusal};
 use std::collections::BTreeSet;
@@ -66,7 +66,7 @@ impl MetaState {
         let rest = rest.ok_or_else(|| invalid("it was not made by `sluice admin backup`"))?;
         match rest.split_first_chunk() {
             Some((hash, body)) if ContentHash(*hash) == ContentHash::of(body) => {
-                Ok(Versions::SUPPORTED.decode_versioned(body)?.1)
+                Ok(Versions::SUPPORTED.decode_stored(body, migrations::backup)?.1)
             }
             _ => Err(invalid("it is damaged or incomplete")),
         }

@@ -11,7 +11,6 @@
 use super::limits::MAX_REMEMBERED_EDITS;
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,7 +29,6 @@ pub struct DatasetEdit {
     /// A hash of the request, which tells a repeat from another use of the token.
     pub request: ContentHash,
     /// Who was absent, if it adopts all of a folder.
-    #[serde(with = "since::OptionalField::<5>")]
     pub absences: Absences,
 }
 
@@ -38,20 +36,19 @@ pub struct DatasetEdit {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     /// The hashes of the token and of the request of each of the latest.
-    made: VecDeque<(ContentHash, ContentHash)>,
-    undo: VecDeque<Undo>,
+    pub(super) made: VecDeque<(ContentHash, ContentHash)>,
+    pub(super) undo: VecDeque<Undo>,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Undo {
+pub struct Undo {
     /// The last job that was accepted before it.
-    last_job: JobId,
+    pub(super) last_job: JobId,
     /// With their places in the list, in ascending order.
-    removed: Vec<(usize, DataFile)>,
-    added: usize,
-    #[serde(with = "since::OptionalField::<5>")]
-    absences: Absences,
+    pub(super) removed: Vec<(usize, DataFile)>,
+    pub(super) added: usize,
+    pub(super) absences: Absences,
 }
 
 impl Undo {
@@ -287,11 +284,12 @@ impl MetaState {
             return;
         }
         let reader = self.first_reader(name);
+        // Version 4 gave every upload new blobs. So does an on-demand file.
+        let keeps_blobs = !self.replays(4) && !Attachment::is_dataset(name);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let is_unneeded = |it: &Undo| reader.is_none_or(|job| job > it.last_job);
         let unneeded = entry.history.undo.partition_point(is_unneeded);
-        // Version 4, whose logs have no secret, gave every upload new blobs. So does an on-demand file.
-        let spares = unneeded > 0 && self.withdrawals.has_secret() && !Attachment::is_dataset(name);
+        let spares = unneeded > 0 && keeps_blobs;
         let mut spared = if spares { entry.uploaded_again() } else { VecDeque::new() };
         let mut files = Vec::new();
         for undo in entry.history.undo.drain(..unneeded) {
@@ -351,8 +349,7 @@ mod tests {
 
     #[test]
     fn only_a_file_that_the_same_edit_uploads_again_is_not_noted_as_removed() {
-        let mut meta = MetaState::default();
-        meta.apply(&Change::Secret(7));
+        let meta = MetaState::default();
         let [same, renewed, new] = [("old", 1), ("old", 2), ("new", 3)].map(Some);
         assert!(removed_by(&[renewed], &meta).is_empty());
         assert!(removed_by(&[same, renewed], &meta).is_empty());
@@ -365,6 +362,7 @@ mod tests {
 
     #[test]
     fn a_log_of_version_4_still_removes_the_blobs_that_an_equal_upload_replaced() {
-        assert_eq!(removed_by(&[Some(("old", 2))], &MetaState::default()), [1]);
+        let replaying = MetaState { replayed: Some(4), ..MetaState::default() };
+        assert_eq!(removed_by(&[Some(("old", 2))], &replaying), [1]);
     }
 }

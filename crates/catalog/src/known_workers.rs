@@ -10,14 +10,11 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// It is stored as a list of all names, followed by those that are gone once more, and those that are
-/// doubted twice more. Earlier builds stored only the first part, and read the whole as a set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Vec<String>", into = "Vec<String>")]
 pub struct KnownWorkers {
-    all: BTreeSet<String>,
-    gone: BTreeSet<String>,
-    doubted: BTreeSet<String>,
+    pub(super) all: BTreeSet<String>,
+    pub(super) gone: BTreeSet<String>,
+    pub(super) doubted: BTreeSet<String>,
 }
 
 impl KnownWorkers {
@@ -63,40 +60,5 @@ impl std::ops::Deref for KnownWorkers {
 
     fn deref(&self) -> &BTreeSet<String> {
         &self.all
-    }
-}
-
-impl From<Vec<String>> for KnownWorkers {
-    fn from(names: Vec<String>) -> KnownWorkers {
-        let mut workers = KnownWorkers::default();
-        for name in names {
-            let twice = workers.all.replace(name).and_then(|name| workers.gone.replace(name));
-            workers.doubted.extend(twice.and_then(|name| workers.gone.take(&name)));
-        }
-        workers
-    }
-}
-
-impl From<KnownWorkers> for Vec<String> {
-    fn from(KnownWorkers { all, gone, doubted }: KnownWorkers) -> Vec<String> {
-        all.into_iter().chain(gone).chain(doubted.clone()).chain(doubted).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn it_is_stored_so_that_a_plain_set_reads_it_and_is_read_by_it() {
-        let names = BTreeSet::from(["a", "b", "c", "d"].map(String::from));
-        let stored = postcard::to_stdvec(&names).unwrap();
-        let mut workers: KnownWorkers = postcard::from_bytes(&stored).unwrap();
-        assert!(workers.not_gone().eq(&names));
-        workers.note_gone(&["b".into(), "c".into(), "unknown".into()]);
-        workers.doubt(&["c", "d", "unknown"].map(String::from).into());
-        let stored = postcard::to_stdvec(&workers).unwrap();
-        assert_eq!(postcard::from_bytes(&stored), Ok(workers));
-        assert_eq!(postcard::from_bytes(&stored), Ok(names));
     }
 }

@@ -13,7 +13,6 @@
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -62,7 +61,6 @@ pub enum AdoptionStep {
     Read(JobId, Vec<(u32, String)>),
     /// The adoption does without these workers. One that is not mounted stays on the list, since it
     /// will not be asked again.
-    #[serde(with = "since::Variant::<5>")]
     Without((ContentHash, Absent)),
 }
 
@@ -217,6 +215,7 @@ impl MetaState {
         let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
         // Its content is not known, so no job of an earlier data set may pass for one of its.
         let LazyAdoption { folder, options, .. } = adoption;
+        let options = crate::migrations::hashes::adopt_options(options);
         let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
         Entry { identity, adoption: Some(adoption.clone()), ..entry }
     }

@@ -17,6 +17,7 @@ mod input_paths;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
+pub mod migrations;
 mod profiles;
 mod receipts;
 mod rereads;
@@ -36,7 +37,7 @@ use crate::audit::AuditLog;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::{Versions, at_version, since};
+use sluice_protocol::encoding::Version;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -70,25 +71,20 @@ pub struct MetaState {
     pub audit: AuditLog,
     revoked: BTreeMap<Serial, Role>,
     /// What committed jobs have measured.
-    #[serde(with = "since::OptionalField::<4>")]
     pub profiles: Profiles,
-    #[serde(with = "since::OptionalField::<5>")]
     pub receipts: receipts::Receipts,
     /// A random mark for each restore that has led to this state.
-    #[serde(with = "since::Field::<5>")]
     restores: Vec<u128>,
     /// The mark of each [`Change::ColdStart`] since the last of those.
-    #[serde(with = "since::Field::<5>")]
     cold_starts: Vec<u64>,
-    #[serde(with = "since::Field::<5>")]
     pub rereads: rereads::Rereads,
     /// For how long each output has existed at least, by [`Change::Elapsed`].
-    #[serde(with = "since::OptionalField::<5>")]
     pub output_ages: BTreeMap<JobId, Duration>,
-    #[serde(with = "since::Field::<5>")]
     pub withdrawals: withdrawals::Withdrawals,
-    #[serde(with = "since::OptionalField::<5>")]
     pub seen_draining: BTreeMap<String, SeenWorker>,
+    /// The version of the change that is being applied, while that is one of an old log.
+    #[serde(skip)]
+    replayed: Option<Version>,
 }
 
 /// What leaders have seen of a draining worker, and the catalog cannot tell.
@@ -150,19 +146,13 @@ pub struct Entry {
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,
-    #[serde(with = "since::Field::<4>")]
     history: edits::History,
-    #[serde(with = "since::Field::<4>")]
     pub adoption: Option<LazyAdoption>,
     /// For an output on which later jobs may build, what it was made from.
-    #[serde(with = "since::OptionalField::<4>")]
     provenance: Option<Arc<Provenance>>,
-    #[serde(with = "since::OptionalField::<5>")]
     pub making: Option<receipts::Making>,
-    #[serde(with = "since::OptionalField::<5>")]
     pub absences: Absences,
     /// For an output, where the input lay that a delivery could replace.
-    #[serde(with = "since::OptionalField::<5>")]
     pub input_paths: Vec<String>,
 }
 
@@ -204,19 +194,11 @@ pub enum Change {
         ending: Ending,
         report: Box<JobReport>,
         unix_ms: u64,
-        #[serde(with = "since::OptionalField::<4>")]
         provenance: Option<Arc<Provenance>>,
-        #[serde(with = "since::OptionalField::<4>")]
         profile: Option<Arc<Profile>>,
     },
     /// Adds a data set, unless its name is taken.
-    Add {
-        dataset: Arc<Dataset>,
-        owner: String,
-        token: String,
-        #[serde(with = "since::OptionalField::<5>")]
-        absences: Absences,
-    },
+    Add { dataset: Arc<Dataset>, owner: String, token: String, absences: Absences },
     /// Removes a data set, unless a job has yet to read it or it is an attachment in use.
     Remove(String),
     /// Records which workers now hold these blobs.
@@ -236,13 +218,7 @@ pub enum Change {
     /// therefore skips `job_gap` job numbers and adds `id_offset` to all other ids, and chooses
     /// both at random, so that no id recurs. The random `mark` tells this history from the one that
     /// may have been lost. Earlier releases left it zero.
-    ColdStart {
-        term: Term,
-        job_gap: u64,
-        id_offset: u64,
-        #[serde(with = "since::Field::<5>")]
-        mark: u64,
-    },
+    ColdStart { term: Term, job_gap: u64, id_offset: u64, mark: u64 },
     /// Takes the place of [`Change::Found`]: the cluster carries on from this backup, unless it has
     /// a name. A [`Change::ColdStart`] must follow.
     Restore(Box<MetaState>),
@@ -255,47 +231,33 @@ pub enum Change {
     /// Revokes credentials.
     Revoke(Vec<Credential>),
     /// Edits a data set, unless the same request has done so.
-    #[serde(with = "since::Variant::<4>")]
     Edit(Arc<DatasetEdit>),
     /// Takes a step of a lazy adoption.
-    #[serde(with = "since::Variant::<4>")]
     Adoption(Arc<AdoptionStep>),
     /// Adds a division to a job's plan, unless it does not fit.
-    #[serde(with = "since::Variant::<4>")]
     Divide((JobId, Division)),
     /// Does all that a client's request asks, unless an earlier try has.
-    #[serde(with = "since::Variant::<5>")]
     Requested(Arc<Requested>),
     /// Retires what other jobs have made of some files so far.
-    #[serde(with = "since::Variant::<5>")]
     Reread(Arc<FilesReread>),
     /// Takes a data set out of the catalog like [`Change::Remove`], but by no user's wish. A history
     /// that was lost may still want its blobs, so they are not noted as removed.
-    #[serde(with = "since::Variant::<5>")]
     SetAside(String),
     /// At least this much time has passed since the last such change, by a monotonic clock.
-    #[serde(with = "since::Variant::<5>")]
     Elapsed(Duration),
     /// Gives the cluster the secret with which it seals withdrawals, unless it has one.
-    #[serde(with = "since::Variant::<5>")]
     Secret(u128),
     /// Takes away again those of these rights whose withdrawal the log has lost.
-    #[serde(with = "since::Variant::<5>")]
     WithdrawAgain(Vec<Withdrawal>),
     /// Since the latest [`Change::ColdStart`], the workers have shown what was withdrawn.
-    #[serde(with = "since::Variant::<5>")]
     RightsChecked(()),
     /// These workers have left, and no bytes of theirs can still be crossing the switch.
-    #[serde(with = "since::Variant::<5>")]
     WorkersGone(Vec<String>),
     /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
-    #[serde(with = "since::Variant::<5>")]
     TakenBack((String, String)),
     /// Records each of these, which is a [`Right::Absence`], as withdrawn.
-    #[serde(with = "since::Variant::<5>")]
     Withdrawn(Vec<Right>),
     /// Notes what is known of these workers, if they are draining.
-    #[serde(with = "since::Variant::<5>")]
     SeenDraining(Vec<(String, SeenWorker)>),
 }
 
@@ -327,10 +289,9 @@ pub fn output_name(job: JobId) -> String {
     format!("job-{job}")
 }
 
+/// If the hash is stored, the value must be encoded alike by every release: see [`migrations::hashes`].
 pub fn hash_of(value: &impl Serialize) -> ContentHash {
-    // A hash that is stored is taken at an old version, which cannot express every value.
-    let newest = |_| at_version(Versions::SUPPORTED.newest, || postcard::to_stdvec(value));
-    ContentHash::of(&postcard::to_stdvec(value).or_else(newest).unwrap_or_default())
+    ContentHash::of(&postcard::to_stdvec(value).unwrap_or_default())
 }
 
 /// A hash of the names and the contents of some files, in whatever order they come.
@@ -650,12 +611,10 @@ impl MetaState {
         }
     }
 
-    fn fingerprint(&self, JobSpec { program, inputs, copies, .. }: &JobSpec) -> Fingerprint {
-        let datasets = dataset_names(inputs).map(|it| self.datasets.get(it).map(|it| it.identity));
-        let program = Program { folders: None, ..program.clone() };
-        // It is stored, so it must come out the same in every release.
-        let request = at_version(3, || hash_of(&(program, inputs, copies)));
-        Fingerprint { request, datasets: datasets.collect() }
+    fn fingerprint(&self, spec: &JobSpec) -> Fingerprint {
+        let identity = |name| self.datasets.get(name).map(|entry| entry.identity);
+        let datasets = dataset_names(&spec.inputs).map(identity).collect();
+        Fingerprint { request: migrations::hashes::of_job(spec), datasets }
     }
 
     /// The data set that an earlier request with this token added, or a refusal if another request
@@ -791,19 +750,20 @@ impl MetaState {
 
     /// Forgets the oldest job of the user who has most, if too many jobs are no longer needed.
     fn forget_a_job(&mut self) {
+        // A log from before there were receipts made no difference between users.
+        let tells_users = !self.replays(5) || self.receipts.are_kept();
         let mut by_user = BTreeMap::new();
         for (job, record) in &self.jobs {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
-                // A log from before there were receipts made no difference between users.
-                let user = self.receipts.are_kept().then_some(&record.spec.user);
+                let user = tells_users.then_some(&record.spec.user);
                 by_user.entry(user).or_insert((0, *job)).0 += 1;
             }
         }
-        // Version 4 counted the needed jobs too. Its logs have no secret, and must forget what they did
-        // then, since they may use a forgotten job's token for a new job.
-        let counted = match self.withdrawals.has_secret() {
-            true => by_user.values().map(|(count, _)| count).sum(),
-            false => self.jobs.len(),
+        // Version 4 counted the needed jobs too. Its logs must forget what they did then, since they may
+        // use a forgotten job's token for a new job.
+        let counted = match self.replays(4) {
+            true => self.jobs.len(),
+            false => by_user.values().map(|(count, _)| count).sum(),
         };
         if counted > REMEMBERED_JOBS
             && let Some((_, oldest)) = by_user.into_values().max()
@@ -982,7 +942,6 @@ mod tests {
     #[test]
     fn the_latest_jobs_are_remembered_however_many_outputs_are_kept() {
         let mut meta = with_many_outputs();
-        meta.apply(&Change::Secret(7));
         let first = run(&mut meta, "first", Ending::Cancelled);
         let second = run(&mut meta, "second", Ending::Cancelled);
         assert!(meta.jobs.contains_key(&first), "it ended a moment ago");
@@ -1001,6 +960,7 @@ mod tests {
     #[test]
     fn a_log_of_version_4_keeps_the_output_of_a_job_that_took_a_forgotten_token() {
         let mut meta = with_many_outputs();
+        meta.replayed = Some(4);
         let first = run(&mut meta, "night", Ending::Cancelled);
         run(&mut meta, "other", Ending::Cancelled);
         let again = run(&mut meta, "night", Ending::Committed(Vec::new()));

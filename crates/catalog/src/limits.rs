@@ -201,7 +201,6 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         bound_hints: _,
         delivered_inputs: _,
         selectivity: _,
-        strategy: _,
         series: _,
         reuse: _,
     } = spec;

@@ -13,8 +13,7 @@
 //! the leader looks at those, before it proposes, and so they do not change how a log replays either.
 
 use super::{Change, DatasetEdit, Entry, MetaState, dataset_identity, hash_of};
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -32,7 +31,7 @@ pub type Asker = (String, Nonce);
 /// All that one request does. It takes effect whole and once, or not at all.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Requested {
-    /// The command, unless its client is too old to say.
+    /// The command, if the request named one.
     pub asker: Option<Asker>,
     /// One change, or the beginning of an adoption and the submission of its job.
     pub changes: Vec<Change>,
@@ -55,11 +54,11 @@ impl Change {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
     /// The commands that have taken effect, each with the job that it was about.
-    commands: Ledger<(Nonce, Option<JobId>)>,
+    pub(super) commands: Ledger<(Nonce, Option<JobId>)>,
     /// The hashes of the tokens of jobs. They outlast the jobs' records.
-    jobs: Ledger<(ContentHash, JobId)>,
+    pub(super) jobs: Ledger<(ContentHash, JobId)>,
     /// These outlast their data sets, and are kept under the data sets' owners.
-    edits: Ledger<MadeEdit>,
+    pub(super) edits: Ledger<MadeEdit>,
 }
 
 /// An edit as it was asked for.
@@ -91,54 +90,15 @@ fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> 
 /// The latest records of each user. Room is made at the cost of the user who has most, so a flood
 /// of requests pushes out only its own kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Ledger<T> {
-    users: BTreeMap<String, Account<T>>,
-    totals: Totals,
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Totals {
-    weight: u64,
+pub(super) struct Ledger<T> {
+    pub(super) users: BTreeMap<String, Account<T>>,
+    pub(super) weight: u64,
     /// For each user, the tokens whose records have been pushed out.
-    spent: BTreeMap<String, BTreeSet<ContentId>>,
-}
-
-/// Earlier builds of version 5 stored only the weight. This bit of it says that the spent tokens follow.
-const HAS_SPENT: u64 = 1 << 63;
-
-impl Serialize for Totals {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.spent.is_empty() {
-            true => (self.weight,).serialize(serializer),
-            false => (self.weight | HAS_SPENT, &self.spent).serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Totals {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Totals, D::Error> {
-        deserializer.deserialize_tuple(2, Totals::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Totals {
-    type Value = Totals;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("the totals of a ledger")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut fields: A) -> Result<Totals, A::Error> {
-        let weight: u64 = fields.next_element()?.ok_or(A::Error::missing_field("weight"))?;
-        if weight & HAS_SPENT != 0 {
-            self.spent = fields.next_element()?.ok_or(A::Error::missing_field("spent"))?;
-        }
-        Ok(Totals { weight: weight & !HAS_SPENT, ..self })
-    }
+    pub(super) spent: BTreeMap<String, BTreeSet<ContentId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Account<T> {
+pub(super) struct Account<T> {
     /// Each with its weight, the oldest first.
     records: VecDeque<(u64, T)>,
     weight: u64,
@@ -146,7 +106,7 @@ struct Account<T> {
 
 impl<T> Default for Ledger<T> {
     fn default() -> Self {
-        Ledger { users: BTreeMap::new(), totals: Totals::default() }
+        Ledger { users: BTreeMap::new(), weight: 0, spent: BTreeMap::new() }
     }
 }
 
@@ -157,15 +117,15 @@ impl<T> Ledger<T> {
         let account = self.users.entry(user.into()).or_insert_with(empty);
         account.records.push_back((weight, record));
         account.weight += weight;
-        self.totals.weight += weight;
-        while self.totals.weight > MAX_LEDGER_WEIGHT
+        self.weight += weight;
+        while self.weight > MAX_LEDGER_WEIGHT
             && let Some((user, largest)) = self.users.iter_mut().max_by_key(|it| it.1.weight)
             && let Some((weight, oldest)) = largest.records.pop_front()
         {
             largest.weight -= weight;
-            self.totals.weight -= weight;
+            self.weight -= weight;
             if let Some(token) = token(&oldest) {
-                let spent = self.totals.spent.entry(user.clone()).or_default();
+                let spent = self.spent.entry(user.clone()).or_default();
                 if spent.len() < MAX_SPENT {
                     spent.insert(token);
                 }
@@ -182,7 +142,7 @@ impl<T> Ledger<T> {
         is_own: bool,
         what: &str,
     ) -> Result<(), Refusal> {
-        match self.totals.spent.get(user) {
+        match self.spent.get(user) {
             Some(spent) if spent.contains(&token) => Err(Refusal::conflict(format!(
                 "this token was used for {what} long ago, and the rest is forgotten; if you mean \
                  to ask again, use a new token"
@@ -203,7 +163,7 @@ impl<T> Ledger<T> {
 impl Receipts {
     /// Whether any entry of the log has left a receipt.
     pub fn are_kept(&self) -> bool {
-        self.commands.totals.weight > 0
+        self.commands.weight > 0
     }
 
     /// If this command has taken effect, the job that it was about, if any.
@@ -257,15 +217,12 @@ impl Receipts {
 /// How a data set came to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Making {
-    /// The command that made it.
-    nonce: Nonce,
+    /// The command that made it, unless version 4 did, which kept no record of it.
+    pub(super) nonce: Option<Nonce>,
     /// The identity of the files that it had then. A lazy adoption has none then, so its first edit
     /// puts their [`stamps`] here.
-    files: ContentHash,
+    pub(super) files: ContentHash,
 }
-
-/// Stands for the command that made a data set under version 4, which kept no [`Making`].
-const UNRECORDED: Nonce = Nonce::MAX;
 
 /// Stands for copies as a lazy listing finds them, given their files' names and lengths.
 pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>) -> ContentHash {
@@ -281,7 +238,7 @@ impl Entry {
             // Only a lazy adoption has an identity that does not follow from its files.
             let is_lazy = self.identity != dataset_identity(&self.dataset);
             let files = if is_lazy { none } else { self.identity };
-            self.making = Some(Making { nonce: UNRECORDED, files });
+            self.making = Some(Making { nonce: None, files });
         }
         let Some(making) = self.making.as_mut().filter(|it| it.files == none) else { return };
         making.files = stamps(self.dataset.files.iter().flat_map(|file| {
@@ -297,7 +254,7 @@ impl Entry {
     /// Tells it from any earlier or later data set of its name. An edit does not change it.
     pub fn id(&self) -> String {
         let token = if let super::Origin::Client { token } = &self.origin { token } else { "" };
-        let nonce = self.making.map(|it| it.nonce).filter(|it| *it != UNRECORDED);
+        let nonce = self.making.and_then(|making| making.nonce);
         let made = (&self.dataset.name, &self.owner, token, nonce);
         format!("{:016x}", hash_of(&made).id().0)
     }
@@ -351,7 +308,7 @@ impl MetaState {
                     self.apply(change);
                     if let Some(entry) = self.datasets.get_mut(name) {
                         let files = dataset_identity(&entry.dataset);
-                        entry.making = Some(Making { nonce, files });
+                        entry.making = Some(Making { nonce: Some(nonce), files });
                     }
                 }
                 _ => self.apply(change),
@@ -395,21 +352,14 @@ fn a_flood_pushes_out_only_the_records_of_its_own_user() {
 #[cfg(test)]
 #[test]
 fn spent_tokens_are_stored_and_refused_and_bounded() {
-    use sluice_protocol::encoding::{decode, encode};
     let mut ledger = Ledger::default();
     let add = |ledger: &mut Ledger<u64>, token, weight| {
         ledger.add("e", token, weight, |it| Some(ContentId(*it)));
     };
     add(&mut ledger, 7, 3);
-    assert_eq!(
-        encode(5, &ledger).unwrap(),
-        [1, 1, b'e', 1, 3, 7, 3, 3],
-        "as earlier builds had it"
-    );
     add(&mut ledger, 8, MAX_LEDGER_WEIGHT);
-    let stored = encode(5, &(&ledger, 9)).unwrap();
-    assert!(stored.ends_with(&[128, 1, 1, 1, b'e', 1, 7, 18]), "{stored:?}");
-    assert_eq!(decode::<(Ledger<u64>, i32)>(5, &stored).unwrap(), (ledger.clone(), 9));
+    let stored = postcard::to_stdvec(&ledger).unwrap();
+    assert_eq!(postcard::from_bytes(&stored), Ok(ledger.clone()));
     let is_new = |ledger: &Ledger<u64>, user, token| {
         ledger.check_new(user, ContentId(token), false, "").is_ok()
     };
@@ -419,7 +369,7 @@ fn spent_tokens_are_stored_and_refused_and_bounded() {
     // She is not locked out, and what she goes on to ask takes no more room.
     ledger.check_new("e", ContentId(6), true, "").unwrap();
     add(&mut ledger, 6, MAX_LEDGER_WEIGHT);
-    assert_eq!(ledger.totals.spent["e"].len(), MAX_SPENT);
+    assert_eq!(ledger.spent["e"].len(), MAX_SPENT);
 }
 
 /// This is expected to fail: see the README's known issues.

@@ -30,15 +30,15 @@ const OWNER_OF_WORKERS: &str = "(workers)";
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawals {
     /// Nothing is recorded without it, so the logs of earlier releases replay as they did.
-    secret: Option<u128>,
+    pub(super) secret: Option<u128>,
     pub seen: Seen,
-    latest: Vec<Withdrawal>,
+    pub(super) latest: Vec<Withdrawal>,
 }
 
 /// The highest number in each epoch. Epochs are below 2^63, and the complement of one is here once the
 /// workers have been heard in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seen(BTreeMap<u64, u64>);
+pub struct Seen(pub(super) BTreeMap<u64, u64>);
 
 impl Seen {
     fn lacks(&self, Withdrawal { id: (epoch, number), .. }: &Withdrawal) -> bool {
@@ -47,11 +47,6 @@ impl Seen {
 }
 
 impl Withdrawals {
-    /// Every leader of version 5 or later sees to this before it serves.
-    pub fn has_secret(&self) -> bool {
-        self.secret.is_some()
-    }
-
     /// Those that were made after a moment.
     pub fn since(&self, then: &Seen) -> Vec<Withdrawal> {
         let changed = if *then == self.seen { &[] } else { &self.latest[..] };

@@ -26,7 +26,6 @@ use crate::store::{LogStore, RaftState, Write};
 use crate::{Config, MemberId, State, disk};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::since;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,9 +45,7 @@ pub struct LogPosition {
     last: Option<LogId>,
     /// See [`Peers::running_since`].
     running_since: u64,
-    #[serde(with = "since::OptionalField::<5>")]
     claim: Claim,
-    #[serde(with = "since::OptionalField::<5>")]
     continuity: Continuity,
 }
 

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::{Version, since};
+use sluice_protocol::encoding::Version;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{ContentHash, MissingSchedulers};
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
@@ -97,10 +97,8 @@ pub enum Call {
     /// Raft's InstallSnapshot.
     Snapshot(Vote, SnapshotMeta, Bytes),
     /// Commits up to this term may be lost.
-    #[serde(with = "since::Variant::<5>")]
     Doubt(u64),
     /// Raft's TimeoutNow: the leader names its successor.
-    #[serde(with = "since::Variant::<5>")]
     HandOver(TransferLeaderRequest<Types>),
 }
 
@@ -125,7 +123,6 @@ pub enum Reply {
     /// The answer is still to come.
     Progress(Progress),
     /// The call has been passed on to Raft, and has no answer.
-    #[serde(with = "since::Variant::<5>")]
     Noted(()),
 }
 

@@ -16,7 +16,6 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
-use serde::de::DeserializeOwned;
 use sluice_protocol::Term;
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -118,7 +117,7 @@ impl<S: State> Applied<S> {
 
     fn from_snapshot(meta: SnapshotMeta, bytes: &[u8], versions: Versions) -> io::Result<Self> {
         let (log_version, (state, unfinished)): (Version, SnapshotContent<S>) =
-            decode(versions, bytes)?;
+            versions.decode_stored(bytes, S::migrate).map_err(unreadable)?;
         let log_version = log_version.max(versions.oldest);
         Ok(Applied { meta, state, log_version, unfinished, listener: None })
     }
@@ -136,8 +135,13 @@ impl<S: State> Applied<S> {
                 }
                 self.unfinished.extend_from_slice(&chunk.bytes);
                 if chunk.last {
-                    let (version, batch): (_, Batch<S::Change>) =
-                        decode(versions, &mem::take(&mut self.unfinished))?;
+                    // An old batch is of no term in which this member leads, so nobody listens.
+                    let replay = |version, old: &[u8]| {
+                        self.state.replay(version, old).map(|()| Batch::new())
+                    };
+                    let stored = mem::take(&mut self.unfinished);
+                    let (version, batch) =
+                        versions.decode_stored(&stored, replay).map_err(unreadable)?;
                     self.log_version = self.log_version.max(version);
                     batch.into_iter().for_each(|change| self.change(log_id.leader_id.term, change));
                 }
@@ -155,9 +159,8 @@ impl<S: State> Applied<S> {
     }
 }
 
-fn decode<T: DeserializeOwned>(versions: Versions, bytes: &[u8]) -> io::Result<(Version, T)> {
-    (versions.decode_versioned(bytes))
-        .map_err(|error| io::Error::new(error.kind(), format!("cannot read the log: {error}")))
+fn unreadable(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read the log: {error}"))
 }
 
 impl<S: State> RaftStateMachine<Types> for StateMachine<S> {

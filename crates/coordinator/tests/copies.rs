@@ -127,14 +127,7 @@ impl Rig {
         let landmarks = if session == HOLDER { self.landmarks.clone() } else { Vec::new() };
         let worker =
             Some(Inventory { blobs, landmarks, free_bytes: 1 << 40, ..Inventory::default() });
-        let hello = Hello {
-            machine: name.clone(),
-            name,
-            cluster: None,
-            clock: self.now,
-            worker,
-            resumes: true,
-        };
+        let hello = Hello { machine: name.clone(), name, cluster: None, clock: self.now, worker };
         self.happen(Event::Opened(session, hello, Role::Worker));
     }
 
@@ -170,14 +163,8 @@ impl Rig {
 
     fn ask_as_operator(&mut self, request: Request) {
         let (operator, name) = (SessionId(9), "root".to_owned());
-        let hello = Hello {
-            machine: name.clone(),
-            name,
-            cluster: None,
-            clock: self.now,
-            worker: None,
-            resumes: true,
-        };
+        let hello =
+            Hello { machine: name.clone(), name, cluster: None, clock: self.now, worker: None };
         self.happen(Event::Opened(operator, hello, Role::Operator));
         self.happen(Event::Received(operator, ToLeader::Request(1, request)));
     }

@@ -178,7 +178,7 @@ fn loans_that_take_two_ports_in_turn_do_not_starve_a_user_who_needs_both() {
     let mut scenario = Scenario::new(9, &["mallory", "mallory", "bo"]);
     // Bo's port is also that of one of Mallory's sessions.
     let (name, machine, clock) = ("mallory".into(), "m2".into(), scenario.now);
-    let hello = Hello { name, machine, cluster: None, clock, worker: None, resumes: true };
+    let hello = Hello { name, machine, cluster: None, clock, worker: None };
     scenario.happen(Event::Opened(SessionId(3), hello, Role::Client));
     scenario.alive.push(3);
     for number in 0..100 {
@@ -236,15 +236,9 @@ fn a_user_who_makes_up_machines_does_not_keep_others_from_naming_theirs() {
 #[test]
 fn the_messages_are_encoded_as_documented() {
     let (id, time, why) = (TransferId(9), Time(300), || "x".to_string());
-    let hello = Hello {
-        name: "u".into(),
-        machine: "m".into(),
-        cluster: None,
-        clock: time,
-        worker: None,
-        resumes: true,
-    };
-    assert_eq!(encoding::encode(4, &hello).unwrap(), [1, b'u', 1, b'm', 0, 172, 2, 0]);
+    let hello =
+        Hello { name: "u".into(), machine: "m".into(), cluster: None, clock: time, worker: None };
+    assert_eq!(encoding::encode(6, &hello).unwrap(), [1, b'u', 1, b'm', 0, 172, 2, 0]);
     let ups: [(ToLeader, &[u8]); 7] = [
         (ToLeader::Heartbeat { clock: time, free_bytes: 0 }, &[0, 172, 2, 0]),
         (ToLeader::Transfer(id, TransferEvent::Ready), &[1, 9, 0]),

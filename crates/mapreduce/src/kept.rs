@@ -20,7 +20,7 @@ use crate::segment::{self, SegmentReader, Width};
 use crate::tasks::{catching_panics, half_of, map_into};
 use crate::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use sluice_protocol::encoding::{Versions, encode_versioned};
+use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use sluice_protocol::{MapOutputId, Segment};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -116,8 +116,12 @@ pub fn write_trailer(path: &Path, name: &str, trailer: &impl Serialize) -> io::R
     File::options().append(true).open(path)?.write_all(&bytes)
 }
 
-/// Reads what [`write_trailer`] wrote.
-pub fn read_trailer<T: DeserializeOwned>(path: &Path, name: &str) -> io::Result<T> {
+/// Reads what [`write_trailer`] wrote. `migrate` reads it if an old version did.
+pub fn read_trailer<T: DeserializeOwned>(
+    path: &Path,
+    name: &str,
+    migrate: fn(Version, &[u8]) -> io::Result<T>,
+) -> io::Result<T> {
     let (file, mut footer) = (File::open(path)?, [[0; 8]; 2]);
     let too_short = || damaged("a kept run is cut short");
     let end = file.metadata()?.len().checked_sub(16).ok_or_else(too_short)?;
@@ -129,7 +133,7 @@ pub fn read_trailer<T: DeserializeOwned>(path: &Path, name: &str) -> io::Result<
     if checksum(name, &bytes) != expected {
         return Err(damaged("a kept run's trailer fails its checksum"));
     }
-    let decoded = Versions::SUPPORTED.decode_versioned(&bytes);
+    let decoded = Versions::SUPPORTED.decode_stored(&bytes, migrate);
     decoded.map(|(_, trailer)| trailer).map_err(|_| damaged("a kept run is of another release"))
 }
 

@@ -132,27 +132,3 @@ pub struct Bounds {
     /// How much lower it would be with two of every worker.
     pub twice_the_workers_saves_s: f64,
 }
-
-/// What version 3 stored in place of an [`Account`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RetiredDiagnosis {
-    limit: RetiredLimit,
-    queued_s: Option<f64>,
-    mapping_s: f64,
-    crossing_s: f64,
-    twice_the_slots_saves_s: f64,
-    twice_the_workers_saves_s: f64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum RetiredLimit {
-    Mapping,
-    Switch,
-    Straggler { worker: String, alone_s: f64 },
-    HotKey { partition: u32, share: f64, alone_s: f64 },
-    Reducing,
-    Queue,
-    BusySlots,
-    SlowPort { worker: String, busy_s: f64 },
-}

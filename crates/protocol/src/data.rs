@@ -1,7 +1,6 @@
 //! Data sets: named files whose bytes lie on the workers' disks. A job's committed output is one
 //! too.
 
-use crate::encoding::since;
 use crate::{BlobId, ContentHash, JobId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,11 +35,11 @@ pub struct DataFile {
     /// Where its bytes lie.
     pub location: Location,
     /// Its further copies, if it was adopted lazily and they are not known to be equal.
-    #[serde(default, with = "since::Field::<4>")]
+    #[serde(default)]
     pub unproved: Unproved,
     /// Which file each adopted copy is, by its worker. That of a shared file, or of the one that
     /// an upload was read from, is under [`FileId::CLIENT`].
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub ids: BTreeMap<String, FileId>,
 }
 
@@ -155,7 +154,7 @@ pub struct Unproved {
     pub readers: Vec<(JobId, String)>,
     /// The copies that were written after they were listed, each with its new hash. They wait for a
     /// copy that was not, since only that can tell what the file's content is.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub rewritten: Vec<(String, PlainFile, ContentHash)>,
 }
 
@@ -316,7 +315,7 @@ pub struct UploadFile {
     /// The [`Block::hash`] of each of its [`block_ranges`].
     pub block_hashes: Vec<ContentHash>,
     /// The file that it is read from, by [`FileId::of_upload`].
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub source: Option<FileId>,
 }
 
@@ -347,7 +346,7 @@ pub struct FoundFile {
     /// Where it is on this worker.
     pub file: PlainFile,
     /// Which file it is there.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub id: Option<FileId>,
 }
 
@@ -363,9 +362,9 @@ pub struct HashedCopy {
     /// The hash of its content.
     pub hash: ContentHash,
     /// Which file it was, unless maps have hashed it, for which it must be untouched.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub id: Option<FileId>,
     /// Whether the worker has read other bytes from it, while it was as listed.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub has_other_bytes: bool,
 }

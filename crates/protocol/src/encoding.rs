@@ -46,14 +46,10 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// Those in which a scheduler of this build serves clients and borrowers.
-    pub const SUPPORTED: Versions = Versions { oldest: 4, newest: 5 };
+    /// Those that this build speaks, on every connection.
+    pub const SUPPORTED: Versions = Versions { oldest: 6, newest: 6 };
 
-    /// Those that this build asks of other schedulers, of workers, and of the leader that it calls.
-    /// Nodes of version 4 can lose data, so none may take part in a cluster.
-    pub const OF_NODES: Versions = Versions { oldest: 5, ..Versions::SUPPORTED };
-
-    /// The oldest version in which stored bytes can still be read, though no connection uses it.
+    /// The oldest version in which stored bytes can still be read, by a migration.
     pub const OLDEST_STORED: Version = 3;
 
     /// The newest version that both sides speak. The error says which side to upgrade.
@@ -68,8 +64,13 @@ impl Versions {
         )))
     }
 
-    /// Decodes what [`encode_versioned`] wrote, and also returns its version.
-    pub fn decode_versioned<T: DeserializeOwned>(self, bytes: &[u8]) -> io::Result<(Version, T)> {
+    /// Decodes what [`encode_versioned`] wrote, and also returns its version. If that is no longer
+    /// spoken, the live types do not describe the bytes, and `migrate` reads them.
+    pub fn decode_stored<T: DeserializeOwned>(
+        self,
+        bytes: &[u8],
+        migrate: impl FnOnce(Version, &[u8]) -> io::Result<T>,
+    ) -> io::Result<(Version, T)> {
         let (&version, body) = bytes.split_first().ok_or_else(|| malformed("it is empty"))?;
         let readable = Versions { oldest: Versions::OLDEST_STORED, ..self };
         if !(readable.oldest..=readable.newest).contains(&version) {
@@ -79,7 +80,9 @@ impl Versions {
                  run {age} release of Sluice"
             )));
         }
-        Ok((version, decode(version, body)?))
+        let value =
+            if version < self.oldest { migrate(version, body) } else { decode(version, body) };
+        Ok((version, value?))
     }
 }
 
@@ -256,11 +259,6 @@ pub mod since {
     pub struct Removed<const V: Version>;
 
     impl<const V: Version> Removed<V> {
-        /// For `skip_serializing_if`, which keeps the field out of JSON.
-        pub fn applies<T>(_: &T) -> bool {
-            VERSION.get() >= V
-        }
-
         pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
             if VERSION.get() < V { value.serialize(to) } else { to.serialize_unit() }
         }
@@ -325,10 +323,10 @@ mod tests {
 
     #[test]
     fn stored_bytes_of_another_version_are_refused_with_advice() {
-        let ours = Versions { oldest: 3, newest: 4 };
-        let read =
-            |version| ours.decode_versioned::<u64>(&encode_versioned(version, &7u64).unwrap());
-        assert!(read(3).is_ok() && read(4).is_ok());
+        let ours = Versions { oldest: 4, newest: 4 };
+        let stored = |version| encode_versioned(version, &7u64).unwrap();
+        let read = |version| ours.decode_stored(&stored(version), |_, _| Ok(0u64));
+        assert_eq!([read(3).unwrap(), read(4).unwrap()], [(3, 0), (4, 7)]);
         assert!(read(5).unwrap_err().to_string().contains("run a newer release"));
         assert!(read(2).unwrap_err().to_string().contains("run an older release"));
     }

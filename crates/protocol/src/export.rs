@@ -5,7 +5,6 @@
 //! each task. Any task may run several times, even on two workers at once, because it always writes
 //! the same bytes to the same place. See `docs/guide/delivery.md`.
 
-use crate::encoding::since;
 use crate::{BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -164,10 +163,8 @@ pub enum UploadAs {
         lengths: Vec<u64>,
     },
     /// The chunks that lie wholly within it, and a fragment for each of its ends.
-    #[serde(with = "since::Variant::<5>")]
     Cut(Cut),
     /// Nothing of the part itself: these fragments become the chunk that has this number.
-    #[serde(with = "since::Variant::<5>")]
     Gathered((u32, Vec<Fragment>)),
 }
 
@@ -249,7 +246,6 @@ pub struct ExportOrder {
     /// Its hash in the catalog.
     pub hash: ContentHash,
     /// Who waits for it. That is nobody, if a part is rendered ahead.
-    #[serde(with = "crate::encoding::since::OptionalField::<5>")]
     pub user: String,
 }
 
@@ -287,7 +283,6 @@ pub struct Written {
     /// The fragment that it wrote, unless that was empty.
     pub fragment: Option<Fragment>,
     /// The second fragment, if both ends of a [`Cut`] made one.
-    #[serde(with = "since::Field::<5>")]
     pub second_fragment: Option<Fragment>,
 }
 

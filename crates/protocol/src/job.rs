@@ -1,7 +1,6 @@
 //! Jobs, as clients describe them and as they are told about them.
 
-use crate::encoding::since;
-use crate::{Account, Block, ContentHash, DataFile, JobId, Purpose, RetiredDiagnosis};
+use crate::{Account, Block, ContentHash, DataFile, JobId, Purpose};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +22,7 @@ pub struct Program {
     pub folders: Option<Vec<String>>,
     /// Whose job it is, so that a worker can keep one user's tasks from holding up another's. The
     /// leader fills this in too.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub user: String,
     /// Files that reach a worker through slots only if one of its tasks finds that it lacks them.
     #[serde(default)]
@@ -133,18 +132,6 @@ pub enum Input {
     Dataset(String),
 }
 
-/// How a job of version 3 asked for its input to be shared out. Nothing acts on it any more.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-#[allow(missing_docs, reason = "only their order matters")]
-pub enum RetiredStrategy {
-    #[default]
-    Installments,
-    OneInstallment,
-    Equal,
-    Dynamic,
-}
-
 /// What a job may take from earlier jobs. Its output is the same in every case.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -178,15 +165,6 @@ impl Default for Selectivity {
 pub struct Staging {
     /// The number of stages.
     pub stages: u32,
-    // Version 3 stored the job's own estimates here.
-    #[serde(with = "since::Removed::<4>")]
-    shuffle_part: f64,
-    #[serde(with = "since::Removed::<4>")]
-    broadcast_bytes_per_row: f64,
-    #[serde(with = "since::Removed::<4>")]
-    shuffle_bytes_per_cell: f64,
-    #[serde(with = "since::Removed::<4>")]
-    output_bytes_per_cell: f64,
     /// Whether mapping the same split always makes the same records. A lost map output can then be
     /// made again for the waves that still need it, and the others are kept. A job that says so
     /// falsely may get a wrong answer after a fault.
@@ -194,14 +172,13 @@ pub struct Staging {
     // time in place of 1.09 to 1.18 (six seeds). It is off unless claimed, since the leader cannot
     // check it. Claim it only if a split always gives the same records. See
     // journal/recomputation.md.
-    #[serde(with = "since::OptionalField::<4>")]
     pub is_deterministic: bool,
 }
 
 impl Staging {
     /// So many stages, after a mapper that [is deterministic](Staging::is_deterministic) or not.
     pub fn new(stages: u32, is_deterministic: bool) -> Staging {
-        Staging { stages, is_deterministic, ..Staging::default() }
+        Staging { stages, is_deterministic }
     }
 }
 
@@ -223,13 +200,10 @@ pub struct JobSpec {
     pub bound_hints: Vec<Vec<u8>>,
     /// What the job expects to make of its input, until one of its kind has been measured.
     pub selectivity: Selectivity,
-    /// Read from old disks, and never sent.
-    #[serde(with = "since::Removed::<4>")]
-    pub strategy: RetiredStrategy,
     /// The largest split, if not the planner's choice.
     pub split_bytes: Option<u64>,
     /// The bytes beyond which a partition is divided, if that is not the planner's choice.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub partition_bytes: Option<u64>,
     /// The number of reducers of each wave, if not the planner's choice.
     pub reducers: Option<u32>,
@@ -237,7 +211,7 @@ pub struct JobSpec {
     pub staged: Option<Staging>,
     /// Jobs of one user, kind and revision that have the same value here may build on each other's
     /// outputs.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub series: Option<ContentHash>,
     /// One for a plan of one stage, and more for the job's own stages, if not the planner's choice.
     /// No wave then goes direct.
@@ -248,14 +222,14 @@ pub struct JobSpec {
     /// How many machines must hold each part of the output.
     pub copies: u8,
     /// How to speak of its progress.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub legend: Box<crate::Legend>,
     /// What it may take from earlier jobs.
-    #[serde(default, with = "since::Field::<4>")]
+    #[serde(default)]
     pub reuse: Reuse,
     /// Files among its input and its options that an earlier delivery wrote, one for each folder. The
     /// delivery of its output must not replace those.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub delivered_inputs: Arc<Vec<String>>,
 }
 
@@ -270,7 +244,6 @@ impl JobSpec {
             inputs,
             bound_hints: Vec::new(),
             selectivity: Selectivity::default(),
-            strategy: RetiredStrategy::default(),
             split_bytes: None,
             partition_bytes: None,
             reducers: None,
@@ -336,7 +309,7 @@ pub struct JobStatus {
     pub names: crate::Names,
     /// Some shared files, by their numbers, that no worker has as they were submitted. The job waits for
     /// [their hashes](crate::Request::Hashed).
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub to_hash: Vec<(u32, DataFile)>,
 }
 
@@ -358,12 +331,8 @@ pub struct JobReport {
     pub remaining_s: Option<f64>,
     /// The lower bound, by the speeds and starts that the engine measured.
     pub bound_s: Option<f64>,
-    /// Read from old disks, and never sent.
-    #[serde(default, with = "since::Removed::<4>")]
-    #[serde(skip_serializing_if = "since::Removed::<4>::applies")]
-    pub diagnosis: Option<RetiredDiagnosis>,
     /// Where its time has gone, once it has begun.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub account: Option<Account>,
     /// When the last split was mapped, in seconds from submission.
     pub mapped_s: Option<f64>,
@@ -388,10 +357,10 @@ pub struct JobReport {
     /// The waves in which the partitions are finished; none until the plan is chosen.
     pub waves: Vec<WaveReport>,
     /// How many of them have left the stages, and send their map output in one shuffle.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub direct_waves: u32,
     /// How many partitions turned out large, and were divided. Their pieces count as partitions.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub divisions: u32,
     /// Partitions reduced.
     pub reduced: u32,
@@ -406,10 +375,10 @@ pub struct JobReport {
     /// Input that had to be mapped again.
     pub remapped_bytes: u64,
     /// The part of `mapped_bytes` that was not read, because a worker had kept its runs.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub reused_bytes: u64,
     /// The files of which no byte had to be mapped.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub reused_files: u32,
     /// The first few of its workers that are sick, or were at its end.
     #[serde(default)]
@@ -422,20 +391,20 @@ pub struct JobReport {
     pub counters: BTreeMap<String, u64>,
     /// The first few of its input files whose copies were found to differ after it had read one.
     /// Each is described with the copy that it read.
-    #[serde(default, with = "since::Field::<4>")]
+    #[serde(default)]
     pub differing_files: BTreeMap<String, String>,
     /// The earlier output that it builds on, if any.
-    #[serde(default, with = "since::OptionalField::<4>")]
+    #[serde(default)]
     pub base: Option<BaseReport>,
     /// What its options asked for and it could not apply, once it is committed.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub warnings: Vec<String>,
     /// The workers without which its data sets were adopted.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub absent: crate::Absent,
     /// The first few copies of its input that it has committed without comparing, because their
     /// workers were down or stuck.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub unproved_copies: Vec<String>,
 }
 

@@ -10,7 +10,6 @@
 //!   │── Reuse ───────────────────────────────►│  the runs now wait to be flushed, like any other
 //! ```
 
-use crate::encoding::since;
 use crate::{ContentHash, DataFile, InputCheck, JobId, Location, Mapped};
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +83,6 @@ pub struct KeptQuery {
     /// All that its runs may be kept under.
     pub keys: Vec<FileKey>,
     /// Which jobs' runs may be offered.
-    #[serde(with = "since::Field::<5>")]
     pub reread: Reread,
 }
 

@@ -1,7 +1,6 @@
 //! A job's own words for its progress. The leader knows nothing of what keys mean, so the client
 //! sends it a legend with the job.
 
-use crate::encoding::since;
 use crate::{Cautions, JobPlan};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +25,7 @@ pub struct Legend {
     /// How many positions of a sequence one key stands for.
     pub positions_per_key: u32,
     /// What is to be judged before the commit.
-    #[serde(default, with = "since::Field::<5>")]
+    #[serde(default)]
     pub cautions: Cautions,
 }
 

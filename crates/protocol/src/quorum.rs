@@ -1,6 +1,5 @@
 //! Why the schedulers have no leader, and what an operator can do about it.
 
-use crate::encoding::since;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,7 +12,7 @@ pub struct NoLeader {
     /// The peers that do not answer it.
     pub missing: MissingSchedulers,
     /// Whether it can store nothing until there is room on its disk.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub is_out_of_room: bool,
 }
 

@@ -1,6 +1,5 @@
 //! What clients ask and are answered. Every request can safely be repeated.
 
-use crate::encoding::since;
 use crate::{
     AuditReport, BlobId, ContentHash, Credential, Dataset, Forecast, JobId, JobSpec, JobStatus,
     JobTrace, Program, Purpose, Serial, Sharing, Term, UploadFile,
@@ -92,11 +91,9 @@ pub enum Request {
     /// [`Reply::Paths`] has only what the caller may see, and of many files one in each folder. It has
     /// the destination, which is the text, if a file there is read by a data set or a job that she may
     /// not see, or if one of the files that she describes is read under another path.
-    #[serde(with = "since::Variant::<5>")]
     InputPaths((Option<JobId>, String, Vec<FileStamp>)),
     /// Tell a job what has become of its [`JobStatus::to_hash`]. Answered at once by [`Reply::Done`]. A new
     /// leader asks again.
-    #[serde(with = "since::Variant::<5>")]
     Hashed((JobId, Vec<(u32, OwnFile)>)),
 }
 
@@ -278,7 +275,6 @@ pub enum Reply {
     /// The credentials that have been revoked.
     Revoked(Vec<Serial>),
     /// Paths of files, or URLs of objects.
-    #[serde(with = "since::Variant::<5>")]
     Paths(Vec<String>),
 }
 
@@ -319,10 +315,10 @@ pub struct DatasetSummary {
     #[serde(default)]
     pub differing_files: u64,
     /// Tells it from any earlier or later data set of its name.
-    #[serde(default, with = "crate::encoding::since::OptionalField::<5>")]
+    #[serde(default)]
     pub id: String,
     /// The workers without which it was adopted.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub absent: crate::Absent,
 }
 

@@ -1,6 +1,5 @@
 //! The session between a node and the leader.
 
-use crate::encoding::since;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,9 +34,6 @@ pub struct Hello {
     pub clock: Time,
     /// What a worker has. A client has none.
     pub worker: Option<Inventory>,
-    /// Whether it can resume a transfer, which a client of version 4 cannot.
-    #[serde(default, with = "since::OptionalField::<5>")]
-    pub resumes: bool,
 }
 
 /// All that a worker holds. The leader believes this, not its own memory, so a worker that comes
@@ -61,13 +57,10 @@ pub struct Inventory {
     /// The files of which it has kept runs, and [whom those serve](FileKey::serving).
     pub kept: Vec<FileKey>,
     /// The blobs of which it keeps a copy that has failed a read.
-    #[serde(with = "since::OptionalField::<5>")]
     pub damaged: Vec<BlobId>,
     /// Its copy of the rights that the cluster has taken away.
-    #[serde(with = "since::OptionalField::<5>")]
     pub withdrawals: Vec<Withdrawal>,
     /// The latest commits that it has been told of.
-    #[serde(with = "since::OptionalField::<5>")]
     pub landmarks: Vec<Landmark>,
 }
 
@@ -140,34 +133,24 @@ pub enum ToLeader {
     /// The answer to [`FromLeader::Sample`].
     Sampled(JobId, PartitionSample),
     /// Takes the place of [`ToLeader::Request`] for a request that changes something.
-    #[serde(with = "since::Variant::<5>")]
     Try(Box<crate::Try>),
     /// A report or an order of this job did not fit in a message, so the job cannot go on.
-    #[serde(with = "encoding::since::Variant::<5>")]
     TooLarge(JobId),
     /// The worker holds this blob, whatever it has said before.
-    #[serde(with = "since::Variant::<5>")]
     FoundBlob(BlobId),
     /// A blob that a transfer has brought is slow to sync, and has got through one of its syncs.
-    #[serde(with = "since::Variant::<5>")]
     Syncing(BlobId),
     /// The answer to [`FromLeader::LookAt`]: its number, and the state of each copy.
-    #[serde(with = "since::Variant::<5>")]
     Looked((u64, Vec<CopyState>)),
     /// Comes before the [`ToLeader::Listed`] with this number, and says why that may lack files.
-    #[serde(with = "since::Variant::<5>")]
     Unmounted((u64, String)),
     /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
-    #[serde(with = "since::Variant::<5>")]
     Hashing(()),
     /// The answer to [`FromLeader::Identify`]. A copy that cannot be opened has no id.
-    #[serde(with = "since::Variant::<5>")]
     Identified((JobId, Vec<(u32, Option<FileId>)>)),
     /// Some of the answers to [`FromLeader::Witness`]. One without any says that hashing goes on.
-    #[serde(with = "since::Variant::<5>")]
     Witnessed((JobId, Vec<Testimony>)),
     /// The answer to [`FromLeader::ReadBlobs`]: its number, and the blobs that were sound.
-    #[serde(with = "since::Variant::<5>")]
     BlobsRead((u64, Vec<BlobId>)),
 }
 
@@ -214,7 +197,7 @@ pub enum FromLeader {
     Loan(u64, Loan),
     /// Comes before the job's first task or transfer in each session. The last field says how long
     /// ago any worker may first have read its input.
-    Open(JobId, Arc<Program>, #[serde(with = "since::OptionalField::<5>")] Duration),
+    Open(JobId, Arc<Program>, Duration),
     /// Comes before the job's first flush or reduce in each session, and again whenever the plan
     /// gains a division.
     Plan(JobId, Arc<JobPlan>),
@@ -233,14 +216,7 @@ pub enum FromLeader {
     /// List and hash the files below a folder. A worker that lacks the folder has none. The fourth
     /// field is as [`Program::folders`]. The fifth has the folders in which the catalog has files of
     /// this worker's, and the last says whose listing it is.
-    List(
-        u64,
-        String,
-        AdoptOptions,
-        Option<Vec<String>>,
-        #[serde(with = "since::OptionalField::<5>")] Vec<String>,
-        #[serde(with = "since::OptionalField::<5>")] String,
-    ),
+    List(u64, String, AdoptOptions, Option<Vec<String>>, Vec<String>, String),
     /// The answer to [`ToLeader::Request`].
     Reply(u64, Result<Reply, Refusal>),
     /// How far all workers together have come with the adoption that has this request's number.
@@ -279,38 +255,27 @@ pub enum FromLeader {
     /// reported.
     Sample(JobId, Partition),
     /// As many [`FromLeader::Abandon`] in a row.
-    #[serde(with = "since::Variant::<5>")]
     AbandonAll(Vec<(JobId, AttemptId)>),
     /// Answer with [`ToLeader::FoundBlob`] if this blob is here. The report of a loss may be older
     /// than the news of a good copy.
-    #[serde(with = "since::Variant::<5>")]
     AskAbout(BlobId),
     /// These blobs have enough good copies, so delete any that has failed a read.
-    #[serde(with = "since::Variant::<5>")]
     DropDamaged(Vec<BlobId>),
     /// Say whether these copies are still what was adopted. The number is for the answer.
-    #[serde(with = "since::Variant::<5>")]
     LookAt((u64, Vec<AdoptedCopy>)),
     /// Hash these unproved copies at once, since a job waits for them.
-    #[serde(with = "since::Variant::<5>")]
     HashNow(Vec<PlainFile>),
     /// To a worker: keep these, and show them to every later leader.
-    #[serde(with = "since::Variant::<5>")]
     Withdrawn(Vec<Withdrawal>),
     /// Say which files these paths lead to now. They are adopted copies of a job's files of these numbers.
-    #[serde(with = "since::Variant::<5>")]
     Identify((JobId, Vec<(u32, String)>)),
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
-    #[serde(with = "since::Variant::<5>")]
     StopList(u64),
     /// Say which files lie at the paths of these shared files of an open job.
-    #[serde(with = "since::Variant::<5>")]
     Witness((JobId, Vec<WitnessQuery>)),
     /// To a worker: keep this, and show it to every later leader.
-    #[serde(with = "since::Variant::<5>")]
     Landmark(NewLandmark),
     /// Read all of these blobs, which should have these hashes. The number is for the answer.
-    #[serde(with = "since::Variant::<5>")]
     ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
 }
 

@@ -15,7 +15,7 @@
 //! A wave for which the stages turn out to cost more than they save goes *direct*: each worker
 //! [forwards](StageStep::Forward) its records as they are, and they are reduced as in one stage.
 
-use crate::encoding::{encode, since};
+use crate::encoding::encode;
 use crate::{
     BlobId, ContentHash, Division, JobId, MapOutputId, Partition, PartitionBounds, RecordTotals,
     Segment,
@@ -47,10 +47,9 @@ pub struct JobPlan {
     pub expected_bytes: Option<(u64, u64)>,
     /// The earlier job on whose output this one builds, for as long as that can be read. Each
     /// partition then has the keys of one of its parts.
-    #[serde(with = "since::OptionalField::<4>")]
     pub base: Option<JobId>,
     /// The partitions that have been divided since, the earliest first.
-    #[serde(default, with = "since::Field::<4>")]
+    #[serde(default)]
     pub divisions: Vec<Division>,
 }
 
@@ -68,7 +67,7 @@ impl JobPlan {
     fn digests(&self) -> impl Iterator<Item = ContentHash> {
         // Nodes of different releases compare it, so it is always taken at the same version.
         fn hash(value: &impl Serialize) -> ContentHash {
-            ContentHash::of(&encode(3, value).expect("plain data can be written"))
+            ContentHash::of(&encode(6, value).expect("plain data can be written"))
         }
         let mut divisions = self.divisions.iter();
         let chosen = hash(&(&self.bounds, &self.reducers, self.waves));
@@ -178,7 +177,6 @@ pub struct StageTask {
     /// What the stage before has broadcast for its partitions, where that is not empty.
     pub broadcasts: Vec<(Partition, MapOutputId)>,
     /// What it takes from the job's base.
-    #[serde(with = "since::Field::<4>")]
     pub base: BaseInput,
     /// Names what the result depends on besides `inputs`, and is repeated in it.
     pub digest: u64,

@@ -1,6 +1,5 @@
 //! The three tasks of a worker (map, flush, reduce) and what it reports of them.
 
-use crate::encoding::since;
 use crate::{
     AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source,
     StageOutput,
@@ -77,18 +76,18 @@ pub struct Accumulators {
     pub labels: BTreeSet<String>,
     /// Hashes of whatever else has decided the records, besides the file's name and identity and the
     /// job's [series](crate::JobSpec::series).
-    #[serde(default, with = "since::Field::<4>")]
+    #[serde(default)]
     pub premises: BTreeSet<u64>,
     /// Whether some run was kept by a job that selected more records, so that the counters are not
     /// this job's.
-    #[serde(default, with = "since::Field::<5>")]
+    #[serde(default)]
     pub has_foreign_counters: bool,
     /// For a run of a shared file, which file at that path it was read from. It is not
     /// [absorbed](Self::absorb).
-    #[serde(default, with = "since::Field::<5>")]
+    #[serde(default)]
     pub witness: Option<Witness>,
     /// Hashes of names that the input has, for the job's [cautions](crate::Cautions::marks).
-    #[serde(default, with = "since::Field::<5>")]
+    #[serde(default)]
     pub marks: BTreeSet<u64>,
 }
 
@@ -207,7 +206,6 @@ pub struct MapTask {
     pub content: ContentId,
     /// Whether the file has no hash and lies on other workers, so that this one cannot tell if it has
     /// changed since it was listed.
-    #[serde(with = "since::Field::<4>")]
     pub is_unchecked: bool,
     /// The split's [`RecordBoundaries::first`], if it is known for certain.
     pub first: Option<u64>,
@@ -221,7 +219,6 @@ pub struct MapTask {
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
     /// Whether the [`Witness`] of its run needs a hash.
-    #[serde(with = "since::Field::<5>")]
     pub wants_hash: bool,
 }
 
@@ -253,7 +250,6 @@ pub struct InputCheck {
     /// Where to read its end.
     pub source: Source,
     /// Whether the [`Witness`] of each kept run that is offered for it needs a hash.
-    #[serde(with = "since::Field::<5>")]
     pub wants_hash: bool,
 }
 
@@ -335,12 +331,10 @@ pub struct FlushedSplit {
     pub content: ContentId,
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
-    #[serde(with = "since::Field::<4>")]
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
     /// Its [`Accumulators::witness`].
-    #[serde(with = "since::Field::<5>")]
     pub witness: Option<Witness>,
 }
 
@@ -370,13 +364,11 @@ pub struct ReduceTask {
     /// segments hold the job's own records.
     pub is_direct: bool,
     /// What it takes from the job's base.
-    #[serde(with = "since::Field::<4>")]
     pub base: BaseInput,
     /// The name for the result.
     pub blob: BlobId,
     /// If another worker has made that blob, its hash. The task then makes a further copy of it, and
     /// fails if that comes out otherwise.
-    #[serde(with = "since::Field::<4>")]
     pub expected: Option<ContentHash>,
     /// A digest of the above, to be repeated in the [`Part`].
     pub digest: u64,
@@ -466,29 +458,23 @@ pub enum Failure {
         "{0} is outside the folders that are shared with you; an operator can add one with \
          `sluice share FOLDER USER`"
     )]
-    #[serde(with = "since::Variant::<5>")]
     NotShared(String),
     /// This worker does not find the input, or is refused it. Its mount may be late, or its key old.
     #[error("{0}")]
-    #[serde(with = "since::Variant::<5>")]
     Unreadable(String),
     /// The storage that has the input is failing, or does not answer.
     #[error("{0}")]
-    #[serde(with = "since::Variant::<5>")]
     Outage(String),
     /// Something that this worker had kept or noted proved wrong, or a try's result is in doubt, and
     /// it has been dropped. A retry can help, even here.
     #[error("{0}")]
-    #[serde(with = "since::Variant::<5>")]
     Damaged(String),
     /// This worker first saw a file that had been touched since the job began. Either it has changed,
     /// or it is a copy of the worker's own that was made late, and other workers can read theirs.
     #[error("{0}")]
-    #[serde(with = "since::Variant::<5>")]
     TooNew(String),
     /// This file on shared storage is outside this worker's roots. Other workers may have other roots.
     #[error("{0}")]
-    #[serde(with = "since::Variant::<5>")]
     OutsideRoots(String),
 }
 

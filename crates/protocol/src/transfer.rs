@@ -24,7 +24,6 @@
 //! A grant is not a token that could be forged or replayed: each end hears it from the leader
 //! itself.
 
-use crate::encoding::since;
 use crate::{
     BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, Source, Time,
     TransferId,
@@ -65,7 +64,6 @@ pub enum Item {
     /// A damaged copy of the blob with this length and hash, after the hashes of its chunks. The
     /// receiver joins it with its own, and stores the blob if the result matches the hash. The
     /// transfer succeeds either way, so the receiver tells of the blob by `FoundBlob`.
-    #[serde(with = "since::Variant::<5>")]
     Remains((BlobId, u64, ContentHash)),
 }
 
@@ -165,7 +163,7 @@ pub struct Prepare {
     pub behind: Option<Behind>,
     /// The suspended transfer of the same items that this one goes on with. Its receiver reports
     /// what it has as `Progress`, before `Ready`.
-    #[serde(default, with = "since::OptionalField::<5>")]
+    #[serde(default)]
     pub resumes: Option<TransferId>,
 }
 
@@ -212,15 +210,12 @@ pub enum TransferOrder {
     Abort(TransferId),
     /// Reset the connection, but keep the items open and the place in them, until another transfer
     /// resumes this one or it is aborted.
-    #[serde(with = "since::Variant::<5>")]
     Suspend(TransferId),
     /// The receiver has this many bytes already. A resumed transfer's sender hears this before its
     /// grant.
-    #[serde(with = "since::Variant::<5>")]
     ResumeAt((TransferId, u64)),
     /// No slot is held for this upload any longer, so its receiver need not tell the next leader
     /// that it was [`Interrupted`](TransferEvent::Interrupted).
-    #[serde(with = "since::Variant::<5>")]
     Forget(TransferId),
 }
 
@@ -253,17 +248,14 @@ pub enum TransferEvent {
     /// client is not trusted, so it is this and not its `Drained` that frees the slot.
     Sent,
     /// The sender cannot go on from where the receiver is.
-    #[serde(with = "since::Variant::<5>")]
     CannotResume(()),
     /// The sender's port crawls, and its queue holds about so many of the transfer's bytes, which
     /// no reset can call back. The sender repeats this as often as a receiver reports progress,
     /// even after the transfer or its session has ended, until it has said 0.
-    #[serde(with = "since::Variant::<5>")]
     Queued(u64),
     /// This upload, of an earlier session, ended before its last byte had come. Both ends say so
     /// when a session begins. From the receiver it means that the client's machine may still be
     /// sending. From the client it means that the connection is reset, and that it will speak of
     /// whatever is [`Queued`](Self::Queued).
-    #[serde(with = "since::Variant::<5>")]
     Interrupted(Ticket),
 }

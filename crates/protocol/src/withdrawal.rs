@@ -1,7 +1,6 @@
 //! Rights that have been taken away. Workers keep a copy, so that schedulers which are restored or
 //! rolled back do not give those rights out again.
 
-use crate::encoding::since;
 use crate::{ContentHash, Principal, Resource, Role, Serial, encoded_size};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,13 +33,10 @@ pub enum Right {
     Share(Resource, Principal),
     /// The same, and it stands for older ones of its owner and its epoch, which have been forgotten.
     /// It keeps the seal that it had as a [`Right::Share`].
-    #[serde(with = "since::Variant::<5>")]
     ShareAndOlder((Resource, Principal)),
     /// A data set of adopted files that an operator has removed, by its name and its id.
-    #[serde(with = "since::Variant::<5>")]
     Adoption((String, String)),
     /// That adoptions may do without this worker. It ends when the worker first joins, or is undrained.
-    #[serde(with = "since::Variant::<5>")]
     Absence(String),
 }
 

@@ -128,7 +128,7 @@ impl Config {
             folder: self.dir.clone(),
             security,
             presume_lost,
-            versions: Versions::OF_NODES,
+            versions: Versions::SUPPORTED,
         })
     }
 

@@ -65,14 +65,7 @@ impl Handle {
             ));
         }
         let (name, machine) = (user.to_owned(), "scheduler".to_owned());
-        let hello = Hello {
-            name,
-            machine,
-            cluster: None,
-            clock: sluice_wire::now(),
-            worker: None,
-            resumes: true,
-        };
+        let hello = Hello { name, machine, cluster: None, clock: sluice_wire::now(), worker: None };
         let (sender, reply) = oneshot::channel();
         let caller = Caller::Local(Box::new(request), sender);
         // If it cannot be sent, or is dropped unanswered, `reply` says so.

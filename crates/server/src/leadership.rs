@@ -6,9 +6,11 @@ use crate::driver::Driver;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use sluice_catalog::migrations;
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
 use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
 use sluice_protocol::Right;
+use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
@@ -35,6 +37,15 @@ impl State for ReplicatedMeta {
 
     fn apply(&mut self, change: &Change) {
         self.0.apply(change);
+    }
+
+    fn replay(&mut self, version: Version, batch: &[u8]) -> std::io::Result<()> {
+        migrations::replay(&mut self.0, version, batch)
+    }
+
+    fn migrate(version: Version, snapshot: &[u8]) -> std::io::Result<(Self, Vec<u8>)> {
+        let (meta, unfinished) = migrations::snapshot(version, snapshot)?;
+        Ok((ReplicatedMeta(meta), unfinished))
     }
 
     fn history(&self) -> History {

@@ -8,7 +8,7 @@
 use crate::Handle;
 use crate::session::{Caller, Connection, NewSession};
 use crate::stranded::Callers;
-use sluice_protocol::encoding::{Versions, decode};
+use sluice_protocol::encoding::decode;
 use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
 use sluice_wire::{
     Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
@@ -130,10 +130,6 @@ impl Listener {
             Opening::Page(first) if is_worker => self.join_pages(first, &mut receiver).await?,
             opening => opening,
         };
-        if !matches!(opening, Opening::Session(Hello { worker: None, .. })) {
-            let theirs = Versions { oldest: receiver.version(), newest: receiver.version() };
-            Versions::OF_NODES.negotiate(theirs)?;
-        }
         if let Opening::Session(Hello { worker: Some(_), .. }) = opening {
             compress(&mut receiver, &mut sender)?;
         }

@@ -107,7 +107,6 @@ fn hello() -> Hello {
         cluster: None,
         clock: now(),
         worker: None,
-        resumes: true,
     }
 }
 

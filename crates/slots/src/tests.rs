@@ -604,22 +604,19 @@ fn a_transfer_starts_over_only_for_as_long_as_it_gets_further() {
 }
 
 #[test]
-fn a_suspended_transfer_is_aborted_once_it_is_unwanted_and_an_old_clients_at_once() {
+fn a_suspended_transfer_is_aborted_once_it_is_unwanted() {
     let endings: [fn(&mut Scenario); 3] = [
         |it| it.table.close(it.now, Flow::Job(JobId(1))),
         |it| it.table.withdraw(Flow::Job(JobId(1)), |_, _| false),
         |it| it.table.node_left(it.now, NodeId(0)),
     ];
-    for ending in endings.map(Some).into_iter().chain([None]) {
+    for ending in endings {
         let mut scenario = Scenario::with_slots(1);
-        if ending.is_none() {
-            scenario.table.note_cannot_resume(NodeId(CLIENT));
-        }
         scenario.want(1, 0, CLIENT);
         scenario.receiver_says(0, TransferEvent::Progress(1000));
         scenario.sender_says(0, TransferEvent::Broken("timed out".into()));
-        assert_eq!(scenario.aborted.is_empty(), ending.is_some());
-        ending.inspect(|ending| ending(&mut scenario));
+        assert!(scenario.aborted.is_empty());
+        ending(&mut scenario);
         scenario.pass(Duration::from_millis(50));
         assert_eq!(scenario.aborted, [scenario.granted[0].0]);
     }

@@ -324,7 +324,6 @@ impl Submission {
             priority: self.args.priority,
             program: self.program,
             inputs: self.inputs,
-            strategy: Default::default(),
             split_bytes: self.args.split_size,
             partition_bytes: self.args.partition_size,
             reducers: self.args.reducers,

@@ -14,7 +14,7 @@ use crate::{
     into_socket, now,
 };
 use serde::{Deserialize, Serialize};
-use sluice_protocol::encoding::{Version, Versions, encode, since};
+use sluice_protocol::encoding::{Version, Versions, encode};
 use sluice_protocol::{FromLeader, Hello, MissingSchedulers, NoLeader, Term, encoded_size};
 use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
@@ -58,12 +58,10 @@ pub enum Opening {
     Relay(String, Role, Box<sluice_protocol::Request>),
     /// The next bytes of an encoded opening that is too large for one frame. An empty page ends them.
     /// Only a worker may send these, so that it can join whatever it holds.
-    #[serde(with = "since::Variant::<5>")]
     Page(Vec<u8>),
     /// A client cannot reach the leader. If the follower can, it answers with a redirect. Both ends then
     /// drop their TLS, the client sends one byte, and the follower carries all further ones to the leader
     /// and back. So the client and the leader authenticate each other as on any other connection.
-    #[serde(with = "since::Variant::<5>")]
     Tunnel(()),
 }
 
@@ -304,7 +302,7 @@ impl Caller {
     async fn tunnel(&self, follower: &str) -> io::Result<TcpStream> {
         let stream = self.security.connect(follower, Role::Scheduler).await?;
         let (mut receiver, mut sender) =
-            framed_with::<FromLeader, _>(Versions::OF_NODES, stream, MAX_FRAME_BYTES).await?;
+            framed_with::<FromLeader, _>(Versions::SUPPORTED, stream, MAX_FRAME_BYTES).await?;
         sender.send(&Opening::Tunnel(())).await?;
         receiver.recv().await?;
         // A plain scheduler greets unasked, so the follower sends nothing on until this byte.
@@ -324,7 +322,7 @@ impl Caller {
         sockets: &[SocketAddr],
     ) -> io::Result<Answer> {
         let (mut from_leader, mut to_leader) =
-            framed_with(Versions::OF_NODES, stream, MAX_FRAME_BYTES)
+            framed_with(Versions::SUPPORTED, stream, MAX_FRAME_BYTES)
                 .await
                 .map_err(|error| at(address, error))?;
         self.greeted().extend(sockets);

@@ -272,14 +272,8 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
         jobs: vec![],
         kept: vec![],
     });
-    let hello = Hello {
-        name: "w".into(),
-        machine: "m".into(),
-        cluster: Some(7),
-        clock: Time(5),
-        worker,
-        resumes: true,
-    };
+    let hello =
+        Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
     let spec = JobSpec::new("t", Program::new("sort", ""), vec![Input::Dataset("d".into())]);
     let relay = Opening::Relay("ada".into(), Role::Client, Request::Submit(spec).into());
     assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 5);

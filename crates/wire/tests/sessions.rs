@@ -60,14 +60,7 @@ fn welcome(term: Term) -> FromLeader {
 }
 
 fn hello() -> Hello {
-    Hello {
-        name: "ada".into(),
-        machine: "m".into(),
-        cluster: None,
-        clock: now(),
-        worker: None,
-        resumes: true,
-    }
+    Hello { name: "ada".into(), machine: "m".into(), cluster: None, clock: now(), worker: None }
 }
 
 fn dialer(schedulers: &[&Scheduler]) -> Dialer {

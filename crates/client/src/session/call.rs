@@ -267,7 +267,6 @@ impl Client {
             cluster: None,
             clock: sluice_wire::now(),
             worker: None,
-            resumes: true,
         };
         let session = self.dialer.open(hello).await?;
         if *self.cluster.get_or_insert(session.cluster) != session.cluster {

@@ -37,6 +37,16 @@ impl State for Diary {
 
     /// The lines "origin N..." and "start N" make it. As in the real state, one change sets the
     /// whole origin: a follower would take a leader whose origin had grown for a foreign one.
+    fn replay(&mut self, version: u8, batch: &[u8]) -> std::io::Result<()> {
+        let batch: Vec<Self::Change> = sluice_protocol::encoding::decode(version, batch)?;
+        batch.iter().for_each(|change| self.apply(change));
+        Ok(())
+    }
+
+    fn migrate(version: u8, snapshot: &[u8]) -> std::io::Result<(Self, Vec<u8>)> {
+        sluice_protocol::encoding::decode(version, snapshot)
+    }
+
     fn history(&self) -> History {
         let marks = |kind| {
             let lines = self.0.iter().filter_map(move |it| it.strip_prefix(kind));

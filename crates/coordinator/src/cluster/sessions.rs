@@ -190,9 +190,6 @@ impl Cluster {
         };
         let peer = hello.worker.is_some().then(|| PeerId(self.fresh_id()));
         self.sessions.open(node, SessionState::new(session, peer, role, port, hello, self.now));
-        if !hello.resumes {
-            self.table.note_cannot_resume(node);
-        }
         let (cluster, socket_limits) =
             (self.meta.cluster().unwrap_or_default(), self.table.socket_limits());
         let (term, epoch) = (self.term(), self.meta.id_offset);

@@ -10,7 +10,7 @@ const PARTITIONS: u8 = 200;
 fn divisions_add_only_so_much_to_a_plan() {
     for key_bytes in [2, 4096] {
         let plan = divide_without_end(key_bytes);
-        let bytes = encoding::encode(4, &plan).unwrap().len();
+        let bytes = encoding::encode(6, &plan).unwrap().len();
         assert!(plan.divisions.len() > 1 && plan.partitions() < 1300 && bytes < 150_000, "{bytes}");
     }
 }

@@ -24,12 +24,5 @@ pub fn happen(leader: &mut Leader, now: Time, event: Event) -> Vec<Command> {
 }
 
 pub fn hello(name: &str, machine: &str, worker: Option<Inventory>) -> Hello {
-    Hello {
-        name: name.into(),
-        machine: machine.into(),
-        cluster: None,
-        clock: Time(0),
-        worker,
-        resumes: true,
-    }
+    Hello { name: name.into(), machine: machine.into(), cluster: None, clock: Time(0), worker }
 }

@@ -42,7 +42,6 @@ async fn download_and_lie() {
         cluster: None,
         clock: now(),
         worker: None,
-        resumes: true,
     };
     let mut dialer = Dialer::new(contact.schedulers.clone(), security.clone());
     let mut session = dialer.open(hello).await.unwrap();

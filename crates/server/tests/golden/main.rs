@@ -8,10 +8,12 @@ mod samples;
 use samples::lines;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sluice_catalog::migrations::{self, frozen};
 use sluice_consensus::encoded;
 use sluice_coordinator::{Change, MetaState};
+use sluice_mapreduce::kept::Contents;
 use sluice_protocol::encoding::{Version, Versions, decode, since};
-use sluice_protocol::{FromLeader, Instead, ToLeader};
+use sluice_protocol::{FromLeader, Instead, Landmark, ToLeader};
 use sluice_wire::Opening;
 use std::path::Path;
 use std::{env, fs};
@@ -24,29 +26,68 @@ fn all_lines(version: Version) -> Vec<String> {
         lines::<encoded::Greeting>("PeerGreeting", version),
         lines::<encoded::Call>("PeerCall", version),
         lines::<encoded::Reply>("PeerReply", version),
-        if version >= 5 { lines::<encoded::Card>("PeerCard", version) } else { Vec::new() },
-        stored_lines(version),
+        lines::<encoded::Card>("PeerCard", version),
+        stored_lines::<Change, MetaState>(version),
     ]
     .concat()
 }
 
-fn stored_lines(version: Version) -> Vec<String> {
+fn stored_lines<Change, MetaState>(version: Version) -> Vec<String>
+where
+    Change: Serialize + DeserializeOwned,
+    MetaState: Serialize + DeserializeOwned,
+{
     let log = lines::<encoded::Batch<Change>>("LogBatch", version);
     [log, lines::<encoded::Snapshot<MetaState>>("Snapshot", version)].concat()
 }
 
+fn released(name: &str) -> String {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/released");
+    fs::read_to_string(folder.join(name)).unwrap()
+}
+
+fn bytes_of(line: &str) -> Vec<u8> {
+    let (_, hex) = line.split_once('\t').unwrap();
+    let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+    (0..hex.len()).step_by(2).map(byte).collect()
+}
+
+const FREEZE: &str = "old bytes pass through a type that has changed; freeze its old form in \
+                      crates/catalog/src/migrations";
+
 /// Such a version is never written, so variants may be added after those that it had.
 #[test]
 fn what_was_stored_in_a_version_that_is_no_longer_spoken_still_means_the_same() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/released");
     for version in Versions::OLDEST_STORED..Versions::SUPPORTED.oldest {
-        let pinned = fs::read_to_string(folder.join(format!("{version}.txt"))).unwrap();
-        let is_stored = |line: &&str| line.starts_with("LogBatch") || line.starts_with("Snapshot");
-        let now = stored_lines(version);
-        for line in pinned.lines().filter(is_stored) {
-            assert!(now.iter().any(|it| it == line), "version {version} has lost: {line}");
+        let now = stored_lines::<frozen::Change, frozen::MetaState>(version);
+        for line in released(&format!("{version}.txt")).lines() {
+            let mut meta = MetaState::default();
+            let read = match line.split_once(' ').unwrap().0 {
+                "LogBatch" => {
+                    |meta: &mut _, version, bytes: &[u8]| migrations::replay(meta, version, bytes)
+                }
+                "Snapshot" => |_: &mut _, version, bytes: &[u8]| {
+                    migrations::snapshot(version, bytes).map(drop)
+                },
+                _ => continue,
+            };
+            assert!(now.iter().any(|it| it == line), "{FREEZE}. Version {version} had: {line}");
+            read(&mut meta, version, &bytes_of(line)).unwrap();
         }
     }
+}
+
+/// Their withdrawals are of the type that the log has.
+#[test]
+fn what_old_workers_stored_still_means_the_same() {
+    let now = [
+        lines::<Vec<Landmark>>("Landmarks", 5),
+        lines::<frozen::Trailer<Contents>>("Trailer-4", 4),
+        lines::<frozen::Trailer<Contents>>("Trailer-5", 5),
+    ];
+    let pinned = Vec::from_iter(released("worker-files.txt").lines().map(String::from));
+    let changes = difference(&pinned, &now.concat());
+    assert!(changes.is_empty(), "{changes}{FREEZE}");
 }
 
 /// The lines that only one side has, as in a diff.
@@ -93,9 +134,8 @@ fn every_message_that_can_grow_has_something_to_do_if_it_is_too_large() {
     ) {
         let newest = Versions::SUPPORTED.newest;
         for line in lines::<M>("", newest) {
-            let (layout, hex) = line.trim_start().split_once('\t').unwrap();
-            let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
-            let message = decode(newest, &Vec::from_iter((0..hex.len()).step_by(2).map(byte)));
+            let (layout, _) = line.trim_start().split_once('\t').unwrap();
+            let message = decode(newest, &bytes_of(&line));
             let words = Vec::from_iter(
                 layout.split_inclusive(|it: char| !it.is_alphanumeric() && it != '_'),
             );

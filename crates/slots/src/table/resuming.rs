@@ -9,16 +9,8 @@ use super::*;
 use crate::tuning::*;
 
 impl SlotTable {
-    /// This node is too old to keep its place in a transfer.
-    pub fn note_cannot_resume(&mut self, node: NodeId) {
-        self.cannot_resume.insert(node);
-    }
-
     pub(super) fn can_resume(&self, route: Route) -> bool {
-        !route.is_loan()
-            && route.purpose != Purpose::Probe
-            && self.queue.is_open(route.flow)
-            && route.nodes().all(|node| !self.cannot_resume.contains(&node))
+        !route.is_loan() && route.purpose != Purpose::Probe && self.queue.is_open(route.flow)
     }
 
     /// Ends a try. Its items wait for another, unless too many in a row have been of no use.

@@ -140,8 +140,9 @@ fn a_worker_that_has_heard_of_a_commit_which_the_log_lacks_keeps_its_blob() {
     let path = sandbox.path("cluster/worker-1/sluice-landmarks");
     until("the worker has stored the commit", || path.exists());
     sandbox.signal("worker-1", Signal::KILL);
-    let (version, mut held): (_, Vec<Landmark>) =
-        Versions::SUPPORTED.decode_versioned(&fs::read(&path).unwrap()).unwrap();
+    let (version, mut held): (_, Vec<Landmark>) = Versions::SUPPORTED
+        .decode_stored(&fs::read(&path).unwrap(), |_, _| unreachable!())
+        .unwrap();
     held[0].blob.0 -= 1;
     fs::write(&path, encode_versioned(version, &held).unwrap()).unwrap();
     let rival = sandbox.path(&format!("cluster/worker-1/blobs/{}", held[0].blob));

@@ -10,8 +10,10 @@ use crate::state::{Audience, KeptRun};
 use crate::worker::Worker;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use sluice_catalog::migrations::{self, KeptTrailer};
 use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::{Host, remove_tree};
+use sluice_protocol::encoding::Version;
 use sluice_protocol::{
     Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, StorageAccess,
 };
@@ -52,6 +54,13 @@ impl Trailer {
         let Mapped { boundaries, took, reading, .. } = *mapped;
         let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
         Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp }
+    }
+
+    fn migrate(version: Version, bytes: &[u8]) -> io::Result<Trailer> {
+        let KeptTrailer { contents, boundaries, watermark, took, reading, accumulators, stamp } =
+            migrations::kept_trailer(version, bytes)?;
+        let stamp = stamp.map(|(file, inode)| Seen { file, inode });
+        Ok(Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp })
     }
 
     /// What the map reported, without its samples.
@@ -104,7 +113,7 @@ impl KeptFolder {
     }
 
     pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
-        read_trailer(&self.path(run), &name(&KeptRun { bytes: 0, ..*run }))
+        read_trailer(&self.path(run), &name(&KeptRun { bytes: 0, ..*run }), Trailer::migrate)
     }
 
     /// Takes a run up for a job.

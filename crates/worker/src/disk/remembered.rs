@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_protocol::Withdrawal;
-use sluice_protocol::encoding::{Versions, encode_versioned};
+use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -17,8 +17,9 @@ pub struct Remembered<T>(watch::Sender<Vec<T>>);
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered<T> {
     /// Reads a file in a worker's folder, and keeps it up to date from now on. If it cannot be
     /// read, the leader sends what it knows again.
-    pub fn open(path: PathBuf) -> Remembered<T> {
-        let read = fs::read(&path).and_then(|bytes| Versions::SUPPORTED.decode_versioned(&bytes));
+    pub fn open(path: PathBuf, migrate: fn(Version, &[u8]) -> io::Result<Vec<T>>) -> Remembered<T> {
+        let read =
+            fs::read(&path).and_then(|bytes| Versions::SUPPORTED.decode_stored(&bytes, migrate));
         let held = read.map(|(_, held)| held).unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
                 tracing::warn!(%error, "cannot read {}", path.display());

@@ -16,6 +16,7 @@ use crate::worker::Worker;
 use crate::{Config, files::look, files::witness, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
 use sluice_protocol::{
@@ -169,8 +170,8 @@ impl Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             security: security.clone(),
-            withdrawals: Remembered::open(config.dir.join("withdrawals")),
-            landmarks: Remembered::open(config.dir.join("sluice-landmarks")),
+            withdrawals: Remembered::open(config.dir.join("withdrawals"), migrations::withdrawals),
+            landmarks: Remembered::open(config.dir.join("sluice-landmarks"), migrations::landmarks),
             exchange: Arc::new(Exchange::new(
                 security,
                 Arc::new(WorkerItemStore(worker.clone())),
@@ -231,7 +232,6 @@ impl Node {
                 machine: self.machine.clone(),
                 cluster: store.cluster(),
                 clock: sluice_wire::now(),
-                resumes: true,
                 worker: Some(Inventory {
                     address,
                     threads,

@@ -69,7 +69,7 @@ impl Fixture {
             revisions: BTreeMap::new(),
         };
         let (machine, worker) = (name.clone(), Some(inventory));
-        let hello = Hello { name, machine, cluster: None, clock: Time(0), worker, resumes: true };
+        let hello = Hello { name, machine, cluster: None, clock: Time(0), worker };
         let id = self.cluster.identify(&hello);
         self.cluster.open_session(id, SessionId(id.0.into()), &hello, Role::Worker);
         Context { job: &mut self.job, cluster: &mut self.cluster }.enlist(id);

@@ -137,7 +137,6 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         elapsed_s,
         remaining_s,
         bound_s,
-        diagnosis: None,
         account: Some(account::account(job, cluster, backlog_s, bounds)),
         mapped_s: trace.mapped_s,
         shuffled_s: trace.shuffled_s,

@@ -1,0 +1,201 @@
+//! Files and data sets, as versions 3 to 5 stored them.
+
+use super::Migrate;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
+use sluice_protocol::{self as protocol, Block, ContentHash, JobId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Dataset {
+    name: String,
+    files: Vec<DataFile>,
+    copies: u8,
+}
+
+impl Migrate for Dataset {
+    type Live = protocol::Dataset;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { name: self.name, files: self.files.migrate(), copies: self.copies }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct DataFile {
+    name: String,
+    bytes: u64,
+    hash: Option<ContentHash>,
+    location: Location,
+    #[serde(with = "since::Field::<4>")]
+    unproved: Unproved,
+    #[serde(with = "since::OptionalField::<5>")]
+    ids: BTreeMap<String, FileId>,
+}
+
+impl Migrate for DataFile {
+    type Live = protocol::DataFile;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            name: self.name,
+            bytes: self.bytes,
+            hash: self.hash,
+            location: self.location.migrate(),
+            unproved: self.unproved.migrate(),
+            ids: self.ids.migrate(),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Location {
+    Shared(PlainFile),
+    Adopted(Vec<(String, PlainFile)>),
+    Blocks(Vec<Block>),
+}
+
+impl Migrate for Location {
+    type Live = protocol::Location;
+
+    fn migrate(self) -> Self::Live {
+        match self {
+            Self::Shared(file) => protocol::Location::Shared(file.migrate()),
+            Self::Adopted(copies) => protocol::Location::Adopted(copies.migrate()),
+            Self::Blocks(blocks) => protocol::Location::Blocks(blocks),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct PlainFile {
+    path: String,
+    modified_ns: i64,
+    changed_ns: i64,
+}
+
+impl Migrate for PlainFile {
+    type Live = protocol::PlainFile;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { path: self.path, modified_ns: self.modified_ns, changed_ns: self.changed_ns }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct FileId {
+    machine: u64,
+    device: u64,
+    inode: u64,
+    born_ns: Option<i64>,
+    real_path: Option<String>,
+}
+
+impl Migrate for FileId {
+    type Live = protocol::FileId;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            machine: self.machine,
+            device: self.device,
+            inode: self.inode,
+            born_ns: self.born_ns,
+            real_path: self.real_path,
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unproved {
+    copies: Vec<(String, PlainFile)>,
+    differing: Vec<String>,
+    readers: Vec<(JobId, String)>,
+    #[serde(with = "since::OptionalField::<5>")]
+    rewritten: Vec<(String, PlainFile, ContentHash)>,
+}
+
+impl Migrate for Unproved {
+    type Live = protocol::Unproved;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            copies: self.copies.migrate(),
+            differing: self.differing,
+            readers: self.readers,
+            rewritten: self
+                .rewritten
+                .into_iter()
+                .map(|(worker, file, hash)| (worker, file.migrate(), hash))
+                .collect(),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct FoundFile {
+    name: String,
+    bytes: u64,
+    hash: ContentHash,
+    file: PlainFile,
+    #[serde(with = "since::OptionalField::<5>")]
+    id: Option<FileId>,
+}
+
+impl Migrate for FoundFile {
+    type Live = protocol::FoundFile;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            name: self.name,
+            bytes: self.bytes,
+            hash: self.hash,
+            file: self.file.migrate(),
+            id: self.id.migrate(),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct HashedCopy {
+    listed: PlainFile,
+    found: PlainFile,
+    bytes: u64,
+    hash: ContentHash,
+    #[serde(with = "since::OptionalField::<5>")]
+    id: Option<FileId>,
+    #[serde(with = "since::OptionalField::<5>")]
+    has_other_bytes: bool,
+}
+
+impl Migrate for HashedCopy {
+    type Live = protocol::HashedCopy;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            listed: self.listed.migrate(),
+            found: self.found.migrate(),
+            bytes: self.bytes,
+            hash: self.hash,
+            id: self.id.migrate(),
+            has_other_bytes: self.has_other_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Absent {
+    down: BTreeSet<String>,
+    unmounted: BTreeSet<String>,
+    never_joined: u32,
+}
+
+impl Migrate for Absent {
+    type Live = protocol::Absent;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { down: self.down, unmounted: self.unmounted, never_joined: self.never_joined }
+    }
+}
+
+/// Who was absent from the latest adoption of all of a folder, by the folder.
+pub type Absences = BTreeMap<String, Absent>;

@@ -1,0 +1,80 @@
+//! Hashes of requests that old catalogs hold. A repeat is recognized by them, and later entries of a log
+//! refer to them, so each is taken of the fields that it always was, whatever the live types become.
+
+use crate::hash_of;
+use serde::Serialize;
+use sluice_protocol::{AdoptOptions, ContentHash, Input, JobSpec, Location};
+use std::collections::BTreeSet;
+
+/// An input, as version 3 encoded it.
+#[derive(Serialize)]
+enum HashedInput<'a> {
+    File(&'a str, u64, Option<ContentHash>, HashedLocation<'a>),
+    Dataset(&'a str),
+}
+
+#[derive(Serialize)]
+enum HashedLocation<'a> {
+    Shared(&'a str, i64, i64),
+    /// No such job is accepted.
+    Other,
+}
+
+/// Stands for a job's program, the names of its data sets, its shared files with their times, and its
+/// number of copies.
+pub fn of_job(JobSpec { program, inputs, copies, .. }: &JobSpec) -> ContentHash {
+    let inputs = inputs.iter().map(|input| match input {
+        Input::Dataset(name) => HashedInput::Dataset(name),
+        Input::File(file) => {
+            let location = match &file.location {
+                Location::Shared(at) => {
+                    HashedLocation::Shared(&at.path, at.modified_ns, at.changed_ns)
+                }
+                _ => HashedLocation::Other,
+            };
+            HashedInput::File(&file.name, file.bytes, file.hash, location)
+        }
+    });
+    let code = (&program.kind, program.revision, &program.options);
+    let no_folders = None::<()>;
+    let program = (code, &program.attachments, no_folders, &program.on_demand);
+    hash_of(&(program, Vec::from_iter(inputs), copies))
+}
+
+/// What a hash takes of an adoption's options.
+pub fn adopt_options(options: &AdoptOptions) -> (&BTreeSet<String>, bool, bool, bool) {
+    (&options.only, options.allow_absent, options.trust_copies, options.is_lazy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use sluice_protocol::{Attachment, DataFile, OnDemand, PlainFile, Program};
+
+    #[test]
+    fn a_job_has_the_hash_that_it_had_in_version_3() {
+        let mut program = Program::new("sort", "{}");
+        program.attachments.push(Attachment::new("n", "d"));
+        program.on_demand.push(OnDemand { hash: ContentHash([7; 32]), dataset: "o".into() });
+        (program.user, program.folders) = ("ada".into(), Some(vec!["/".into()]));
+        let at = PlainFile { path: "/a".into(), modified_ns: 1, changed_ns: 2 };
+        let file = DataFile::new("a".into(), 9, None, Location::Shared(at));
+        let inputs = vec![Input::File(file), Input::Dataset("b".into())];
+        let then = [
+            &b"\x04sort\x01\x02{}\x01\x01n\x01d\x00\x00\x01"[..],
+            &[7; 32],
+            b"\x01o\x02\x00\x01a\x09\x00\x00\x02/a\x02\x04\x01\x01b\x02",
+        ];
+        assert_eq!(
+            of_job(&JobSpec::new("token", program, inputs)),
+            ContentHash::of(&then.concat())
+        );
+    }
+
+    #[test]
+    fn an_adoptions_options_have_the_hash_that_they_had_in_version_4() {
+        let only = BTreeSet::from(["a".to_owned()]).into();
+        let options = AdoptOptions { only, is_lazy: true, ..AdoptOptions::default() };
+        assert_eq!(hash_of(&adopt_options(&options)), ContentHash::of(b"\x01\x01a\x00\x00\x01"));
+    }
+}

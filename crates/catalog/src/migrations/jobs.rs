@@ -1,0 +1,403 @@
+//! Jobs and their reports, as versions 3 to 5 stored them.
+
+use super::Migrate;
+use super::data::{Absent, DataFile};
+use crate::Fingerprint;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
+use sluice_protocol::{
+    self as protocol, Account, Attachment, BaseReport, ContentHash, Division, JobId, JobState,
+    Names, OnDemand, PartitionBounds, Purpose, Reuse, Selectivity, Sequence, SickWorker,
+    StageReport, WaveReport,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct JobRecord {
+    spec: Arc<JobSpec>,
+    submitted_unix_ms: u64,
+    fingerprint: Fingerprint,
+    plan: Option<Arc<JobPlan>>,
+    end: Option<(JobState, Option<String>, JobReport)>,
+}
+
+impl Migrate for JobRecord {
+    type Live = crate::JobRecord;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            spec: self.spec.migrate(),
+            submitted_unix_ms: self.submitted_unix_ms,
+            fingerprint: self.fingerprint,
+            plan: self.plan.migrate(),
+            end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    token: String,
+    user: String,
+    priority: i32,
+    program: Program,
+    inputs: Vec<Input>,
+    bound_hints: Vec<Vec<u8>>,
+    selectivity: Selectivity,
+    #[serde(with = "since::Removed::<4>")]
+    strategy: RetiredStrategy,
+    split_bytes: Option<u64>,
+    #[serde(with = "since::OptionalField::<4>")]
+    partition_bytes: Option<u64>,
+    reducers: Option<u32>,
+    staged: Option<Staging>,
+    #[serde(with = "since::OptionalField::<4>")]
+    series: Option<ContentHash>,
+    stages: Option<u32>,
+    waves: Option<u32>,
+    copies: u8,
+    #[serde(with = "since::OptionalField::<4>")]
+    legend: Box<Legend>,
+    #[serde(with = "since::Field::<4>")]
+    reuse: Reuse,
+    #[serde(with = "since::OptionalField::<5>")]
+    delivered_inputs: Arc<Vec<String>>,
+}
+
+impl Migrate for JobSpec {
+    type Live = protocol::JobSpec;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            token: self.token,
+            user: self.user,
+            priority: self.priority,
+            program: self.program.migrate(),
+            inputs: self.inputs.migrate(),
+            bound_hints: self.bound_hints,
+            selectivity: self.selectivity,
+            split_bytes: self.split_bytes,
+            partition_bytes: self.partition_bytes,
+            reducers: self.reducers,
+            staged: self.staged.migrate(),
+            series: self.series,
+            stages: self.stages,
+            waves: self.waves,
+            copies: self.copies,
+            legend: self.legend.migrate(),
+            reuse: self.reuse,
+            delivered_inputs: self.delivered_inputs,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    kind: String,
+    revision: u32,
+    options: String,
+    attachments: Vec<Attachment>,
+    folders: Option<Vec<String>>,
+    #[serde(with = "since::OptionalField::<4>")]
+    user: String,
+    on_demand: Vec<OnDemand>,
+}
+
+impl Migrate for Program {
+    type Live = protocol::Program;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            kind: self.kind,
+            revision: self.revision,
+            options: self.options,
+            attachments: self.attachments,
+            folders: self.folders,
+            user: self.user,
+            on_demand: self.on_demand,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Input {
+    File(DataFile),
+    Dataset(String),
+}
+
+impl Migrate for Input {
+    type Live = protocol::Input;
+
+    fn migrate(self) -> Self::Live {
+        match self {
+            Self::File(file) => protocol::Input::File(file.migrate()),
+            Self::Dataset(name) => protocol::Input::Dataset(name),
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RetiredStrategy {
+    #[default]
+    Installments,
+    OneInstallment,
+    Equal,
+    Dynamic,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Staging {
+    stages: u32,
+    #[serde(with = "since::Removed::<4>")]
+    shuffle_part: f64,
+    #[serde(with = "since::Removed::<4>")]
+    broadcast_bytes_per_row: f64,
+    #[serde(with = "since::Removed::<4>")]
+    shuffle_bytes_per_cell: f64,
+    #[serde(with = "since::Removed::<4>")]
+    output_bytes_per_cell: f64,
+    #[serde(with = "since::OptionalField::<4>")]
+    is_deterministic: bool,
+}
+
+impl Migrate for Staging {
+    type Live = protocol::Staging;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { stages: self.stages, is_deterministic: self.is_deterministic }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Legend {
+    names: Names,
+    sequences: Vec<Sequence>,
+    positions_per_key: u32,
+    #[serde(with = "since::Field::<5>")]
+    cautions: Cautions,
+}
+
+impl Migrate for Legend {
+    type Live = protocol::Legend;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            names: self.names,
+            sequences: self.sequences,
+            positions_per_key: self.positions_per_key,
+            cautions: self.cautions.migrate(),
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cautions {
+    warnings: Vec<String>,
+    rosters: Vec<Roster>,
+    paths: BTreeSet<String>,
+    if_unmatched: String,
+    marks: BTreeMap<u64, String>,
+    if_unmarked: String,
+}
+
+impl Migrate for Cautions {
+    type Live = protocol::Cautions;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            warnings: self.warnings,
+            rosters: self.rosters.migrate(),
+            paths: self.paths,
+            if_unmatched: self.if_unmatched,
+            marks: self.marks,
+            if_unmarked: self.if_unmarked,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    labels: BTreeSet<String>,
+    if_none: String,
+    if_unlisted: String,
+    if_absent: String,
+}
+
+impl Migrate for Roster {
+    type Live = protocol::Roster;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            labels: self.labels,
+            if_none: self.if_none,
+            if_unlisted: self.if_unlisted,
+            if_absent: self.if_absent,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct JobPlan {
+    bounds: Arc<PartitionBounds>,
+    reducers: Vec<u32>,
+    waves: u32,
+    starts: Vec<f32>,
+    expected_bytes: Option<(u64, u64)>,
+    #[serde(with = "since::OptionalField::<4>")]
+    base: Option<JobId>,
+    #[serde(with = "since::Field::<4>")]
+    divisions: Vec<Division>,
+}
+
+impl Migrate for JobPlan {
+    type Live = protocol::JobPlan;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            bounds: self.bounds,
+            reducers: self.reducers,
+            waves: self.waves,
+            starts: self.starts,
+            expected_bytes: self.expected_bytes,
+            base: self.base,
+            divisions: self.divisions,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Committed(Vec<DataFile>),
+    Failed(String),
+    Cancelled,
+}
+
+impl Migrate for Ending {
+    type Live = crate::Ending;
+
+    fn migrate(self) -> Self::Live {
+        match self {
+            Self::Committed(parts) => crate::Ending::Committed(parts.migrate()),
+            Self::Failed(reason) => crate::Ending::Failed(reason),
+            Self::Cancelled => crate::Ending::Cancelled,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct JobReport {
+    elapsed_s: f64,
+    remaining_s: Option<f64>,
+    bound_s: Option<f64>,
+    #[serde(with = "since::Removed::<4>")]
+    diagnosis: Option<RetiredDiagnosis>,
+    #[serde(with = "since::OptionalField::<4>")]
+    account: Option<Account>,
+    mapped_s: Option<f64>,
+    shuffled_s: Option<f64>,
+    input_bytes: u64,
+    mapped_bytes: u64,
+    shuffle_bytes: u64,
+    flushed_bytes: u64,
+    delivered_bytes: u64,
+    output_bytes: u64,
+    partitions: u32,
+    stages: Vec<StageReport>,
+    waves: Vec<WaveReport>,
+    #[serde(with = "since::OptionalField::<4>")]
+    direct_waves: u32,
+    #[serde(with = "since::OptionalField::<4>")]
+    divisions: u32,
+    reduced: u32,
+    copied: u32,
+    mappers: u32,
+    reducers: u32,
+    map_outputs: u64,
+    remapped_bytes: u64,
+    #[serde(with = "since::OptionalField::<4>")]
+    reused_bytes: u64,
+    #[serde(with = "since::OptionalField::<4>")]
+    reused_files: u32,
+    sick_workers: Vec<SickWorker>,
+    transfers: BTreeMap<Purpose, u64>,
+    bytes: BTreeMap<Purpose, u64>,
+    counters: BTreeMap<String, u64>,
+    #[serde(with = "since::Field::<4>")]
+    differing_files: BTreeMap<String, String>,
+    #[serde(with = "since::OptionalField::<4>")]
+    base: Option<BaseReport>,
+    #[serde(with = "since::OptionalField::<5>")]
+    warnings: Vec<String>,
+    #[serde(with = "since::OptionalField::<5>")]
+    absent: Absent,
+    #[serde(with = "since::OptionalField::<5>")]
+    unproved_copies: Vec<String>,
+}
+
+impl Migrate for JobReport {
+    type Live = protocol::JobReport;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            elapsed_s: self.elapsed_s,
+            remaining_s: self.remaining_s,
+            bound_s: self.bound_s,
+            account: self.account,
+            mapped_s: self.mapped_s,
+            shuffled_s: self.shuffled_s,
+            input_bytes: self.input_bytes,
+            mapped_bytes: self.mapped_bytes,
+            shuffle_bytes: self.shuffle_bytes,
+            flushed_bytes: self.flushed_bytes,
+            delivered_bytes: self.delivered_bytes,
+            output_bytes: self.output_bytes,
+            partitions: self.partitions,
+            stages: self.stages,
+            waves: self.waves,
+            direct_waves: self.direct_waves,
+            divisions: self.divisions,
+            reduced: self.reduced,
+            copied: self.copied,
+            mappers: self.mappers,
+            reducers: self.reducers,
+            map_outputs: self.map_outputs,
+            remapped_bytes: self.remapped_bytes,
+            reused_bytes: self.reused_bytes,
+            reused_files: self.reused_files,
+            sick_workers: self.sick_workers,
+            transfers: self.transfers,
+            bytes: self.bytes,
+            counters: self.counters,
+            differing_files: self.differing_files,
+            base: self.base,
+            warnings: self.warnings,
+            absent: self.absent.migrate(),
+            unproved_copies: self.unproved_copies,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RetiredDiagnosis {
+    limit: RetiredLimit,
+    queued_s: Option<f64>,
+    mapping_s: f64,
+    crossing_s: f64,
+    twice_the_slots_saves_s: f64,
+    twice_the_workers_saves_s: f64,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetiredLimit {
+    Mapping,
+    Switch,
+    Straggler { worker: String, alone_s: f64 },
+    HotKey { partition: u32, share: f64, alone_s: f64 },
+    Reducing,
+    Queue,
+    BusySlots,
+    SlowPort { worker: String, busy_s: f64 },
+}

@@ -1,0 +1,262 @@
+//! The whole catalog, as a snapshot or a backup of versions 3 to 5 holds it.
+
+use super::Migrate;
+use super::data::{Absences, DataFile, Dataset};
+use super::jobs::{JobRecord, Program};
+use super::receipts::{Making, Receipts};
+use super::rights::Withdrawals;
+use crate::access::AccessLists;
+use crate::audit::AuditLog;
+use crate::rereads::Rereads;
+use crate::{AdoptionState, PendingUpload, Profiles, Provenance};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
+use sluice_protocol::{self as protocol, ContentHash, JobId, Role, Serial, Term};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct MetaState {
+    cluster: Option<u128>,
+    last_job: u64,
+    cold_start_term: Option<Term>,
+    id_offset: u64,
+    removed_blobs: BTreeMap<u64, u64>,
+    jobs: BTreeMap<JobId, JobRecord>,
+    datasets: BTreeMap<String, Entry>,
+    slots: Option<u32>,
+    keep_outputs: Option<Option<Duration>>,
+    draining: BTreeSet<String>,
+    workers: KnownWorkers,
+    uploads: Vec<PendingUpload>,
+    access: AccessLists,
+    audit: AuditLog,
+    revoked: BTreeMap<Serial, Role>,
+    #[serde(with = "since::OptionalField::<4>")]
+    profiles: Profiles,
+    #[serde(with = "since::OptionalField::<5>")]
+    receipts: Receipts,
+    #[serde(with = "since::Field::<5>")]
+    restores: Vec<u128>,
+    #[serde(with = "since::Field::<5>")]
+    cold_starts: Vec<u64>,
+    #[serde(with = "since::Field::<5>")]
+    rereads: Rereads,
+    #[serde(with = "since::OptionalField::<5>")]
+    output_ages: BTreeMap<JobId, Duration>,
+    #[serde(with = "since::Field::<5>")]
+    withdrawals: Withdrawals,
+    #[serde(with = "since::OptionalField::<5>")]
+    seen_draining: BTreeMap<String, SeenWorker>,
+}
+
+impl Migrate for MetaState {
+    type Live = crate::MetaState;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            cluster: self.cluster,
+            last_job: self.last_job,
+            cold_start_term: self.cold_start_term,
+            id_offset: self.id_offset,
+            removed_blobs: self.removed_blobs,
+            jobs: self.jobs.migrate(),
+            datasets: self.datasets.migrate(),
+            slots: self.slots,
+            keep_outputs: self.keep_outputs,
+            draining: self.draining,
+            workers: self.workers.migrate(),
+            uploads: self.uploads,
+            access: self.access,
+            audit: self.audit,
+            revoked: self.revoked,
+            profiles: self.profiles,
+            receipts: self.receipts.migrate(),
+            restores: self.restores,
+            cold_starts: self.cold_starts,
+            rereads: self.rereads,
+            output_ages: self.output_ages,
+            withdrawals: self.withdrawals.migrate(),
+            seen_draining: self.seen_draining.migrate(),
+            replayed: None,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SeenWorker {
+    machine: String,
+    has_nothing_aside: bool,
+}
+
+impl Migrate for SeenWorker {
+    type Live = crate::SeenWorker;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { machine: self.machine, has_nothing_aside: self.has_nothing_aside }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    dataset: Arc<Dataset>,
+    identity: ContentHash,
+    owner: String,
+    origin: Origin,
+    #[serde(with = "since::Field::<4>")]
+    history: History,
+    #[serde(with = "since::Field::<4>")]
+    adoption: Option<LazyAdoption>,
+    #[serde(with = "since::OptionalField::<4>")]
+    provenance: Option<Arc<Provenance>>,
+    #[serde(with = "since::OptionalField::<5>")]
+    making: Option<Making>,
+    #[serde(with = "since::OptionalField::<5>")]
+    absences: Absences,
+    #[serde(with = "since::OptionalField::<5>")]
+    input_paths: Vec<String>,
+}
+
+impl Migrate for Entry {
+    type Live = crate::Entry;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            dataset: self.dataset.migrate(),
+            identity: self.identity,
+            owner: self.owner,
+            origin: self.origin.migrate(),
+            history: self.history.migrate(),
+            adoption: self.adoption.migrate(),
+            provenance: self.provenance,
+            making: self.making.migrate(),
+            absences: self.absences.migrate(),
+            input_paths: self.input_paths,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    Client { token: String },
+    Job { program: Program, committed_unix_ms: u64 },
+}
+
+impl Migrate for Origin {
+    type Live = crate::Origin;
+
+    fn migrate(self) -> Self::Live {
+        match self {
+            Self::Client { token } => crate::Origin::Client { token },
+            Self::Job { program, committed_unix_ms } => {
+                crate::Origin::Job { program: program.migrate(), committed_unix_ms }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    made: VecDeque<(ContentHash, ContentHash)>,
+    undo: VecDeque<Undo>,
+}
+
+impl Migrate for History {
+    type Live = crate::edits::History;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live { made: self.made, undo: self.undo.migrate() }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Undo {
+    last_job: JobId,
+    removed: Vec<(usize, DataFile)>,
+    added: usize,
+    #[serde(with = "since::OptionalField::<5>")]
+    absences: Absences,
+}
+
+impl Migrate for Undo {
+    type Live = crate::edits::Undo;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            last_job: self.last_job,
+            removed: self.removed.migrate(),
+            added: self.added,
+            absences: self.absences.migrate(),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct LazyAdoption {
+    folder: String,
+    options: AdoptOptions,
+    by_operator: bool,
+    answered: BTreeSet<String>,
+    state: AdoptionState,
+}
+
+impl Migrate for LazyAdoption {
+    type Live = crate::LazyAdoption;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            folder: self.folder,
+            options: self.options.migrate(),
+            by_operator: self.by_operator,
+            answered: self.answered,
+            state: self.state,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct AdoptOptions {
+    only: Arc<BTreeSet<String>>,
+    allow_absent: bool,
+    trust_copies: bool,
+    is_lazy: bool,
+}
+
+impl Migrate for AdoptOptions {
+    type Live = protocol::AdoptOptions;
+
+    fn migrate(self) -> Self::Live {
+        Self::Live {
+            only: self.only,
+            allow_absent: self.allow_absent,
+            trust_copies: self.trust_copies,
+            is_lazy: self.is_lazy,
+        }
+    }
+}
+
+/// All names, followed by those that are gone once more, and those that are doubted twice more.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct KnownWorkers(Vec<String>);
+
+impl Migrate for KnownWorkers {
+    type Live = crate::known_workers::KnownWorkers;
+
+    fn migrate(self) -> Self::Live {
+        let [mut all, mut gone, mut doubted] = <[BTreeSet<String>; 3]>::default();
+        for name in self.0 {
+            let twice = all.replace(name).and_then(|name| gone.replace(name));
+            doubted.extend(twice.and_then(|name| gone.take(&name)));
+        }
+        Self::Live { all, gone, doubted }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_worker_was_listed_again_for_each_thing_that_was_known_of_it() {
+    let workers = KnownWorkers("abcdbccdcd".chars().map(String::from).collect()).migrate();
+    let names = |set: &BTreeSet<String>| String::from_iter(set.iter().cloned());
+    assert_eq!([&workers.all, &workers.gone, &workers.doubted].map(names), ["abcd", "bc", "cd"]);
+}
