@@ -151,6 +151,15 @@ pub trait Job: Send + Sync {
         Ok(())
     }
 
+    /// Whether two inputs with equal content are a mistake, as they are where records are reads.
+    /// Every job refuses one file that is given twice.
+    // Keeps a stray copy from being counted; there is no measured gain. It is off since two equal
+    // logs or tables may well be two. Turn it on if equal files cannot arise by chance, and give
+    // the job an option `--allow-duplicates`, which the refusal names. See journal/file-versions.md.
+    fn refuses_equal_inputs(&self) -> bool {
+        false
+    }
+
     /// Whether [`Job::combine`] is worth calling.
     // Sends less through the switch; the gain was not measured by itself. It is off since the
     // engine cannot know how values merge. Turn it on whenever you write `combine`, which is not

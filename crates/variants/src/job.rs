@@ -69,6 +69,10 @@ impl Job for Counting {
         input::check(self, file)
     }
 
+    fn refuses_equal_inputs(&self) -> bool {
+        !self.options.allow_duplicates
+    }
+
     fn on_demand(&self) -> Vec<ContentHash> {
         self.reference().ok().and_then(Reference::store).into_iter().collect()
     }

@@ -28,6 +28,11 @@ pub struct Kmers {
     #[arg(short, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BASES as i64))]
     k: u16,
+    /// Count files with equal content once each
+    // Off by default: see --allow-duplicates in crates/variants/src/options/mod.rs.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_duplicates: bool,
 }
 
 impl JobFactory for Kmers {
@@ -79,6 +84,10 @@ impl Job for Kmers {
             [] | [b'>' | b'@', ..] | [0x1f, 0x8b, ..] => Ok(()),
             _ => Err(unknown_format(file.name)),
         }
+    }
+
+    fn refuses_equal_inputs(&self) -> bool {
+        !self.allow_duplicates
     }
 
     fn combines(&self) -> bool {

@@ -96,6 +96,14 @@ pub struct Variants {
     #[serde(default)]
     pub(crate) terse: bool,
 
+    /// Count the same reads again if several inputs have them
+    // Lets a file and its copy be two inputs; there is no measured gain. It is off since a copy that
+    // was left in a folder doubles the depth unnoticed. Turn it on for tests and benchmarks that
+    // repeat a file on purpose. See journal/file-versions.md.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) allow_duplicates: bool,
+
     /// What to write
     #[arg(long, default_value = "vcf")]
     pub(crate) format: Format,
@@ -164,6 +172,8 @@ impl Variants {
             warnings: _,
             // This can only fail a map.
             proved: _,
+            // This only spares a refusal.
+            allow_duplicates: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
         let Prepared { reference, regions, sites: _, sheet: _, index_chunks: _ } = prepared;
