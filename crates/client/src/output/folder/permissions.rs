@@ -36,7 +36,8 @@ pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<(
     }
     for name in ACCESS_LISTS {
         match (attribute(old, name)?, attribute(new, name)?) {
-            (list, inherited) if list == inherited => {}
+            (list, inherited)
+                if list == inherited && !list.as_deref().is_some_and(names_unmapped) => {}
             (Some(list), _) => {
                 // It may name a user who does not exist in this container.
                 if let Err(error) = setxattr(new, name, &list, XattrFlags::empty()) {
@@ -53,6 +54,16 @@ pub(crate) fn inherit(old: &Path, new: &Path, paths: &[PathBuf]) -> io::Result<(
         fs::set_permissions(new, Permissions::from_mode(mode))?;
     }
     Ok(())
+}
+
+/// Whether an access list names a user or a group that does not exist in this container. All of those
+/// are shown with one number, so two such lists may differ although they look alike.
+fn names_unmapped(list: &[u8]) -> bool {
+    const NAMED_USER: u8 = 2;
+    const NAMED_GROUP: u8 = 8;
+    // After a version of four bytes, each entry has two for its kind, two for rights and four for an id.
+    let mut entries = list.get(4..).unwrap_or_default().chunks_exact(8);
+    entries.any(|entry| matches!(entry[0], NAMED_USER | NAMED_GROUP) && entry[4..] == [0xff; 4])
 }
 
 fn attribute(path: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
