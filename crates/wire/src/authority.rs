@@ -142,12 +142,27 @@ impl Authority {
         Authority::issued_in(&self.dir)
     }
 
-    /// The names of the `.pem` files that an authority has written into `dir`. Its key is not needed.
-    pub fn pem_files_in(dir: &Path) -> io::Result<Vec<String>> {
-        let file = |Credential { role, name, .. }| Identity { role, name }.label() + ".pem";
-        let issued = Authority::issued_in(dir)?.into_iter().map(file);
-        let issued = issued.flat_map(|name| [format!("{REVOKING}{name}"), name]);
-        Ok(issued.chain([KEY_FILE, CERTIFICATE_FILE].map(String::from)).collect())
+    /// The names of the files in `dir` that hold what an authority has written there. Its record is the
+    /// last. Its key is not needed.
+    pub fn own_files_in(dir: &Path) -> io::Result<Vec<String>> {
+        let read = |name: &str| fs::read(dir.join(name)).unwrap_or_default();
+        let issued = Authority::issued_in(dir)?;
+        let is_issued = |name: &String| {
+            let certificate = CertificateDer::from_pem_slice(&read(name)).ok();
+            let serial = certificate.and_then(|certificate| serial_of(&certificate));
+            issued.iter().any(|credential| Some(credential.serial) == serial)
+        };
+        let holders = issued.iter().map(|one| Identity { role: one.role, name: one.name.clone() });
+        let names = holders.map(|holder| holder.label() + ".pem");
+        let names = names.flat_map(|name| [format!("{REVOKING}{name}"), name]);
+        let mut own = Vec::from_iter(names.filter(is_issued));
+        // Each credential has the authority's certificate in it.
+        let certificate = authority_in(&read(CERTIFICATE_FILE));
+        if own.first().is_some_and(|name| authority_in(&read(name)) == certificate) {
+            own.extend(Authority::open(dir).is_ok().then(|| KEY_FILE.into()));
+            own.extend([CERTIFICATE_FILE, RECORD_FILE].map(String::from));
+        }
+        Ok(own)
     }
 
     fn issued_in(dir: &Path) -> io::Result<Vec<Credential>> {

@@ -1,8 +1,8 @@
 //! A whole cluster on this machine, as separate processes: `sluice cluster up` and `down`.
 //!
 //! All of it lies in one folder, which only its owner can enter. A process is recorded there as
-//! soon as it is started, and only recorded processes are ever signalled. Only what `up` has made
-//! is ever deleted.
+//! soon as it is started, and only recorded processes are ever signalled. Outside the nodes' own
+//! folders, a file is deleted only if its content shows that it is the cluster's.
 
 mod layout;
 mod process;
@@ -17,6 +17,7 @@ use sluice_client::{Client, Contact};
 use sluice_wire::{sync_folder, write_durably};
 use std::fs::TryLockError::WouldBlock;
 use std::fs::{self, File, Permissions};
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -265,17 +266,24 @@ impl LocalCluster {
         }
         let credentials = self.dir.join("credentials");
         // If their list cannot be read, they stay with it.
-        if let Ok(own) = sluice_wire::Authority::pem_files_in(&credentials) {
-            remove_own(&credentials, "", &|name| own.iter().any(|it| it == name))?;
-            remove_own(&credentials, "", &|name| name == "issued.txt")?;
+        let own = sluice_wire::Authority::own_files_in(&credentials).unwrap_or_default();
+        let mut own = Vec::from_iter(own.iter().map(|name| credentials.join(name)));
+        for node in &self.nodes {
+            let [settings, log] =
+                ["toml", "log"].map(|end| self.dir.join(&node.name).with_extension(end));
+            let folder = self.setting(node, "dir").ok().flatten();
+            own.extend(folder.filter(|dir| Path::new(dir).ends_with(&node.name)).map(|_| settings));
+            own.extend(Some(log).filter(|log| is_log(log)));
         }
-        let of_nodes =
-            self.nodes.iter().flat_map(|node| [".toml", ".log"].map(|end| node.name.clone() + end));
-        let next_record = RECORD.replace(".json", ".next");
+        own.extend(Contact::read(&self.dir).ok().map(|_| self.dir.join(Contact::FILE)));
         // The record goes last, so that a `down` which was interrupted can be repeated.
-        for name in of_nodes.chain([Contact::FILE, &next_record, RECORD].map(String::from)) {
-            remove(&self.dir.join(name))?;
+        let record = self.dir.join(RECORD);
+        for path in own.into_iter().chain([record.with_extension("next"), record]) {
+            if path.symlink_metadata().is_ok_and(|found| found.is_file()) {
+                remove(&path)?;
+            }
         }
+        let _ = fs::remove_dir(credentials);
         let _ = fs::remove_dir(&self.dir);
         Ok(())
     }
@@ -285,6 +293,16 @@ impl LocalCluster {
         write_durably(&next, serde_json::to_vec_pretty(self)?)?;
         Ok(fs::rename(next, self.dir.join(RECORD))?)
     }
+}
+
+/// Whether a file begins as a node's output does: with a line of its log in either format, or with the
+/// reason why it has not started.
+fn is_log(path: &Path) -> bool {
+    let mut start = String::new();
+    let read = File::open(path).and_then(|file| file.take(20).read_to_string(&mut start));
+    let shape = start.replace(|letter: char| letter.is_ascii_digit(), "0");
+    let starts = ["0000-00-00T00:00:00.", "{\"timestamp\":", "error: ", "warning: "];
+    read.is_ok() && (start.is_empty() || starts.iter().any(|start| shape.starts_with(start)))
 }
 
 /// Removes what has our names below a folder, and then the folder unless it has others. `is_own` is given

@@ -151,6 +151,21 @@ fn down_deletes_only_the_credentials_that_its_authority_has_written() {
 }
 
 #[test]
+fn down_spares_a_users_file_that_has_the_name_of_one_of_the_clusters() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.shell(
+        "sluice credentials init theirs; cp theirs/{operator,authority}.pem cluster/credentials",
+    );
+    let hers = ["credentials/worker.pem", "worker-1.log", "worker-1.toml", "worker-2.log/notes"];
+    sandbox.shell("rm cluster/worker-?.log");
+    hers.iter().for_each(|name| sandbox.write(&format!("cluster/{name}"), "mine"));
+    sandbox.ok("cluster down --dir cluster");
+    let left = sandbox.shell("find cluster -type f -printf '%P\\n'");
+    let theirs = ["credentials/authority.pem", "credentials/operator.pem"];
+    assert_eq!(BTreeSet::from_iter(left.lines()), hers.into_iter().chain(theirs).collect());
+}
+
+#[test]
 fn a_worker_removes_only_its_own_files_from_a_folder_that_it_has() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.signal("worker-1", Signal::KILL);
