@@ -229,34 +229,42 @@ class Job:
             progress(status)
         return status
 
-    # `overwrite` lets one folder serve night after night; there is no measured gain. It is off since it deletes. Turn
-    # it on for an earlier output that nobody edits or reads as input. See journal/what-deletes-files.md.
+    # `overwrite` lets one folder serve night after night; there is no measured gain. It is off since it deletes the
+    # output before last. `allow_unguarded` lets it work on an S3 store that neither heeds conditions nor keeps versions;
+    # turn that on if nobody else writes to the prefix. See journal/overwrite-keeps-the-old-folder.md.
     # `regions` and `samples`, here and below, move only a piece: 1,000 positions and two samples of 111 MB of VCF took
     # 0.24 s (one run, busy machine). They are off since they leave the rest out. Give them when a piece is all that you
     # need. See journal/delivery.md.
     def fetch(
-        self, folder: Place, *, overwrite: bool = False, regions: Names = None, samples: Names = None
+        self,
+        folder: Place,
+        *,
+        overwrite: bool = False,
+        allow_unguarded: bool = False,
+        regions: Names = None,
+        samples: Names = None,
     ) -> Path | str:
         """Waits for the commit, and copies the output into a new folder, which appears whole or not at all.
 
         The folder may be `"s3://bucket/prefix"`, which is returned as a string. With `regions`, such as
-        `"chr7:55000000-55300000"`, or `samples`, only that piece of a `variants` output is moved.
+        `"chr7:55000000-55300000"`, or `samples`, only that piece of a `variants` output is moved. With `overwrite`,
+        an earlier output in the folder is kept as `FOLDER.previous` until the next time.
         """
-        made = self._fetch(folder, overwrite, regions, samples)["folder"]
+        options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
+        made = self._fetch(options, regions, samples)["folder"]
         return str(made) if made.startswith("s3://") else Path(made)
 
     def to_arrow(self, *, regions: Names = None, samples: Names = None) -> pyarrow.Table:
         """Waits for the commit, and returns the output or a piece as `read_output` does. It passes through `TMPDIR`."""
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
-            answer = self._fetch(Path(scratch, "output"), False, regions, samples)
+            answer = self._fetch({"output": Path(scratch, "output")}, regions, samples)
             return read_output(answer["folder"], answer["kind"])
 
     def to_pandas(self, *, regions: Names = None, samples: Names = None) -> pandas.DataFrame:
         """The same, as a data frame."""
         return self.to_arrow(regions=regions, samples=samples).to_pandas()
 
-    def _fetch(self, folder: Place, overwrite: bool, regions: Names, samples: Names) -> dict[str, Any]:
-        options: dict[str, Option] = {"output": folder, "overwrite": overwrite}
+    def _fetch(self, options: dict[str, Option], regions: Names, samples: Names) -> dict[str, Any]:
         if isinstance(samples, (list, tuple)) and any("," in str(name) for name in samples):
             raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
         if regions is None and samples is None:
@@ -269,7 +277,7 @@ class Job:
 def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]:
     """Those about the input, such as absent workers, come on standard error. Those about the options are in the report."""
     lines = said.decode(errors="replace").splitlines()
-    lines = [line for line in lines if line.startswith("warning: ") or "they are kept in" in line]
+    lines = [line for line in lines if line.startswith("warning: ")]
     found = [line.removeprefix("warning: ") for line in lines]
     if workers := answer.get("workers_without_files"):
         found.append(f"data:{answer['name']} has no file on {', '.join(workers)}; see to the mounts if it should")

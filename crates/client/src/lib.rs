@@ -43,6 +43,12 @@ pub fn new_token() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
+/// Tells the user of something that a delivery has left, on standard error. The delivery succeeds.
+fn warn(warning: &str) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stderr(), "warning: {}", warning.replace(char::is_control, "?"));
+}
+
 /// Whether [`new_token`] may have made this.
 fn is_token(text: &str) -> bool {
     text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit())

@@ -129,13 +129,19 @@ pub struct OutputArgs {
     /// The folder to make, or s3://BUCKET/PREFIX. It appears whole or not at all
     #[arg(short, long, value_name = "DIR")]
     output: Option<PathBuf>,
-    /// Replace an earlier output there. A folder with any other file, or with input, is refused
-    // Lets one folder serve night after night. There is no measured gain. It is off since it
-    // deletes, and reads the old output four times to be safe; the README's known issues say what
-    // it can still lose. Turn it on for an earlier output that nobody edits or reads as input. See
-    // journal/what-deletes-files.md.
+    /// Replace an earlier output there, and keep its folder as DIR.previous until the next time. A
+    /// folder with any other file, or with input, is refused
+    // Lets one folder serve night after night. There is no measured gain. It is off since it takes
+    // the room of two outputs, and deletes the one before those. Turn it on where only the latest
+    // output matters. See journal/overwrite-keeps-the-old-folder.md.
     #[arg(long, requires = "output")]
     overwrite: bool,
+    /// Overwrite even on an S3 store that neither heeds conditions nor keeps versions
+    // Lets --overwrite work on such a store. It is off since an object that someone writes there
+    // during the delivery can be lost. Turn it on for a prefix to which nobody else writes. See
+    // journal/overwrite-keeps-the-old-folder.md.
+    #[arg(long, requires = "overwrite")]
+    allow_unguarded: bool,
     /// Move the output through this machine, even if the workers could write it themselves
     // Keeps the workers from writing to the destination; no gain was measured. It is off since all
     // output then passes one port and one machine: for 111 MB of VCF the client used 1.24 s of CPU
@@ -150,16 +156,17 @@ impl OutputArgs {
         self.destination_if(|_| Ok(())).await
     }
 
-    /// The same, with a further check. That comes before the folder is read, which takes long and can
+    /// The same, with a further check. That comes before the marks are checked, which can
     /// only say that some file is not Sluice's.
     async fn destination_if(
         &self,
-        check: impl FnOnce(&Destination) -> Result<()>,
+        check: impl FnOnce(&mut Destination) -> Result<()>,
     ) -> Result<Option<Destination>> {
         let Some(path) = &self.output else { return Ok(None) };
         let mut destination = Destination::unread(path, self.overwrite)?;
         destination.through_client = self.download;
-        check(&destination)?;
+        destination.allows_unguarded = self.allow_unguarded;
+        check(&mut destination)?;
         Ok(Some(destination.read_old_output().await?))
     }
 
@@ -263,7 +270,7 @@ impl Submission {
     /// The further options of `run`, and its checked destination.
     pub async fn run_args(&self) -> Result<(RunArgs, Option<Destination>)> {
         let run = RunArgs::from_arg_matches(&self.matches)?;
-        let spare_inputs = |destination: &Destination| {
+        let spare_inputs = |destination: &mut Destination| {
             let may_exist = |path: &&PathBuf| path.try_exists().unwrap_or(true);
             destination
                 .spare(self.paths().filter(|it| may_exist(it) || sluice_client::is_s3(it)))?;

@@ -258,14 +258,18 @@ pub async fn fetch(
     let mut client = global.client()?;
     let status = client.status(job).await?;
     let Some(name) = &status.output else { return Ok(without_output(&status)) };
-    let Some(destination) = destination else {
+    let Some(mut destination) = destination else {
         let warnings =
             show::doubts(&status.report).into_iter().chain(status.report.warnings.clone());
         warnings.for_each(|it| say(format_args!("warning: {}", on_one_line(&it))));
         client.print_piece(name, &selection, registry, std::io::stdout()).await?;
         return Ok(Outcome::default());
     };
-    destination.spare(selection.regions.iter().filter(|it| std::path::Path::new(it).is_file()))?;
+    let may_be_file = |text: &&String| match std::fs::metadata(text) {
+        Ok(found) => found.is_file(),
+        Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+    };
+    destination.spare(selection.regions.iter().filter(may_be_file))?;
     if selection == Selection::default() {
         return Ok(deliver(&mut client, &status, Some(destination), registry).await);
     }

@@ -39,7 +39,7 @@ pub struct Condition {
     /// A presigned URL, which expires. It is used in place of a new signature.
     url: Option<Secret>,
     is_in_doubt: AtomicBool,
-    /// Whether the store has answered that it cannot check this.
+    /// Whether the store has answered that it cannot check this. Further requests do not ask it to.
     is_unknown: AtomicBool,
 }
 
@@ -50,6 +50,10 @@ impl Condition {
 
     pub fn absent() -> Arc<Condition> {
         Arc::new(Condition { is_new: true, ..Condition::default() })
+    }
+
+    pub fn etag(&self) -> Option<&str> {
+        self.etag.as_deref()
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -64,6 +68,9 @@ impl Condition {
         if let Some(url) = &self.url {
             *request.uri_mut() = url.0.parse().map_err(unsent)?;
             request.headers_mut().clear();
+        }
+        if self.is_unknown() {
+            return Ok(());
         }
         if let Some(etag) = &self.etag {
             request.headers_mut().insert("if-match", etag.parse().map_err(unsent)?);
@@ -159,9 +166,7 @@ impl HttpService for Service {
         condition.apply(&mut request)?;
         let answer = self.send(request).await;
         // Some stores have conditions for plain writes only.
-        if is_of_upload
-            && answer.as_ref().is_ok_and(|it| it.status() == StatusCode::NOT_IMPLEMENTED)
-        {
+        if answer.as_ref().is_ok_and(|it| it.status() == StatusCode::NOT_IMPLEMENTED) {
             condition.is_unknown.store(true, SeqCst);
             return Err(unsent(std::io::Error::other("the store does not offer this")));
         }

@@ -295,18 +295,64 @@ impl Object {
     }
 
     /// Deletes the object, unless it has changed since it was seen. S3 itself decides that, so it
-    /// holds however late the request arrives.
+    /// holds however late the request arrives. For a store that cannot, this looks just beforehand.
     pub fn delete_unchanged(seen: &ObjectInfo) -> Result<()> {
         Object::parse(&seen.url)?.delete_on(Condition::new(seen.etag.clone(), None))
     }
 
     fn delete_on(&self, condition: Arc<Condition>) -> Result<()> {
-        self.call(async |Object { store, key, .. }| {
-            match CONDITION.scope(condition, store.delete(&key)).await {
+        self.call(async move |Object { store, key, .. }| {
+            let delete = || CONDITION.scope(condition.clone(), store.delete(&key));
+            let is_due = |found: &ObjectMeta| {
+                found.e_tag.as_deref().map(quoted).as_deref() == condition.etag()
+            };
+            let mut deleted = if condition.is_unknown() { Ok(()) } else { delete().await };
+            if condition.is_unknown() {
+                deleted = match store.head(&key).await {
+                    Ok(found) if is_due(&found) => delete().await,
+                    other => other.map(drop),
+                };
+            }
+            match deleted {
                 Err(Error::NotFound { .. } | Error::Precondition { .. }) => Ok(()),
                 deleted => deleted,
             }
         })
+    }
+
+    /// Tries on this object, which is made and deleted, whether a write by someone else would outlast
+    /// its replacement or deletion: either the store keeps versions, or it heeds every condition.
+    pub fn is_guarded(&self) -> Result<bool> {
+        const OTHER_ETAG: &str = "\"00000000000000000000000000000000\"";
+        let tried = self.call(async |Object { store, key, .. }| {
+            let content = PutPayload::from_static(b"trial");
+            if store.put(&key, content.clone()).await?.version.is_some_and(|id| id != "null") {
+                return Ok(true);
+            }
+            // Each condition is false, so the store must refuse each request.
+            let is_heeded = |outcome, condition: &Condition| match outcome {
+                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(true),
+                Err(error) if !condition.is_unknown() => Err(error),
+                _ => Ok(false),
+            };
+            let stale = || Condition::new(Some(OTHER_ETAG.into()), None);
+            for condition in [stale(), Condition::absent()] {
+                let id = store.create_multipart(&key).await?;
+                let completed = async {
+                    let chunk = store.put_part(&key, &id, 0, content.clone()).await?;
+                    let complete = store.complete_multipart(&key, &id, vec![chunk]);
+                    CONDITION.scope(condition.clone(), complete).await.map(drop)
+                };
+                let completed = completed.await;
+                let _ = store.abort_multipart(&key, &id).await;
+                if !is_heeded(completed, &condition)? {
+                    return Ok(false);
+                }
+            }
+            let condition = stale();
+            is_heeded(CONDITION.scope(condition.clone(), store.delete(&key)).await, &condition)
+        });
+        self.delete([self.url()]).and(tried)
     }
 
     /// Deletes these objects of the same bucket. They need not exist.

@@ -57,7 +57,7 @@ impl Client {
         self.deliver(&dataset, &program, &destination, registry).await
     }
 
-    /// Refuses a destination whose replacement would delete an adopted file, the input of this job,
+    /// Refuses a destination whose replacement would move an adopted file, the input of this job,
     /// or that of a job which has yet to end. An earlier output can be any of those.
     pub async fn spare_inputs(
         &mut self,
@@ -67,19 +67,18 @@ impl Client {
         if !destination.may_replace() {
             return Ok(());
         }
-        destination.spare(self.input_paths(job, destination).await?)?;
+        destination.check_holds_none_of(&self.input_paths(job, destination).await?)?;
         destination.spare_adopted(self.cluster)
     }
 
-    /// Publishes the data set of this name. What it replaces may have become input on the way.
+    /// Publishes the data set of this name.
     async fn publish(
         &mut self,
         name: &str,
         staging: StagingFolder,
         fill: impl FnOnce(&std::path::Path) -> sluice_mapreduce::Result<()> + Send + 'static,
     ) -> Result<()> {
-        let destination = staging.destination().clone();
-        staging.publish_if(fill, self.spare_inputs(job_of(name), &destination)).await
+        staging.publish_if(fill, Some((self, job_of(name)))).await
     }
 
     /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,

@@ -2,9 +2,10 @@
 //!
 //! The files are made in a hidden folder on the same file system, synced, and moved into place by
 //! one `rename`, which the kernel refuses if anything but an empty folder is there by then. To
-//! overwrite, the two folders are exchanged, also in one step. For S3, see
-//! [`s3_output`](crate::output::s3). Only a folder in which every file has its
-//! [mark](crate::output::folder::marks) is overwritten.
+//! overwrite, the two folders are exchanged, also in one step, and the old one is
+//! [kept](crate::output::folder::previous). Only a folder in which every file has its
+//! [mark](crate::output::folder::marks), and none is input, is overwritten. For S3, see
+//! [`s3`](crate::output::s3).
 //!
 //! Workers run as another user than the analyst, and yet must fill her files. So the hidden folder
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
@@ -14,20 +15,23 @@
 use crate::error::{Error, Result, at};
 use crate::output::export::blocking;
 use crate::output::folder::marks::{self, not_ours};
+use crate::output::folder::previous::Replaced;
 use crate::output::read_back::consists_of;
 use crate::output::s3::S3Output;
-use crate::{LocalFile, output::folder::adoption_notes};
+use crate::{Client, LocalFile, output::folder::adoption_notes};
 use rayon::prelude::*;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
-use rustix::io::Errno;
 use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{FileStamp, Rendering, STAGING_PREFIX, Secret, Target, UploadAs};
+use sluice_protocol::{FileStamp, JobId, Rendering, STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Once its output is published, a command waits so long to hear whether an older one is input.
+const ASK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The error of an output whose files, as this machine sees them, differ from its parts.
 pub(crate) const LOST_WRITE: &str = "the output's files do not hold what was written to them";
@@ -41,11 +45,15 @@ pub struct Destination {
     overwrite: bool,
     /// Whether the output goes through this machine, even if the workers could write it.
     pub through_client: bool,
+    /// Whether to overwrite on an S3 store that neither heeds conditions nor keeps versions.
+    pub allows_unguarded: bool,
+    /// What this command has been told to [spare](Destination::spare).
+    inputs: Vec<PathBuf>,
 }
 
 impl Destination {
     /// Checks that output could be published at `path`, so that no work is done in vain. Leaves
-    /// nothing. An earlier output that is to be overwritten is read in full.
+    /// nothing.
     pub async fn new(path: &Path, overwrite: bool) -> Result<Destination> {
         Destination::unread(path, overwrite)?.read_old_output().await
     }
@@ -57,14 +65,23 @@ impl Destination {
             true => Object::parse(crate::input::text(path)?)?.url().into(),
             false => resolve(path).map_err(at(path))?,
         };
-        let destination = Destination { path, given, overwrite, through_client: false };
+        let (through_client, allows_unguarded, inputs) = Default::default();
+        let destination =
+            Destination { path, given, overwrite, through_client, allows_unguarded, inputs };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
         Ok(destination)
     }
 
-    /// Refuses if the folder that would be replaced is not an earlier output, which takes reading it.
+    /// Refuses if what would be replaced is not an earlier output, or if its store cannot guard it.
     pub async fn read_old_output(self) -> Result<Destination> {
-        blocking(move || self.check_old_folder().map(|()| self)).await
+        blocking(move || {
+            self.check_old_folder()?;
+            if self.overwrite && is_s3(&self.path) {
+                self.stage()?.s3.as_ref().map(S3Output::try_overwriting).transpose()?;
+            }
+            Ok(self)
+        })
+        .await
     }
 
     /// The folder's absolute path, or the prefix's URL.
@@ -72,7 +89,7 @@ impl Destination {
         &self.path
     }
 
-    /// Whether publishing may delete anything. A folder that cannot be read just now may be full.
+    /// Whether publishing may replace anything. A folder that cannot be read just now may be full.
     pub(crate) fn may_replace(&self) -> bool {
         let is_full = || match fs::read_dir(&self.path) {
             Ok(mut entries) => entries.next().is_some(),
@@ -81,7 +98,7 @@ impl Destination {
         self.overwrite && (is_s3(&self.path) || is_full())
     }
 
-    /// The folder that publishing would delete, and all that lies below it. An error fails this,
+    /// The folder that publishing would replace, and all that lies below it. An error fails this,
     /// since what it hides may be input.
     fn old_contents(&self) -> Result<Vec<(fs::Metadata, PathBuf)>> {
         let is_at_risk = self.may_replace() && !is_s3(&self.path);
@@ -109,18 +126,21 @@ impl Destination {
         Ok(contents)
     }
 
-    /// Refuses if publishing would delete one of these files or folders, under whatever name.
-    pub fn spare(&self, inputs: impl IntoIterator<Item: AsRef<Path>>) -> Result<()> {
+    /// Refuses if publishing would replace one of these files or folders, under whatever name.
+    /// They are also spared if they lie in what an earlier overwrite has kept.
+    pub fn spare(&mut self, inputs: impl IntoIterator<Item: AsRef<Path>>) -> Result<()> {
+        let known = self.inputs.len();
+        self.inputs.extend(inputs.into_iter().map(|input| input.as_ref().to_owned()));
+        self.check_holds_none_of(&self.inputs[known..])
+    }
+
+    /// Refuses if the folder holds one of these files or folders, under whatever name.
+    pub(crate) fn check_holds_none_of(&self, inputs: &[impl AsRef<Path>]) -> Result<()> {
         let inode = |found: &fs::Metadata| (found.dev(), found.ino());
-        let (mut doomed, mut by_length) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let contents = self.old_contents()?;
         // A file with a second name outlasts the folder, unless it is given by the first.
-        for (found, path) in contents.iter().filter(|(it, _)| it.is_dir() || it.nlink() == 1) {
-            if found.is_file() && found.len() > 0 {
-                by_length.entry(found.len()).or_default().push((found.dev(), path));
-            }
-            doomed.insert(inode(found));
-        }
+        let doomed = contents.iter().filter(|(found, _)| found.is_dir() || found.nlink() == 1);
+        let doomed = BTreeSet::from_iter(doomed.map(|(found, _)| inode(found)));
         let is_doomed = |path: &Path| path.metadata().is_ok_and(|it| doomed.contains(&inode(&it)));
         // Through an overlay or a network mount, the same file has another device or inode.
         let key = |it: &FileStamp| (it.bytes, it.modified_ns, it.changed_ns);
@@ -136,35 +156,27 @@ impl Destination {
             let mut alike = stamps[from..].iter().take_while(|it| key(it) == key(&own));
             alike.any(|it| it.name == own.name || is_mounted())
         };
-        // FUSE may show a file with any name and times, so that only its bytes are left to compare.
-        let has_doomed_bytes = |path: &Path| {
-            let Some(found) = path.metadata().ok().filter(|it| it.is_file()) else { return false };
-            by_length.get(&found.len()).into_iter().flatten().any(|(device, other)| {
-                *device != found.dev()
-                    && (is_on_fuse(path) || is_on_fuse(other))
-                    && begins_with(path, other).unwrap_or(true)
-            })
-        };
-        let holds = |input: &Path| match is_s3(input) {
-            true => input.starts_with(&self.path),
-            false if doomed.is_empty() => false,
-            false => resolve(input).is_ok_and(|real| {
-                real.ancestors().take(2).any(is_doomed)
-                    || has_doomed_stamp(&real)
-                    || has_doomed_bytes(&real)
-            }),
-        };
-        match inputs.into_iter().find(|input| holds(input.as_ref())) {
-            Some(input) => Err(self.holds_input(input.as_ref())),
-            None => Ok(()),
+        for input in inputs.iter().map(AsRef::as_ref) {
+            let is_held = match is_s3(input) {
+                true => input.starts_with(&self.path),
+                false if doomed.is_empty() => false,
+                false => resolve(input).is_ok_and(|real| {
+                    real.ancestors().take(2).any(is_doomed) || has_doomed_stamp(&real)
+                }),
+            };
+            if is_held {
+                return Err(self.holds_input(input));
+            }
         }
+        Ok(())
     }
 
-    /// Refuses if publishing would delete files that are noted as adopted,
+    /// Refuses if publishing would replace files that are noted as adopted,
     /// unless by the cluster that has been `asked`.
     pub fn spare_adopted(&self, asked: Option<u128>) -> Result<()> {
-        for (_, path) in &self.old_contents()? {
-            if let Some((_, name)) = adoption_notes::read(path).filter(|it| Some(it.0) != asked) {
+        for (found, path) in &self.old_contents()? {
+            let note = adoption_notes::read(path, found);
+            if let Some((_, name)) = note.filter(|(cluster, _)| Some(*cluster) != asked) {
                 return Err(self.refuse(format!(
                     "holds files that a cluster has adopted as data:{name}; run this on that cluster \
                      or choose another folder, or if they are no longer adopted, remove {}",
@@ -175,13 +187,13 @@ impl Destination {
         Ok(())
     }
 
-    /// The files that publishing would delete, as the cluster may know them under another path.
+    /// The files that publishing would replace, as the cluster may know them under another path.
     pub(crate) fn doomed_files(&self) -> Result<Vec<FileStamp>> {
         Ok(doomed_stamps(&self.old_contents()?))
     }
 
     /// Like [`Destination::spare`], for all files below a folder, which may be relative to a root of the workers.
-    pub fn spare_all_below(&self, folder: &Path) -> Result<()> {
+    pub fn spare_all_below(&mut self, folder: &Path) -> Result<()> {
         self.spare([folder])?;
         let inode = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
         let is_it = |above: &Path| match folder.is_absolute() {
@@ -204,15 +216,10 @@ impl Destination {
 
     /// Refuses if the folder that would be replaced holds something that is not Sluice's.
     fn check_old_folder(&self) -> Result<()> {
-        match self.may_replace() && !is_s3(&self.path) {
-            true => self.check_marks(marks::first_unmarked_in_use(&self.path)),
-            false => Ok(()),
+        if !self.may_replace() || is_s3(&self.path) {
+            return Ok(());
         }
-    }
-
-    /// Refuses if a search of the folder has found something that is not Sluice's.
-    fn check_marks(&self, unmarked: io::Result<Option<PathBuf>>) -> Result<()> {
-        match unmarked.map_err(at(&self.path))? {
+        match marks::first_foreign(&self.path).map_err(at(&self.path))? {
             Some(name) => Err(self.refuse(not_ours(self.given.join(name).display()))),
             None => Ok(()),
         }
@@ -221,7 +228,8 @@ impl Destination {
     /// Creates the staging folder.
     pub fn stage(&self) -> Result<StagingFolder> {
         if is_s3(&self.path) {
-            let s3 = S3Output::new(crate::input::text(&self.path)?, self.overwrite)?;
+            let url = crate::input::text(&self.path)?;
+            let s3 = S3Output::new(url, self.overwrite, self.allows_unguarded)?;
             return self.stage_in(&std::env::temp_dir(), Some(s3));
         }
         let beside =
@@ -258,7 +266,6 @@ impl Destination {
             opened: BTreeMap::new(),
             expected: BTreeMap::new(),
             s3,
-            is_kept: false,
         };
         for folder in [staging.folder(), staging.scratch(), staging.host().folder] {
             fs::create_dir_all(&folder).map_err(at(&folder))?;
@@ -288,15 +295,9 @@ pub struct StagingFolder {
     /// What each file that was made for the workers must consist of.
     expected: BTreeMap<String, Vec<Rendering>>,
     s3: Option<S3Output>,
-    /// Whether it holds files of the user's that could not be put back.
-    is_kept: bool,
 }
 
 impl StagingFolder {
-    pub(crate) fn destination(&self) -> &Destination {
-        &self.destination
-    }
-
     /// The folder that will be published.
     pub fn folder(&self) -> PathBuf {
         self.secret.join("output")
@@ -371,19 +372,18 @@ impl StagingFolder {
         self,
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
     ) -> Result<()> {
-        let destination = self.destination.clone();
-        self.publish_if(fill, async { destination.spare_adopted(None) }).await
+        self.publish_if(fill, None).await
     }
 
-    /// The same, with the caller's `last_check` for input. That runs when all the slow work is done.
+    /// The same, for a command that has a cluster to ask which files are input.
     pub(crate) async fn publish_if(
         mut self,
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
-        last_check: impl Future<Output = Result<()>>,
+        mut cluster: Option<(&mut Client, Option<JobId>)>,
     ) -> Result<()> {
         let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
         let (expected, is_local) = (std::mem::take(&mut self.expected), self.s3.is_none());
-        let destination = self.destination.clone();
+        let (destination, clock) = (self.destination.clone(), self.secret.join("clock"));
         let filled = blocking(move || {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
@@ -400,18 +400,34 @@ impl StagingFolder {
                 crate::output::folder::permissions::inherit(old, &folder, &paths)
                     .map_err(at(old))?;
                 sync_all(&paths).map_err(at(&folder))?;
+                marks::seal(&folder, &clock).map_err(at(&folder))?;
                 destination.check_old_folder()?;
             }
             Ok(paths)
         });
         let paths = filled.await?;
-        match self.s3.take() {
-            Some(mut s3) => {
-                let indexes = self.upload(&mut s3, paths).await?;
-                last_check.await.and_then(|()| s3.publish(&indexes))
-            }
-            None => last_check.await.and_then(|()| self.rename()),
+        // What it replaces may have become input on the way.
+        if let Some(mut s3) = self.s3.take() {
+            let indexes = self.upload(&mut s3, paths).await?;
+            check_is_unused(&self.destination, &mut cluster).await?;
+            return s3.publish(&indexes);
         }
+        check_is_unused(&self.destination, &mut cluster).await?;
+        let Some(replaced) = self.rename()? else { return Ok(()) };
+
+        let mut uses = Vec::new();
+        for path in replaced.older.iter().cloned() {
+            let older = Destination { path, ..self.destination.clone() };
+            let asked = tokio::time::timeout(ASK_TIMEOUT, check_is_unused(&older, &mut cluster));
+            let silence = || Error::Local("the cluster does not say whether it is input".into());
+            let checked = asked.await.unwrap_or_else(|_| Err(silence()));
+            uses.push(checked.and_then(|()| older.check_holds_none_of(&older.inputs)).err());
+        }
+        let uses = Vec::from_iter(uses.into_iter().map(|refusal| refusal.map(reason_to_keep)));
+        for warning in blocking(move || Ok(replaced.clear_up(uses))).await? {
+            crate::warn(&warning);
+        }
+        Ok(())
     }
 
     /// Adds the files that were made on this machine to those on S3, and names the indexes among them.
@@ -436,127 +452,53 @@ impl StagingFolder {
         Ok(indexes)
     }
 
-    fn rename(&mut self) -> Result<()> {
-        let Destination { path, overwrite, .. } = &self.destination.clone();
+    /// Moves the output into place for good.
+    fn rename(&self) -> Result<Option<Replaced>> {
+        let Destination { path, overwrite, .. } = &self.destination;
         fs::create_dir_all(path.with_file_name("")).map_err(at(path))?;
-        match fs::rename(self.folder(), path) {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists
-                ) =>
-            {
-                if !overwrite {
-                    return Err(self.destination.occupied());
-                }
-                self.replace(path)?
-            }
-            renamed => renamed.map_err(at(path))?,
-        }
+        let is_full = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists)
+        };
+        let replaced = match fs::rename(self.folder(), path) {
+            Err(error) if is_full(&error) && !overwrite => return Err(self.destination.occupied()),
+            Err(error) if is_full(&error) => Replaced::exchange(&self.folder(), path).map(Some),
+            renamed => renamed.map(|()| None),
+        };
+        let replaced = replaced.map_err(at(path))?;
         let mut parents = path
             .ancestors()
             .skip(1)
             .take_while(|parent| parent.starts_with(self.root.with_file_name("")));
-        parents.try_for_each(|parent| File::open(parent)?.sync_all()).map_err(at(path))
-    }
-
-    /// Puts the output in the place of the folder at `path`, and deletes that.
-    fn replace(&mut self, path: &Path) -> Result<()> {
-        // This is for a command that is killed. It also keeps a delivery to the folder above from
-        // taking this one for a leftover.
-        let note = "This folder may hold a user's own files. Look into it before you remove it.\n";
-        let _ = fs::write(self.root.join("README"), note);
-        let output = File::open(self.folder()).map_err(at(path))?;
-        self.exchange(path).map_err(at(path))?;
-        self.settle(path, &output)
-    }
-
-    /// Undoes the exchange that has put `output` at `path` if need be, and deletes the other folder.
-    fn settle(&mut self, path: &Path, output: &File) -> Result<()> {
-        // A file may have been added or edited since the last check.
-        let checked = self.destination.check_marks(marks::first_unmarked(&self.folder()));
-        // That takes time. If another command has published meanwhile, its output must stay.
-        let undone = match checked.is_err() && is_at(output, path) {
-            true => self.undo(path, output),
-            false => Ok(false),
-        };
-        self.is_kept |= undone.is_err();
-        let checked = if undone.map_err(at(&self.folder()))? { checked } else { Ok(()) };
-        // A power cut must not bring back a folder whose files have been deleted.
-        if let Err(error) = File::open(path.with_file_name("")).and_then(|it| it.sync_all()) {
-            let (kept, error) = (self.keep(path), at(path)(error));
-            return Err(Error::Local(format!(
-                "{error}; see also what is kept in {}",
-                kept.display()
-            )));
-        }
-        // Whichever folder is now hidden has been visible, so someone may still be writing to it.
-        match (checked, self.remove_hidden(path)) {
-            (checked, None) => checked,
-            (Err(refusal), Some(kept)) => {
-                Err(Error::Local(format!("{refusal}; see also what is kept in {}", kept.display())))
-            }
-            (Ok(()), Some(kept)) => {
-                tracing::error!(
-                    "{} is replaced, but files of the old folder were being written to, or may have \
-                     been, or could not be deleted; they are kept in {}",
-                    path.display(),
-                    kept.display()
-                );
-                Ok(())
-            }
-        }
-    }
-
-    /// Takes `output` back from `path`, and returns whether it was there. No rename can depend on that,
-    /// so another command's output that has come in its place is put back.
-    fn undo(&mut self, path: &Path, output: &File) -> io::Result<bool> {
-        self.exchange(path)?;
-        if is_at(output, &self.folder()) {
-            return Ok(true);
-        }
-        self.exchange(path).map(|()| false)
-    }
-
-    /// Deletes what is Sluice's of the folder that was at `path`. Returns where the rest is kept.
-    fn remove_hidden(&mut self, path: &Path) -> Option<PathBuf> {
-        let (folder, aside) = (self.folder(), self.secret.join("aside"));
-        let removed = fs::create_dir(&aside).and_then(|()| marks::remove_marked(&folder, &aside));
-        if matches!(removed, Ok(true)) {
-            return None;
-        }
-        self.is_kept = removed.is_err() && fs::read_dir(&aside).is_ok_and(|it| it.count() > 0);
-        Some(self.keep(path))
-    }
-
-    /// Gives the hidden folder a name beside `path` if it can, and returns where it is.
-    fn keep(&mut self, path: &Path) -> PathBuf {
-        let kept = path.with_added_extension(format!("kept-{:.8}", crate::new_token()));
-        self.is_kept = self.is_kept || fs::rename(self.folder(), &kept).is_err();
-        if self.is_kept { self.secret.clone() } else { kept }
-    }
-
-    fn exchange(&mut self, path: &Path) -> io::Result<()> {
-        match renameat_with(CWD, self.folder(), CWD, path, RenameFlags::EXCHANGE) {
-            // NFS cannot exchange. There the name is briefly absent, but still never half filled.
-            Err(Errno::INVAL | Errno::NOSYS) => {
-                let (aside, folder) = (self.root.join("old"), self.folder());
-                fs::rename(path, &aside)?;
-                let moved = fs::rename(&folder, path);
-                let settled = fs::rename(&aside, if moved.is_ok() { &folder } else { path });
-                self.is_kept = settled.is_err();
-                moved.and(settled)
-            }
-            exchanged => Ok(exchanged?),
+        match (parents.try_for_each(|parent| File::open(parent)?.sync_all()), replaced) {
+            (Err(error), Some(replaced)) => Err(Error::Local(format!(
+                "{}; the folder that was there is now {}",
+                at(path)(error),
+                replaced.old().display()
+            ))),
+            (synced, replaced) => synced.map(|()| replaced).map_err(at(path)),
         }
     }
 }
 
+/// Refuses a folder in which a data set or a job names a file, as far as the `cluster` or a note tells.
+async fn check_is_unused(
+    folder: &Destination,
+    cluster: &mut Option<(&mut Client, Option<JobId>)>,
+) -> Result<()> {
+    match cluster {
+        Some((client, job)) => client.spare_inputs(*job, folder).await,
+        None => folder.spare_adopted(None),
+    }
+}
+
+/// What a refusal says of a folder, without its advice on where else to deliver.
+fn reason_to_keep(refusal: Error) -> String {
+    let said = refusal.to_string();
+    said.split_once("; ").map_or(&*said, |(reason, _)| reason).into()
+}
+
 impl Drop for StagingFolder {
     fn drop(&mut self) {
-        if self.is_kept {
-            return;
-        }
         // After Ctrl-C, threads may still be making files here. The new name is one that they do
         // not know.
         let hidden = self.root.with_extension("gone");
@@ -574,32 +516,6 @@ fn doomed_stamps(contents: &[(fs::Metadata, PathBuf)]) -> Vec<FileStamp> {
 /// Whether an error proves that nothing is at the path.
 pub(crate) fn is_absent(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-}
-
-/// Whether an open folder has this name.
-fn is_at(folder: &File, path: &Path) -> bool {
-    let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| it.ino());
-    inode(folder.metadata()) == inode(path.symlink_metadata())
-}
-
-fn is_on_fuse(path: &Path) -> bool {
-    const FUSE: u32 = 0x6573_5546;
-    rustix::fs::statfs(path).is_ok_and(|it| it.f_type as u32 == FUSE)
-}
-
-/// Whether a file begins with all the bytes of another.
-fn begins_with(path: &Path, other: &Path) -> io::Result<bool> {
-    let (mut file, mut other) = (File::open(path)?, BufReader::new(File::open(other)?));
-    let mut own = Vec::new();
-    loop {
-        let expected = other.fill_buf()?;
-        own.resize(expected.len(), 0);
-        file.read_exact(&mut own)?;
-        if own.is_empty() || own != expected {
-            return Ok(own.is_empty());
-        }
-        other.consume(own.len());
-    }
 }
 
 /// Follows the links in as much of `path` as exists.
@@ -644,13 +560,13 @@ fn sync_all(paths: &[PathBuf]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::output::folder::previous::RECEIPT;
     use sluice_mapreduce::{Failure, disk};
 
     fn names(folder: &Path) -> Vec<String> {
-        fs::read_dir(folder)
-            .unwrap()
-            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
-            .collect()
+        let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = BTreeSet::from_iter(names.map(|name| name.into_string().unwrap()));
+        names.into_iter().filter(|name| name != RECEIPT).collect()
     }
 
     async fn publish(staging: StagingFolder, name: &'static str) -> Result<()> {
@@ -673,10 +589,8 @@ mod tests {
         publish(Destination::new(&path, true).await.unwrap().stage().unwrap(), "third")
             .await
             .unwrap();
-        assert_eq!(
-            (names(parent.path()), names(&path)),
-            (vec!["out".into()], vec!["third".into()])
-        );
+        assert_eq!(names(parent.path()), ["out", "out.previous"]);
+        assert_eq!(names(&path), ["third"]);
     }
 
     #[tokio::test]
@@ -704,67 +618,56 @@ mod tests {
         assert!(fs::read(path.join("part")).unwrap() == content);
     }
 
-    #[tokio::test]
-    async fn an_exchange_that_is_undone_loses_a_file_from_neither_folder() {
-        let parent = tempfile::tempdir().unwrap();
-        let path = parent.path().join("out");
-        let mut staging = Destination::new(&path, true).await.unwrap().stage().unwrap();
-        fs::create_dir(&path).and_then(|()| fs::write(path.join("before"), "")).unwrap();
-        fs::write(staging.folder().join("during"), "").unwrap();
-        let refusal = staging.replace(&path).unwrap_err().to_string();
-        drop(staging);
-        assert!(refusal.contains("out/before") && names(&path) == ["before"]);
-        assert_eq!(names(refusal.split_once("is kept in ").unwrap().1.as_ref()), ["during"]);
+    /// Overwrites `path` with an output of these files.
+    async fn overwrite(path: &Path, files: &'static [&str]) {
+        let staging = Destination::new(path, true).await.unwrap().stage().unwrap();
+        let write = |folder: &Path| {
+            let written = files.iter().try_for_each(|name| fs::write(folder.join(name), "ours"));
+            written.map_err(disk(folder))
+        };
+        staging.publish(write).await.unwrap();
+    }
+
+    /// The names in each folder of `parent`, in the order of the folders' names.
+    fn all_names(parent: &Path) -> Vec<Vec<String>> {
+        Vec::from_iter(names(parent).iter().map(|name| names(&parent.join(name))))
     }
 
     #[tokio::test]
-    async fn an_exchange_is_not_undone_once_another_command_has_published() {
+    async fn what_is_written_to_a_folder_after_its_last_check_outlasts_later_overwrites() {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("out");
-        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
-        let mut first = stage().await;
-        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
-        let output = File::open(first.folder()).unwrap();
-        first.exchange(&path).unwrap();
-        publish(stage().await, "second").await.unwrap();
-        first.settle(&path, &output).unwrap();
-        drop(first);
-        assert_eq!(names(&path), ["second"]);
-        let kept = names(parent.path()).into_iter().find(|name| name.starts_with("out.kept-"));
-        assert_eq!(names(&parent.path().join(kept.unwrap())), ["notes"]);
-    }
-
-    #[tokio::test]
-    async fn an_output_that_is_published_just_before_an_exchange_is_undone_is_put_back() {
-        let parent = tempfile::tempdir().unwrap();
-        let path = parent.path().join("out");
-        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
-        let mut first = stage().await;
-        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
-        let output = File::open(first.folder()).unwrap();
-        first.exchange(&path).unwrap();
-        publish(stage().await, "second").await.unwrap();
-        assert!(!first.undo(&path, &output).unwrap());
-        assert_eq!([names(&path), names(&first.folder())], [["second"], ["notes"]]);
-    }
-
-    #[tokio::test]
-    async fn what_is_written_from_within_a_folder_after_its_last_check_is_kept() {
-        let parent = tempfile::tempdir().unwrap();
-        let path = parent.path().join("out");
-        let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
-        let fill =
-            |it: &Path| ["a", "b"].iter().try_for_each(|name| fs::write(it.join(name), "ours"));
-        stage().await.publish(move |it| fill(it).map_err(disk(it))).await.unwrap();
-        let mut staging = stage().await;
-        staging.exchange(&path).unwrap();
-        for name in ["b", "notes"] {
-            fs::write(staging.folder().join(name), "mine").unwrap();
+        overwrite(&path, &["a", "b", "c"]).await;
+        let staging = Destination::new(&path, true).await.unwrap().stage().unwrap();
+        for name in ["b", "before"] {
+            fs::write(path.join(name), "mine").unwrap();
         }
-        let kept = staging.remove_hidden(&path).unwrap();
+        let replaced = staging.rename().unwrap().unwrap();
+        for name in ["c", "during"] {
+            fs::write(replaced.old().join(name), "mine").unwrap();
+        }
+        assert_eq!(replaced.clear_up(Vec::new()), [""; 0]);
         drop(staging);
-        assert_eq!(BTreeSet::from_iter(names(&kept)), ["b", "notes"].map(String::from).into());
-        assert_eq!(fs::read(kept.join("b")).unwrap(), b"mine");
+        for files in [&["second"], &["third"], &["fourth"]] {
+            overwrite(&path, files).await;
+        }
+        let kept = vec!["b", "before", "c", "during"];
+        assert_eq!(all_names(parent.path()), [vec!["fourth"], kept, vec!["third"]]);
+    }
+
+    #[tokio::test]
+    async fn an_overwrite_that_another_overtakes_loses_neither_its_output_nor_a_users_file() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("out");
+        let first = Destination::new(&path, true).await.unwrap().stage().unwrap();
+        fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
+        fs::write(first.folder().join("first"), "").unwrap();
+        marks::mark(&first.folder(), &[first.folder().join("first")]).unwrap();
+        let replaced = first.rename().unwrap().unwrap();
+        overwrite(&path, &["second"]).await;
+        replaced.clear_up(Vec::new());
+        drop(first);
+        assert_eq!(all_names(parent.path()), [["second"], ["notes"], ["first"]]);
     }
 
     #[tokio::test]

@@ -103,24 +103,17 @@ fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {
 }
 
 #[test]
-fn overwrite_knows_its_input_through_a_mount_that_shows_other_times() {
-    let script = "sluice run wordcount -o out text >&2; ln -sf out/part-00000.tsv text; cp text old
-        sluice run wordcount -o out --overwrite remote/text >&2 || true
-        cmp -s text old || echo replaced";
-    let Some(said) = with_remote_text("", script) else { return };
-    assert!(said.is_empty(), "the input is replaced");
-}
-
-/// This is expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "the input is replaced"]
-fn overwrite_knows_its_input_through_a_mount_that_shows_other_bytes() {
-    let script = "sluice run wordcount -o out text >&2; cp out/part-00000.tsv old; cp old text
-        sluice run wordcount -o out --overwrite remote/text >&2 || true
-        cmp -s out/part-00000.tsv old || echo replaced";
-    let said = with_remote_text("ON_OPEN='tr 1 2 <out/part-00000.tsv 1<>text'", script);
-    let said = said.expect("without FUSE, take it that the input is replaced");
-    assert!(said.is_empty(), "the input is replaced");
+fn overwrite_keeps_its_input_that_a_mount_shows_with_other_times_or_bytes() {
+    let scenes = [("", "ln -sf"), ("ON_OPEN='tr 1 2 <old 1<>text'", "cp")];
+    for (settings, show) in scenes {
+        let script = format!(
+            "sluice run wordcount -o out text >&2; cp out/part-00000.tsv old
+            {show} out/part-00000.tsv text
+            sluice run wordcount -o out --overwrite remote/text >&2
+            cmp out.previous/part-00000.tsv old"
+        );
+        with_remote_text(settings, &script);
+    }
 }
 
 #[test]

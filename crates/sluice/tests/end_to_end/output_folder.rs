@@ -354,81 +354,192 @@ fn overwrite_spares_an_output_that_became_input_while_the_next_was_on_its_way() 
     }
 }
 
+/// Overwrites `out` with the count of one word, and returns what that says.
+fn overwrite_with(sandbox: &Sandbox, word: &str) -> String {
+    sandbox.shell(&format!("echo {word} >text; sluice run wordcount -o out --overwrite text 2>&1"))
+}
+
+/// Each line of each visible file in `out` and in the folders beside it, without their random digits.
+fn outputs(sandbox: &Sandbox) -> String {
+    let lines = "grep -r '' out* --exclude='.*' | sed -E 's/-[0-9a-f]{10}/-X/; s/\\t1$//'";
+    sandbox.shell(&format!("{lines} | LC_ALL=C sort"))
+}
+
 #[test]
-fn overwrite_keeps_a_file_that_is_still_open_or_mapped_for_writing() {
+fn overwrite_keeps_the_old_output_until_the_next_time() {
+    for sandbox in [Sandbox::new(), Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2")]
+    {
+        for word in ["one", "two", "three", "four"] {
+            let said = overwrite_with(&sandbox, word);
+            assert!(!said.contains("warning"), "{said}");
+        }
+        assert_eq!(
+            outputs(&sandbox),
+            "out.previous/part-00000.tsv:three\nout/part-00000.tsv:four\n"
+        );
+        sandbox.shell("rm -r out; mv out.previous out");
+        overwrite_with(&sandbox, "five");
+        overwrite_with(&sandbox, "six");
+        assert_eq!(sandbox.shell("ls -d out*; cat out*/*"), "out\nout.previous\nfive\t1\nsix\t1\n");
+    }
+}
+
+#[test]
+fn what_no_overwrite_of_this_folder_has_put_into_the_previous_one_is_kept_and_named() {
+    let in_place = "out.previous-X/part-00000.tsv:four\nout.previous/part-00000.tsv";
+    let aside = |kept: &str| format!("out.kept-X/{kept}\nout.previous/part-00000.tsv:four");
+    let other = "sluice run wordcount -o other --overwrite text";
+    let scenes = [
+        ("echo mine >out.previous/notes".into(), "notes", aside("notes:mine")),
+        (
+            "printf own 1<>out.previous/part-00000.tsv".into(),
+            "part-00000.tsv",
+            aside("part-00000.tsv:own"),
+        ),
+        (
+            "rm out.previous/*; cp -a out/* out.previous".into(),
+            "part-00000.tsv",
+            aside("part-00000.tsv:two"),
+        ),
+        (
+            "rm -r out.previous; cp -a out out.previous".into(),
+            "out.previous is kept",
+            format!("{in_place}:two"),
+        ),
+        (
+            format!("rm -r out.previous; {other}; {other}; mv other.previous out.previous"),
+            "out.previous is kept",
+            format!("{in_place}:two"),
+        ),
+    ];
+    for (change, named, left) in scenes {
+        let sandbox = Sandbox::new();
+        overwrite_with(&sandbox, "one");
+        overwrite_with(&sandbox, "two");
+        sandbox.shell(&change);
+        let said = overwrite_with(&sandbox, "three");
+        assert!(said.contains("warning: ") && said.contains(named), "{change}: {said}");
+        overwrite_with(&sandbox, "four");
+        overwrite_with(&sandbox, "five");
+        assert_eq!(outputs(&sandbox), format!("{left}\nout/part-00000.tsv:five\n"), "{change}");
+    }
+}
+
+#[test]
+fn a_previous_output_stays_in_place_while_a_data_set_or_a_job_names_it() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    // This job cannot end while it lacks a worker for its third copy.
+    let submit = "sluice admin drain worker-3; sluice submit wordcount --copies 3 out.previous";
+    let adopt = "sluice data adopt kept $PWD/out.previous";
+    let scenes = [
+        (submit, "text", "sluice cancel 3; sluice admin undrain worker-3"),
+        (adopt, "text", "sluice data rm kept"),
+        (adopt, "--cluster= text", "sluice data rm kept"),
+        ("true", "out.previous", "true"),
+        ("true", "--cluster= out.previous", "true"),
+    ];
+    for (begin, arguments, end) in scenes {
+        overwrite_with(&sandbox, "one");
+        overwrite_with(&sandbox, "two");
+        let run = format!("sluice run wordcount -o out --overwrite {arguments} 2>&1");
+        let said = sandbox.shell(&format!("{begin}; {run}; {run}"));
+        assert!(said.contains("out.previous is kept"), "{begin} {arguments}: {said}");
+        assert_eq!(sandbox.shell("cat out.previous/*"), "one\t1\n");
+        sandbox.shell(end);
+        overwrite_with(&sandbox, "three");
+        assert_eq!(sandbox.shell("ls -d out*"), "out\nout.previous\n");
+    }
+}
+
+#[test]
+fn a_large_output_is_not_read_again_and_is_kept_if_anything_was_done_to_it() {
+    if !has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.shell(
+        "truncate -s 65M large; echo small >small; sluice data put set large small
+        sluice data put little small; sluice data get set -o out",
+    );
+    let get = "sluice data get little -o out --overwrite 2>&1";
+    let traced = format!("strace -f -y -A -o trace -e trace=read,pread64,mmap {get}");
+    sandbox.shell(&format!("{traced}; test -e out.previous/large; {traced}; ! grep /large trace"));
+    assert_eq!(sandbox.shell("ls out*/*"), "out.previous/small\nout/small\n");
+
+    let said = sandbox.shell(&format!(
+        "sluice data get set -o out --overwrite; touch -r out/large then
+        printf mine | dd of=out/large bs=1 seek=40000000 conv=notrunc status=none
+        touch -r then out/*; {get}; {get}"
+    ));
+    assert!(said.contains("until you remove it: large\n"), "{said}");
+    sandbox.shell("grep -q mine out.kept-*/large");
+}
+
+/// The command is killed before each of its renames and deletions in turn, with or without the exchange
+/// that NFS lacks.
+#[test]
+fn an_overwrite_that_is_killed_at_any_step_loses_nothing() {
+    if !has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let run = "sluice run wordcount --threads 1 -o out --overwrite text";
+    let steps = (1..=5).flat_map(|nth| ["rename", "renameat2", "unlink"].map(|call| (call, nth)));
+    let mut kills = 0;
+    for ((call, nth), has_exchange) in steps.flat_map(|step| [(step, true), (step, false)]) {
+        let sandbox = Sandbox::new();
+        overwrite_with(&sandbox, "one");
+        overwrite_with(&sandbox, "two");
+        let nfs = if has_exchange { "" } else { "-e inject=renameat2:error=EINVAL" };
+        let kill = format!("-e inject={call}:signal=KILL:when={nth}");
+        let killed = sandbox.shell(&format!(
+            "echo mine >out.previous/notes; echo three >text
+            strace -f -o trace {kill} {nfs} {run} >&2 || echo killed; rm -rf .sluice-*"
+        ));
+        kills += killed.lines().count();
+        let left = outputs(&sandbox);
+        assert!(left.contains(":two\n") && left.contains(":mine\n"), "{call} {nth}: {left}");
+        assert!(!has_exchange || left.contains("out/part-00000.tsv"), "{call} {nth}: {left}");
+        overwrite_with(&sandbox, "four");
+        assert!(outputs(&sandbox).contains(":mine\n"), "{call} {nth}");
+    }
+    assert!(kills >= 8, "{kills}");
+}
+
+#[test]
+fn a_late_write_to_an_old_output_outlasts_every_overwrite() {
     let sandbox = Sandbox::new();
     sandbox.shell("echo old >old; echo new >new");
     sandbox.write(
         "edit.py",
         r#"
 import ctypes, mmap, os, subprocess, sys
-file = os.open("out/part-00000.tsv", os.O_RDONLY if sys.argv[1] == "read" else os.O_RDWR)
-if sys.argv[1] == "map":
-    map_file = ctypes.CDLL(None).mmap
-    map_file.restype = ctypes.c_void_p
-    page = map_file(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
-    os.close(file)
-subprocess.run("sluice run wordcount -o out --overwrite new 2>&1", shell=True, check=True)
-if sys.argv[1] == "map": ctypes.memmove(page, b"own", 3)
-if sys.argv[1] == "write": os.write(file, b"own")
-"#,
-    );
-    for way in ["write", "map", "read"] {
-        sandbox.ok("run wordcount -o out --overwrite old");
-        let said = sandbox.shell(&format!("python3 edit.py {way}"));
-        assert_eq!(sandbox.parts("out"), b"new\t1\n");
-        let mut kept = sandbox.names(".");
-        kept.retain(|name| name.starts_with("out.") || name.starts_with('.'));
-        assert_eq!(kept.len(), usize::from(way != "read"), "{way}: {kept:?}");
-        for folder in kept {
-            assert!(said.contains(&folder), "{said}");
-            assert_eq!(sandbox.parts(&folder), b"own\t1\n");
-            fs::remove_dir_all(sandbox.path(&folder)).unwrap();
-        }
-    }
-}
-
-#[test]
-fn overwrite_keeps_a_colleagues_file_only_if_someone_may_be_writing_it() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can play two users");
-    }
-    let sandbox = Sandbox::new();
-    sandbox.shell("echo old >old; echo new >new");
-    sandbox.write(
-        "edit.py",
-        r#"
-import ctypes, mmap, os, random, subprocess, sys
-way, colleague = sys.argv[1], random.randrange(1 << 20, 1 << 30)
-os.chown("out/part-00000.tsv", colleague, colleague)
-os.chmod("out/part-00000.tsv", 0o644)
-# Without these rights, root learns as little of a colleague as any other user does.
-plain = "setpriv --bounding-set -lease,-sys_ptrace "
-holder = None
-if way == "hers":
-    with open("out/part-00000.tsv", "r+") as file:
-        holder = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=file, user=colleague)
-elif way != "nobody":
-    file = os.open("out/part-00000.tsv", os.O_RDONLY if way == "read" else os.O_RDWR)
-    # The command may look into this process.
-    plain = "setpriv --bounding-set -lease "
+way = sys.argv[1]
+# The command can neither see the writer nor take a lease on a colleague's file.
+alone = ""
+if os.geteuid() == 0 and subprocess.run("unshare --pid --fork --mount-proc true", shell=True).returncode == 0:
+    os.chown("out/part-00000.tsv", 65534, 65534)
+    alone = "unshare --pid --fork --mount-proc setpriv --bounding-set -lease "
+file = os.open("out/part-00000.tsv", os.O_RDONLY if way == "read" else os.O_RDWR)
 if way == "map":
     map_file = ctypes.CDLL(None).mmap
     map_file.restype = ctypes.c_void_p
     page = map_file(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
     os.close(file)
-subprocess.run(plain + "sluice run wordcount -o out --overwrite new", shell=True, check=True)
+run = lambda: subprocess.run(alone + "sluice run wordcount -o out --overwrite new 2>&1", shell=True, check=True)
+run()
 if way == "map": ctypes.memmove(page, b"own", 3)
 if way == "write": os.write(file, b"own")
-if holder: holder.communicate(b"own")
+run()
+run()
 "#,
     );
-    for way in ["write", "map", "hers", "read", "nobody"] {
-        sandbox.ok("run wordcount -o out --overwrite old");
-        sandbox.shell(&format!("python3 edit.py {way}"));
-        assert_eq!(sandbox.parts("out"), b"new\t1\n");
-        let kept = sandbox.shell("find . -path './out.*' -type f -exec cat {} +; rm -rf out.*");
-        assert_eq!(kept, if ["read", "nobody"].contains(&way) { "" } else { "own\t1\n" }, "{way}");
+    for way in ["write", "map", "read"] {
+        sandbox.shell("rm -rf out*; sluice run wordcount -o out old");
+        let said = sandbox.shell(&format!("python3 edit.py {way}"));
+        let kept = if way == "read" { "" } else { "out.kept-X/part-00000.tsv:own\n" };
+        let others = "out.previous/part-00000.tsv:new\nout/part-00000.tsv:new\n";
+        assert_eq!(outputs(&sandbox), format!("{kept}{others}"), "{way}");
+        assert_eq!(said.contains("out.kept-"), way != "read", "{said}");
     }
 }
 
@@ -438,7 +549,7 @@ fn an_old_output_is_kept_in_sight_if_the_exchange_cannot_be_synced() {
     sandbox.shell("echo word >text");
     sandbox.ok("run wordcount -o drop/out text");
     sandbox.shell("chmod 333 drop");
-    sandbox.fails("run wordcount -o drop/out --overwrite text", "drop/out.kept-");
+    sandbox.fails("run wordcount -o drop/out --overwrite text", "drop/out.previous-");
     sandbox.shell("chmod 755 drop");
     assert!(!sandbox.names("drop").iter().any(|name| name.starts_with('.')));
 }
@@ -478,18 +589,15 @@ if subprocess.run("unshare -Ur true", shell=True).returncode == 0:
     os.mkdir("team")
     os.setxattr("team", "system.posix_acl_default", acl)
     os.mkdir("team/out")
-    for folder, mode in [("out", 0o700), ("team/out", 0o750)]:
+    for folder in ["out", "team/out"]:
         subprocess.run(f"unshare -Ur sluice run wordcount text -o {folder} --overwrite", shell=True, check=True)
-        assert os.stat(folder).st_mode & 0o777 == mode, folder
-    assert os.getxattr("team/out", name) == acl
+        assert os.stat(folder).st_mode & 0o777 == 0o700, folder
 "#;
     sandbox.write("acl.py", script);
     sandbox.shell("python3 acl.py");
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the output is open to another user"]
 fn a_folder_that_is_replaced_in_a_container_takes_no_user_from_the_folder_above() {
     let sandbox = Sandbox::new();
     let script = r#"
@@ -505,10 +613,10 @@ try:
     os.setxattr("team/out", access, acl(4006))
     subprocess.run("unshare -Ur true", shell=True, check=True)
 except (OSError, subprocess.CalledProcessError):
-    print("without access lists or containers, take it that it is open")
     exit()
 subprocess.run("echo word >text; unshare -Ur sluice run wordcount text -o team/out >&2", shell=True, check=True)
-if os.getxattr("team/out", access) == acl(4005):
+# The group's bits are the most that any entry of the list may give.
+if os.stat("team/out").st_mode & 0o077:
     print("it is open to 4005")
 "#;
     sandbox.write("acl.py", script);

@@ -630,20 +630,37 @@ fn overwrite_spares_an_object_that_is_written_after_its_last_look() {
 }
 
 #[test]
-fn a_store_without_conditional_completion_is_asked_just_before_each_object_is_replaced() {
-    write_during_a_completion(true);
+fn a_store_that_does_not_heed_conditions_is_overwritten_only_if_allowed_or_versioned() {
+    let mut sandbox = Sandbox::new();
+    // The gateway could not take a header from a signed request.
+    let server = Server::start_with(&mut sandbox, &[]);
+    sandbox.shell("echo old >old; printf '%0100d' 0 >records");
+    let port = server.ports[6];
+    let flaws = [("DELETE", true), ("DELETE", false), ("POST", true), ("POST", false)];
+    for (round, (method, ignores)) in flaws.into_iter().enumerate() {
+        gateway(&mut sandbox, &server, move |request, pass_on| {
+            match request.starts_with(method) && request.contains("match:") {
+                true if ignores => ask(port, &request.replace("match:", "nothing:")),
+                true => bare_answer("501 Not Implemented"),
+                false => pass_on(),
+            }
+        });
+        let (prefix, onto) = (format!("out{round}"), format!("--overwrite -o s3://lab/out{round}"));
+        let whole = |part| [format!("{prefix}/_SUCCESS"), format!("{prefix}/part-00000.{part}")];
+        sandbox.ok(&format!("run wordcount old {onto}"));
+        sandbox.fails(&format!("run sort records {onto}"), "--allow-unguarded");
+        assert_eq!(keys(&sandbox, &prefix), whole("tsv"), "{method} {ignores}");
+        sandbox.ok(&format!("run sort records {onto} --allow-unguarded"));
+        assert_eq!(keys(&sandbox, &prefix), whole("bin"), "{method} {ignores}");
+    }
+    let enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    s3(&sandbox, &format!("s3 '?versioning=' -X PUT -H content-type:text/xml -d '{enable}'"));
+    sandbox.ok("run wordcount old --overwrite -o s3://lab/out3");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// A user writes an object while its conditional completion, which the store refuses, is on its way.
 #[test]
-#[should_panic = "her write is lost"]
-fn overwrite_spares_a_late_write_on_a_store_without_conditional_completion() {
-    write_during_a_completion(false);
-}
-
-/// A user writes an object while its conditional completion, which the store refuses, is on its way, or
-/// else the plain one that follows.
-fn write_during_a_completion(is_conditional: bool) {
+fn a_store_without_conditional_completion_is_asked_just_before_each_object_is_replaced() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
     sandbox.shell("echo old >old; echo new >new");
@@ -652,13 +669,13 @@ fn write_during_a_completion(is_conditional: bool) {
     let resumed = Mutex::new(resumed);
     gateway(&mut sandbox, &server, move |request, pass_on| {
         let (is_post, has_condition) = (request.starts_with("POST"), request.contains("match:"));
-        if is_post && request.contains("tsv?uploadId") && has_condition == is_conditional {
+        if is_post && request.contains("tsv?uploadId") && has_condition {
             _ = stall.send(());
             _ = resumed.lock().unwrap().recv();
         }
         if is_post && has_condition { bare_answer("501 Not Implemented") } else { pass_on() }
     });
-    let mut held = sandbox.start("run wordcount new --overwrite -o s3://lab/out");
+    let mut held = sandbox.start("run wordcount new --overwrite --allow-unguarded -o s3://lab/out");
     sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
     stalled.recv_timeout(sandbox.timeout).unwrap();
     edit_object(&sandbox, "out/part-00000.tsv");
@@ -813,7 +830,7 @@ fn overwrite_works_on_a_store_that_lists_etags_without_quotes_and_offers_less() 
         }
     });
     for job in ["sort records", "wordcount old", "wordcount new"] {
-        sandbox.ok(&format!("run {job} --overwrite -o s3://lab/out"));
+        sandbox.ok(&format!("run {job} --overwrite --allow-unguarded -o s3://lab/out"));
     }
     assert!(!s3(&sandbox, "s3 '?list-type=2'").contains("&#34;"));
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);

@@ -6,6 +6,7 @@
 //! may write only where the analyst could.
 
 use crate::output::export::blocking;
+use crate::output::folder::marks::with_write_permission;
 use crate::{Client, delivered_among};
 use sluice_protocol::{AdoptOptions, DataFile, DatasetSummary};
 use std::collections::{BTreeSet, HashSet};
@@ -21,10 +22,9 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The cluster and the data set that a note names, if this is one.
-pub(crate) fn read(path: &Path) -> Option<(u128, &str)> {
+pub(crate) fn read<'a>(path: &'a Path, found: &fs::Metadata) -> Option<(u128, &'a str)> {
     let (cluster, name) = path.file_name()?.to_str()?.strip_prefix(PREFIX)?.split_once('-')?;
-    path.symlink_metadata().ok().filter(|it| it.is_file() && it.len() == 0)?;
-    Some((u128::from_str_radix(cluster, 16).ok()?, name))
+    (found.is_file() && found.len() == 0).then_some((u128::from_str_radix(cluster, 16).ok()?, name))
 }
 
 /// The name of one data set's notes, and the files beside which they may lie.
@@ -39,7 +39,11 @@ impl AdoptionNotes {
     pub fn remove(self) {
         let beside = |it: PathBuf| it.canonicalize().unwrap_or(it).with_file_name(&self.name);
         let notes = BTreeSet::from_iter(self.files.into_iter().map(beside));
-        notes.iter().filter(|it| read(it).is_some()).for_each(|it| _ = fs::remove_file(it));
+        for note in notes {
+            if note.symlink_metadata().is_ok_and(|found| read(&note, &found).is_some()) {
+                let _ = with_write_permission(&note.with_file_name(""), || fs::remove_file(&note));
+            }
+        }
     }
 }
 

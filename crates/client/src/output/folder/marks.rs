@@ -1,46 +1,53 @@
-//! Tells the files that Sluice has delivered to a folder from all others, so that `--overwrite`
-//! deletes nothing else.
+//! Tells the files that Sluice has delivered to a folder from all others, without reading large ones.
 //!
-//! A file's mark is a hash of its name within the output and its length, followed by a hash of all its
-//! bytes. Its times would not do: workflow managers touch their outputs, and programs set them back.
-//! The mark is kept in an extended attribute, or on a file system without those in one hidden file of
-//! the output.
+//! A file's *mark* is a hash of its name within the output and its length, followed by a hash of its
+//! bytes unless it is large. The mark is kept in an extended attribute, or on a file system without
+//! those in one hidden file of the output.
+//!
+//! An output that is too large to be read again also has a *seal*: the range of its files' `ctime`s
+//! when it was published. No program can set that time back, so a file that still lies in the range is
+//! unchanged. One that has left it may only have been touched, as workflow managers do, and its bytes
+//! decide if it is small.
 
 use crate::output::destination::files_among;
 use crate::output::folder::adoption_notes;
-use crate::output::folder::open_files::OpenFiles;
+use crate::output::folder::previous::RECEIPT;
 use rayon::prelude::*;
-use rustix::fs::{
-    CWD, RenameFlags, XattrFlags, fgetxattr, fsetxattr, fstatfs, getxattr, renameat_with,
-};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr, setxattr};
+use rustix::io::Errno;
 use sluice_mapreduce::remove_tree;
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeSet, HashSet};
-use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
+/// Holds the mark of a file, or the seal of the output's folder.
 const ATTRIBUTE: &str = "user.sluice";
-/// Lists the marks that no attribute could take.
+/// Lists the marks that no attribute could take, and then the seal.
 const LIST: &str = ".delivered-by-sluice";
 /// The length of each half of a mark.
 const HALF: usize = 32;
 /// A file is hashed in pieces of this length, side by side.
 const PIECE_BYTES: u64 = 4 << 20;
-/// So many files are set aside at once, and share one search for their writers.
-const FILES_PER_LOOK: usize = 256;
+/// No check of a folder reads more than this.
+const MAX_READ_BYTES: u64 = 64 << 20;
+/// The coarsest clock of a file system ticks every two seconds.
+const MAX_TICK: Duration = Duration::from_secs(3);
 
 /// Marks these files of an output. Returns the list, if one had to be written.
 pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBuf>> {
     let mark = |path: &PathBuf| {
         let file = File::open(path)?;
         let name = path.strip_prefix(folder).unwrap_or(path);
-        let mark = first_half(name, &file)? + &second_half(&file)?;
+        let is_large = file.metadata()?.len() > MAX_READ_BYTES;
+        let second = if is_large { String::new() } else { second_half(&file)? };
+        let mark = first_half(name, &file)? + &second;
         let is_set = fsetxattr(&file, ATTRIBUTE, mark.as_bytes(), XattrFlags::empty()).is_ok();
         Ok(if is_set { String::new() } else { mark + "\n" })
     };
@@ -49,6 +56,47 @@ pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBu
     // A data set may have a file of that name. It is then delivered without marks.
     let path = folder.join(LIST);
     (!list.is_empty() && !path.exists()).then(|| fs::write(&path, list).map(|()| path)).transpose()
+}
+
+/// Seals an output, if it is large, to whose files nothing more will be done. `clock` is a new name on
+/// the same file system.
+pub(crate) fn seal(folder: &Path, clock: &Path) -> io::Result<()> {
+    let contents = Contents::of(folder)?;
+    let found = contents.files.iter().map(|name| folder.join(name).metadata());
+    let found = found.collect::<io::Result<Vec<_>>>()?;
+    if found.iter().map(Metadata::len).sum::<u64>() <= MAX_READ_BYTES {
+        return Ok(());
+    }
+    let times = found.iter().map(changed_ns);
+    let (first, last) = (times.clone().min().unwrap_or(0), times.max().unwrap_or(0));
+    // A write within the last tick would leave its file in the range.
+    let began = Instant::now();
+    while fs::write(clock, "tick").and_then(|()| clock.metadata()).map(|now| changed_ns(&now))?
+        <= last
+    {
+        if began.elapsed() > MAX_TICK {
+            return Ok(());
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    let seal = format!("{first}..{last}");
+    if contents.listed.is_empty() {
+        // Without its seal, a large file is never deleted.
+        let _ = setxattr(folder, ATTRIBUTE, seal.as_bytes(), XattrFlags::empty());
+        return Ok(());
+    }
+    let mut list = File::options().append(true).open(folder.join(LIST))?;
+    list.write_all((seal + "\n").as_bytes()).and_then(|()| list.sync_all())
+}
+
+fn parse_seal(text: &str) -> Option<RangeInclusive<i128>> {
+    let (first, last) = text.split_once("..")?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
+}
+
+/// A file's `ctime`.
+pub(crate) fn changed_ns(found: &Metadata) -> i128 {
+    i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec())
 }
 
 /// This half tells most other files from Sluice's without reading them.
@@ -92,20 +140,32 @@ pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<Strin
 
 /// What lies below a folder, by the names within it.
 #[derive(Default)]
-struct Contents {
-    files: Vec<PathBuf>,
+pub(crate) struct Contents {
+    pub files: Vec<PathBuf>,
     /// Each comes after the one that holds it.
     folders: Vec<PathBuf>,
     /// The hidden folders of interrupted deliveries, and the notes of adoptions.
     leftovers: Vec<PathBuf>,
     /// What no delivery makes, such as a link or an empty folder.
-    others: Vec<PathBuf>,
-    /// The marks in the list, if that holds nothing else. It is then not among the files.
+    pub others: Vec<PathBuf>,
+    /// The lines of the list, if that holds nothing but marks and a seal. It is then not among the files.
     listed: BTreeSet<String>,
+    seal: Option<RangeInclusive<i128>>,
+    /// Whether an overwrite has left its receipt here, which is not among the files either.
+    pub has_receipt: bool,
+}
+
+/// How a file compares with the one that Sluice delivered under its name.
+#[derive(PartialEq)]
+enum Verdict {
+    Unchanged,
+    /// Its name and its length are as they were, and it is too large to be read.
+    Unknown,
+    Foreign,
 }
 
 impl Contents {
-    fn of(folder: &Path) -> io::Result<Contents> {
+    pub fn of(folder: &Path) -> io::Result<Contents> {
         let (mut unread, mut found) = (vec![PathBuf::new()], Contents::default());
         while let Some(within) = unread.pop() {
             let mut entries =
@@ -117,7 +177,9 @@ impl Contents {
             entries.sort_by_key(fs::DirEntry::file_name);
             for entry in entries {
                 let names = match entry.file_type()? {
-                    _ if adoption_notes::read(&entry.path()).is_some() => &mut found.leftovers,
+                    _ if adoption_notes::read(&entry.path(), &entry.metadata()?).is_some() => {
+                        &mut found.leftovers
+                    }
                     kind if kind.is_file() => &mut found.files,
                     kind if !kind.is_dir() => &mut found.others,
                     _ if is_staging(&entry.path()) => &mut found.leftovers,
@@ -127,125 +189,126 @@ impl Contents {
             }
             found.folders.push(within);
         }
-        if found.files.iter().any(|name| name == Path::new(LIST)) {
-            found.listed = read_list(&folder.join(LIST));
-        }
-        found.files.retain(|name| found.listed.is_empty() || name != Path::new(LIST));
+        let mut take_hashes = |name: &str| {
+            let at = found.files.iter().position(|file| file == Path::new(name))?;
+            read_hashes(&folder.join(name)).inspect(|_| _ = found.files.remove(at))
+        };
+        found.has_receipt = take_hashes(RECEIPT).is_some();
+        found.listed = take_hashes(LIST).unwrap_or_default();
+        let mut buffer = [0; 2 * HALF];
+        let bytes = getxattr(folder, ATTRIBUTE, &mut buffer).unwrap_or(0);
+        let lines = found.listed.iter().map(String::as_str);
+        found.seal = lines.chain(str::from_utf8(&buffer[..bytes])).find_map(parse_seal);
         Ok(found)
     }
 
-    /// Whether this is the file that Sluice delivered under this name.
-    fn is_marked(&self, name: &Path, file: &File) -> io::Result<bool> {
+    /// Judges each file. Those that the seal does not vouch for are read first,
+    /// and the others only if `is_thorough`, for a write through a mapping may move no `ctime`.
+    fn judge(&self, folder: &Path, is_thorough: bool) -> io::Result<Vec<(&PathBuf, Verdict)>> {
+        let is_sealed = |found: &Metadata| {
+            self.seal.as_ref().is_some_and(|range| range.contains(&changed_ns(found)))
+        };
+        let look = |name| Ok((name, folder.join(name).symlink_metadata()?));
+        let mut files = self.files.par_iter().map(look).collect::<io::Result<Vec<_>>>()?;
+        files.sort_by_key(|(_, found)| (is_sealed(found), found.len()));
+        let mut allowance = MAX_READ_BYTES;
+        let plans = Vec::from_iter(files.into_iter().map(|(name, found)| {
+            let left = allowance.checked_sub(found.len());
+            let left = left.filter(|_| is_thorough || !is_sealed(&found));
+            allowance = left.unwrap_or(allowance);
+            (name, found, left.is_some())
+        }));
+        let judge = |(name, found, is_read): (_, Metadata, bool)| {
+            let file = File::open(folder.join(name))?;
+            let verdict = match self.recorded_hash(Path::new(name), &file)? {
+                None => Verdict::Foreign,
+                Some(hash) if is_read && hash != second_half(&file)? => Verdict::Foreign,
+                Some(_) if is_read || is_sealed(&found) => Verdict::Unchanged,
+                Some(_) => Verdict::Unknown,
+            };
+            Ok((name, verdict))
+        };
+        plans.into_par_iter().map(judge).collect()
+    }
+
+    /// The second half of the file's mark, if Sluice delivered a file of this name and length.
+    fn recorded_hash(&self, name: &Path, file: &File) -> io::Result<Option<String>> {
         let (first, mut buffer) = (first_half(name, file)?, [0; 2 * HALF]);
         let bytes = fgetxattr(file, ATTRIBUTE, &mut buffer).unwrap_or(0);
         let in_list = self.listed.range(first.clone()..).next().map(String::as_str);
         let mut marks = str::from_utf8(&buffer[..bytes]).into_iter().chain(in_list);
-        match marks.find_map(|mark| mark.strip_prefix(&first)) {
-            Some(second) => Ok(second == second_half(file)?),
-            None => Ok(false),
-        }
+        Ok(marks.find_map(|mark| mark.strip_prefix(&first)).map(String::from))
     }
 }
 
-/// The marks in a list. There are none if it holds anything else.
-fn read_list(path: &Path) -> BTreeSet<String> {
-    let list = fs::read_to_string(path).unwrap_or_default();
-    let is_mark = |it: &str| it.len() == 2 * HALF && it.bytes().all(|it| it.is_ascii_hexdigit());
-    let marks = list.lines().map(|line| is_mark(line).then(|| line.to_owned()));
-    marks.collect::<Option<_>>().unwrap_or_default()
+/// The lines of a list or a receipt, unless the file holds anything else.
+fn read_hashes(path: &Path) -> Option<BTreeSet<String>> {
+    let is_hash =
+        |line: &str| line.len() >= HALF && line.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let own = |line: &str| (is_hash(line) || parse_seal(line).is_some()).then(|| line.to_owned());
+    let lines: BTreeSet<_> =
+        fs::read_to_string(path).ok()?.lines().map(own).collect::<Option<_>>()?;
+    (!lines.is_empty()).then_some(lines)
 }
 
-/// The name of something in `folder` that is not as Sluice delivered it there, if there is any.
-pub(crate) fn first_unmarked(folder: &Path) -> io::Result<Option<PathBuf>> {
-    let contents = Contents::of(folder)?;
-    if let Some(other) = contents.others.first() {
-        return Ok(Some(other.clone()));
-    }
-    let if_unmarked = |name: &PathBuf| {
-        let is_marked = contents.is_marked(name, &File::open(folder.join(name))?)?;
-        Ok((!is_marked).then(|| name.clone()))
+/// The name of something in `folder` that is seen not to be as Sluice delivered it, if there is any.
+pub(crate) fn first_foreign(folder: &Path) -> io::Result<Option<PathBuf>> {
+    let search = || {
+        let contents = Contents::of(folder)?;
+        let judged = contents.judge(folder, false)?;
+        let foreign = judged.iter().filter(|(_, verdict)| *verdict == Verdict::Foreign);
+        io::Result::Ok(contents.others.first().or(foreign.map(|(name, _)| *name).min()).cloned())
     };
-    contents.files.par_iter().find_map_first(|name| if_unmarked(name).transpose()).transpose()
+    match search() {
+        // Another command is replacing the folder.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => found,
+    }
 }
 
-/// Deletes what is as Sluice delivered it in a folder that has lost its name, and the folder too unless
-/// more is left in it. Returns whether it is gone.
-///
-/// A program may still be in the folder, or have one of its files open. So each file is first moved to
-/// `aside`, where nobody can open it. What is found there, with no writer left, cannot change any more.
-pub(crate) fn remove_marked(folder: &Path, aside: &Path) -> io::Result<bool> {
+/// Deletes each file that is known to be as Sluice delivered it, and that `may_go` allows. The folder
+/// goes too, unless more is left in it.
+pub(crate) fn remove_unchanged(
+    folder: &Path,
+    may_go: impl Fn(&Path, &Metadata) -> bool + Sync,
+) -> io::Result<()> {
     let contents = Contents::of(folder)?;
     for name in &contents.folders {
         // The user may have made the output read-only.
         let path = folder.join(name);
         let _ = fs::set_permissions(&path, Permissions::from_mode(path.metadata()?.mode() | 0o700));
     }
-    let own_user = aside.metadata()?.uid();
-    let remove_if = |names: &[PathBuf], is_ours: &(dyn Fn(&Path, &Path, &File) -> bool + Sync)| {
-        let tokens = Vec::from_iter(names.iter().map(|_| crate::new_token()));
-        let set_aside = |(name, token)| fs::rename(folder.join(name), aside.join(token));
-        let renamed: Vec<_> = names.par_iter().zip(&tokens).map(set_aside).collect();
-        let open_files = LazyLock::new(OpenFiles::look);
-        let remove = |((name, token), renamed): ((&PathBuf, String), io::Result<()>)| {
-            let (path, moved) = (folder.join(name), aside.join(&token));
-            match renamed {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-                renamed => renamed?,
-            }
-            let found = moved.symlink_metadata()?;
-            let may_be_written = |file: &File| {
-                has_writer(file).unwrap_or_else(|| {
-                    open_files.is_written(&token)
-                        || found.uid() != own_user && open_files.may_be_written_unseen(&found)
-                })
-            };
-            // The second question is for an `open` that had found the file just before it moved.
-            let is_spent = |it: File| {
-                !may_be_written(&it) && is_ours(name, &moved, &it) && !may_be_written(&it)
-            };
-            if found.is_file() && File::open(&moved).is_ok_and(is_spent) {
-                return fs::remove_file(&moved);
-            }
-            renameat_with(CWD, &moved, CWD, &path, RenameFlags::NOREPLACE)
-                .or_else(|_| fs::rename(&moved, path.with_added_extension(token)))
-        };
-        // No failure may keep the other files from being put back.
-        let removed: Vec<_> = names.par_iter().zip(tokens).zip(renamed).map(remove).collect();
-        removed.into_iter().collect::<io::Result<()>>()
-    };
-    for names in contents.files.chunks(FILES_PER_LOOK) {
-        remove_if(names, &|name, _, file| contents.is_marked(name, file).unwrap_or(false))?;
+    contents.judge(folder, true)?.into_par_iter().try_for_each(|(name, verdict)| {
+        let path = folder.join(name);
+        match verdict == Verdict::Unchanged && may_go(name, &path.symlink_metadata()?) {
+            true => fs::remove_file(path),
+            false => Ok(()),
+        }
+    })?;
+    let own = [(LIST, !contents.listed.is_empty()), (RECEIPT, contents.has_receipt)];
+    let own = own.into_iter().filter_map(|(name, is_own)| is_own.then_some(Path::new(name)));
+    for name in contents.leftovers.iter().map(PathBuf::as_path).chain(own) {
+        remove_tree(&folder.join(name))?;
     }
-    if !contents.listed.is_empty() {
-        remove_if(&[LIST.into()], &|_, moved, _| !read_list(moved).is_empty())?;
-    }
-    for name in &contents.leftovers {
-        let _ = remove_tree(&folder.join(name));
-    }
-    // The kernel removes only a folder that is empty, and nothing can be made in it afterwards.
+    // The kernel removes only a folder that is empty.
     contents.folders.iter().rev().for_each(|name| _ = fs::remove_dir(folder.join(name)));
-    Ok(!folder.try_exists()?)
+    Ok(())
 }
 
-/// Whether any program has this file open or mapped for writing, if a lease can tell.
-fn has_writer(file: &File) -> Option<bool> {
-    /// The kernel's numbers for NFS and SMB, which refuse a lease for other reasons too.
-    const REMOTE: [u32; 3] = [0x6969, 0xFF53_4D42, 0xFE53_4D42];
-    const F_SETSIG: libc::c_int = 10;
-    // SAFETY: the descriptor is open, and these commands take a number and touch no memory.
-    let control =
-        |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
-    // The usual signal for a broken lease would end this process, and this one is ignored.
-    if fstatfs(file).is_ok_and(|it| REMOTE.contains(&(it.f_type as u32)))
-        || !control(F_SETSIG, libc::SIGURG)
-    {
-        return None;
+/// Writes into a folder, even if this user has made it read-only.
+pub(crate) fn with_write_permission(
+    folder: &Path,
+    write: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    match write() {
+        Err(refusal) if Errno::from_io_error(&refusal) == Some(Errno::ACCESS) => {
+            let before = folder.metadata()?.permissions();
+            let open = Permissions::from_mode(before.mode() | 0o200);
+            fs::set_permissions(folder, open).map_err(|_| refusal)?;
+            write().and(fs::set_permissions(folder, before))
+        }
+        written => written,
     }
-    if control(libc::F_SETLEASE, libc::F_RDLCK) {
-        control(libc::F_SETLEASE, libc::F_UNLCK);
-        return Some(false);
-    }
-    (io::Error::last_os_error().kind() == ErrorKind::WouldBlock).then_some(true)
 }
 
 /// Whether this is the hidden folder that an interrupted delivery has left.
@@ -257,19 +320,11 @@ fn is_staging(path: &Path) -> bool {
         && fs::read_dir(path).is_ok_and(|mut entries| entries.all(is_secret))
 }
 
-/// Like [`first_unmarked`], for a folder that another command may be replacing.
-pub(crate) fn first_unmarked_in_use(folder: &Path) -> io::Result<Option<PathBuf>> {
-    match first_unmarked(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        found => found,
-    }
-}
-
 /// Why a place that holds this file is not overwritten.
 pub(crate) fn not_ours(file: impl std::fmt::Display) -> String {
     format!(
         "holds {file}, which is not as Sluice delivered it, and --overwrite replaces only earlier \
-         output that is unchanged and that this release has marked; move that away, or choose \
+         output that is unchanged; move that away, or choose \
          another place"
     )
 }
@@ -283,10 +338,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("part");
         fs::write(&path, "counts").unwrap();
-        assert_eq!(first_unmarked(folder.path()).unwrap(), Some("part".into()));
+        assert_eq!(first_foreign(folder.path()).unwrap(), Some("part".into()));
         let file = File::open(&path).unwrap();
         let mark = first_half("part".as_ref(), &file).unwrap() + &second_half(&file).unwrap();
         fs::write(folder.path().join(LIST), mark).unwrap();
-        assert_eq!(first_unmarked(folder.path()).unwrap(), None);
+        assert_eq!(first_foreign(folder.path()).unwrap(), None);
     }
 }

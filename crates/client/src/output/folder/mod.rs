@@ -2,5 +2,5 @@
 
 pub(crate) mod adoption_notes;
 pub(crate) mod marks;
-pub(crate) mod open_files;
 pub(crate) mod permissions;
+pub(crate) mod previous;

@@ -61,7 +61,10 @@ impl Claim {
         });
         let release = || Ok(self.own()?.as_ref().map_or(Ok(()), Object::delete_unchanged)?);
         let released: Result<()> = release();
-        result.and_then(|made| released.map(|()| made))
+        if let (Ok(_), Err(error)) = (&result, released) {
+            crate::warn(&format!("the output is whole, but its claim is left behind: {error}"));
+        }
+        result
     }
 
     fn renew(&self) -> Result<bool> {

@@ -15,6 +15,9 @@
 //! While there is none they are in a scratch folder, where they are put before any object changes,
 //! and from which the next delivery takes them over. Each is also a tag of its object, in case a user
 //! removes `_SUCCESS`. The store itself checks that what it replaces still has that ETag.
+//!
+//! Some stores do not, so one is tried before anything on it is replaced. If it keeps no versions
+//! either, a write at the last moment would be lost, and the user must allow that.
 
 pub(crate) mod claim;
 pub(crate) mod deletion;
@@ -40,6 +43,8 @@ const RECORD_PREFIX: &str = "uploads-";
 /// The objects that name the files whose uploads are about to be begun. Such a plan is *open* until
 /// a record with its number lists every upload that may have come of it.
 const PLAN_PREFIX: &str = "beginning-";
+/// The object on which the store's conditions are tried.
+const TRIAL: &str = "trial";
 /// The objects that hold vouchers.
 const VOUCHERS_PREFIX: &str = "vouchers-";
 /// How often a prefix is listed before an object is taken to have no voucher.
@@ -52,6 +57,9 @@ pub(crate) struct S3Output {
     prefix: Object,
     scratch: Object,
     overwrite: bool,
+    allows_unguarded: bool,
+    /// Whether the prefix held an output when this one was begun.
+    is_occupied: bool,
     /// By the file's name within the output.
     uploads: BTreeMap<String, Upload>,
     has_begun: bool,
@@ -83,22 +91,49 @@ type Record = BTreeMap<String, String>;
 
 impl S3Output {
     /// Checks that the prefix is free, or may be overwritten.
-    pub fn new(url: &str, overwrite: bool) -> Result<S3Output> {
+    pub fn new(url: &str, overwrite: bool, allows_unguarded: bool) -> Result<S3Output> {
         let prefix = Object::parse(url)?;
         let scratch = prefix.join(&format!("{STAGING_PREFIX}{}", crate::new_token()))?;
         let (uploads, has_begun, keeps_vouchers, open_plans) = Default::default();
-        let output =
-            S3Output { prefix, scratch, overwrite, uploads, has_begun, keeps_vouchers, open_plans };
+        let mut output = S3Output {
+            prefix,
+            scratch,
+            overwrite,
+            allows_unguarded,
+            is_occupied: false,
+            uploads,
+            has_begun,
+            keeps_vouchers,
+            open_plans,
+        };
         if output.prefix.is_bucket() {
             return Err(output.refuse("is a whole bucket; name a prefix inside it"));
         }
-        output.contents(overwrite)?;
+        output.is_occupied = !output.contents(overwrite)?.files.is_empty();
         Ok(output)
     }
 
     /// Checks that the user may write there, and leaves nothing.
     pub fn try_writing(&self) -> Result<()> {
         Ok(self.scratch.abort_upload(&self.scratch.begin_upload("trial")?.0)?)
+    }
+
+    /// Checks that the store can guard what is there, and leaves nothing.
+    pub fn try_overwriting(&self) -> Result<()> {
+        if self.is_occupied { self.check_store() } else { Ok(()) }
+    }
+
+    fn check_store(&self) -> Result<()> {
+        let trial = self.scratch.join(TRIAL)?;
+        // A delivery that wins the prefix meanwhile clears the trial away, and so may spoil it once.
+        if self.allows_unguarded || matches!(trial.is_guarded(), Ok(true)) || trial.is_guarded()? {
+            return Ok(());
+        }
+        Err(self.refuse(
+            "is on a store that neither heeds conditions nor keeps versions, so --overwrite could \
+             destroy an object that someone writes there meanwhile; turn on the bucket's \
+             versioning, choose another prefix, or pass --allow-unguarded if nobody else writes there",
+        ))
     }
 
     /// Refuses a file whose name has a meaning of its own under the prefix.
@@ -198,6 +233,10 @@ impl S3Output {
 
     fn replace_objects(&mut self, claim: &Claim, first: &BTreeSet<String>) -> Result<()> {
         let mut old = self.contents(self.overwrite)?;
+        let is_tried = !old.files.is_empty();
+        if is_tried {
+            self.check_store()?;
+        }
         self.check_turn(claim)?;
         let foreseen =
             self.uploads.iter().map(|(name, it)| voucher(name, etag_of_chunks(it.etags.values())));
@@ -208,6 +247,9 @@ impl S3Output {
             old.rivals.iter().try_for_each(|(folder, urls)| self.discard(folder, urls))?;
             // One of them may have completed an upload until now.
             old = self.contents(self.overwrite)?;
+            if !is_tried && !old.files.is_empty() {
+                self.check_store()?;
+            }
         }
         // The others are replaced by uploads, which a successor can stop more surely than a deletion.
         let (replaced, doomed): (BTreeMap<_, _>, _) =
@@ -326,9 +368,11 @@ impl S3Output {
         let base = self.prefix.url() + "/";
         let find = |name: &String| {
             let is_stray = |(url, id): &(String, Secret)| {
-                url.strip_prefix(&base).is_some_and(|it| it == name || is_scratch(it))
-                    && self.uploads.get(name).is_none_or(|own| own.id != *id)
-                    && matches!(Object::parse(url).and_then(|it| it.has_chunks(id)), Ok(false))
+                let Some(key) = url.strip_prefix(&base) else { return false };
+                key.split_once('/').is_some_and(|(top, rest)| is_scratch(top) && rest == TRIAL)
+                    || (key == name || is_scratch(key))
+                        && self.uploads.get(name).is_none_or(|own| own.id != *id)
+                        && matches!(Object::parse(url).and_then(|it| it.has_chunks(id)), Ok(false))
             };
             // A user need not have the right to list uploads.
             let listed = self.prefix.join(name).and_then(|it| it.unfinished_uploads());

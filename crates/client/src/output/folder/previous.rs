@@ -1,0 +1,188 @@
+//! Keeps the folder that `--overwrite` replaces as `DIR.previous`, and clears away the one before.
+//!
+//! An overwrite deletes nothing of what it replaces, so it need not know who reads or writes there. It
+//! leaves a *receipt* in the old folder, which lists the files as they were when it was moved. The next
+//! overwrite, once its own output is published, deletes a file there only if
+//!
+//! - the receipt is of this `DIR`, and lists the file with its present `ctime`;
+//! - the file is [as it was delivered](super::marks);
+//! - and no data set or job names anything in the folder.
+//!
+//! Every step is a rename between visible names beside `DIR`, so a crash hides nothing. It can leave a
+//! folder named `DIR.previous-*`, which the next overwrite treats like `DIR.previous`.
+
+use crate::output::destination::is_absent;
+use crate::output::folder::marks::{self, Contents, changed_ns};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use sluice_protocol::ContentHash;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// It has one hash on a line: first that of `DIR`, and then that of each file.
+pub(crate) const RECEIPT: &str = ".replaced-by-sluice";
+/// The length of the random end of a name.
+const RANDOM_DIGITS: usize = 10;
+/// A warning names so many of the files that are kept.
+const MAX_NAMED: usize = 20;
+
+/// An overwrite whose output is published, and which has yet to clear up.
+pub(crate) struct Replaced {
+    /// The output's folder.
+    path: PathBuf,
+    /// Where the folder that was there lies now.
+    old: PathBuf,
+    /// What earlier overwrites may have left.
+    pub older: Vec<PathBuf>,
+}
+
+impl Replaced {
+    /// Puts the folder `new` in the place of the one at `path`.
+    pub fn exchange(new: &Path, path: &Path) -> io::Result<Replaced> {
+        // In a folder that cannot be listed, the usual name can still be tried.
+        let mut older = Vec::from_iter(fs::read_dir(path.with_file_name("")).into_iter().flatten());
+        older.retain(|entry| entry.as_ref().is_ok_and(|entry| is_spare_name(path, &entry.path())));
+        let older = older.into_iter().flatten().map(|entry| entry.path());
+        let previous = Some(previous(path)).filter(|name| name.symlink_metadata().is_ok());
+        let older = Vec::from_iter(previous.into_iter().chain(older));
+
+        let old = fresh_name(path, "previous");
+        fs::rename(new, &old)?;
+        if let Err(error) = renameat_with(CWD, &old, CWD, path, RenameFlags::EXCHANGE) {
+            fs::rename(&old, new)?;
+            if !matches!(error, Errno::INVAL | Errno::NOSYS) {
+                return Err(error.into());
+            }
+            // NFS cannot exchange. There the name is briefly absent, but still never half filled.
+            fs::rename(path, &old)?;
+            fs::rename(new, path).map_err(|error| match fs::rename(&old, path) {
+                Ok(()) => error,
+                Err(_) => io::Error::other(format!("{error}; it is now {}", old.display())),
+            })?;
+        }
+        // Without a receipt the folder is kept for good, and the next overwrite says so.
+        let _ = write_receipt(path, &old);
+        Ok(Replaced { path: path.into(), old, older })
+    }
+
+    /// Where the folder that was replaced lies until [`Replaced::clear_up`].
+    pub fn old(&self) -> &Path {
+        &self.old
+    }
+
+    /// Gives the old folder its name, and deletes what may go of the `older` ones. `uses` says for
+    /// each of those why it must stay where it is, if it must. Returns the warnings for the user.
+    pub fn clear_up(self, uses: Vec<Option<String>>) -> Vec<String> {
+        let (mut warnings, mut doomed) = (Vec::new(), Vec::new());
+        for (folder, used) in self.older.iter().zip(uses) {
+            // Under a new name, nobody takes a folder that is half deleted for a whole output.
+            let aside = fresh_name(&self.path, "previous");
+            let moved = match (read_receipt(&self.path, folder), used) {
+                (Ok(_), Some(why)) => Err(io::Error::other(why)),
+                (listed, _) => {
+                    listed.and_then(|listed| fs::rename(folder, &aside).map(|()| listed))
+                }
+            };
+            match moved {
+                Ok(listed) => doomed.push((aside, listed)),
+                // Another overwrite has cleared it away.
+                Err(_) if folder.symlink_metadata().is_err_and(|error| is_absent(&error)) => {}
+                Err(why) => warnings.push(format!("{} is kept: {why}", folder.display())),
+            }
+        }
+        if fs::rename(&self.old, previous(&self.path)).is_err() && self.old.exists() {
+            let (path, old) = (self.path.display(), self.old.display());
+            warnings.push(format!("{path}.previous is taken, so the old {path} is now {old}"));
+        }
+        for (folder, listed) in doomed {
+            let is_listed =
+                |name: &Path, found: &fs::Metadata| listed.contains(&line_of_file(name, found));
+            let removed = marks::remove_unchanged(&folder, is_listed);
+            if !folder.exists() {
+                continue;
+            }
+            let why = match removed {
+                Ok(()) => "may have been changed or added since it was delivered".into(),
+                Err(error) => format!("could not be deleted ({error})"),
+            };
+            let kept = fresh_name(&self.path, "kept");
+            let kept = if fs::rename(&folder, &kept).is_ok() { kept } else { folder };
+            warnings.push(format!(
+                "{} keeps what {why}, until you remove it: {}",
+                kept.display(),
+                names_in(&kept)
+            ));
+        }
+        warnings
+    }
+}
+
+fn previous(path: &Path) -> PathBuf {
+    path.with_added_extension("previous")
+}
+
+fn fresh_name(path: &Path, word: &str) -> PathBuf {
+    path.with_added_extension(format!("{word}-{:.RANDOM_DIGITS$}", crate::new_token()))
+}
+
+/// Whether an overwrite of `path` may have given this name to a folder, in place of the usual one.
+fn is_spare_name(path: &Path, name: &Path) -> bool {
+    let start = path.with_added_extension("previous-");
+    let end = name.as_os_str().as_bytes().strip_prefix(start.as_os_str().as_bytes());
+    end.is_some_and(|end| end.len() == RANDOM_DIGITS && end.iter().all(u8::is_ascii_hexdigit))
+}
+
+/// Stands for the folder at `path`, under every mount of its file system.
+fn line_of_folder(path: &Path) -> io::Result<String> {
+    let (above, name) = (path.with_file_name("").metadata()?.ino(), path.file_name());
+    let described = [&above.to_le_bytes(), name.unwrap_or_default().as_bytes()].concat();
+    Ok(ContentHash::of(&described).to_string())
+}
+
+/// Whatever is done to a file, or puts another in its place, moves the `ctime`.
+fn line_of_file(name: &Path, found: &fs::Metadata) -> String {
+    let described = [&changed_ns(found).to_le_bytes(), name.as_os_str().as_bytes()].concat();
+    ContentHash::of(&described).to_string()
+}
+
+fn write_receipt(path: &Path, folder: &Path) -> io::Result<()> {
+    let (contents, mut text) = (Contents::of(folder)?, line_of_folder(path)? + "\n");
+    for name in &contents.files {
+        text += &(line_of_file(name, &folder.join(name).symlink_metadata()?) + "\n");
+    }
+    marks::with_write_permission(folder, || {
+        // A folder that was moved back by hand has a receipt already.
+        if contents.has_receipt {
+            fs::remove_file(folder.join(RECEIPT))?;
+        }
+        io::Write::write_all(&mut File::create_new(folder.join(RECEIPT))?, text.as_bytes())
+    })
+}
+
+/// The lines of the files that an overwrite of `path` has put into `folder`.
+fn read_receipt(path: &Path, folder: &Path) -> io::Result<BTreeSet<String>> {
+    let text = match fs::read_to_string(folder.join(RECEIPT)) {
+        Err(error) if is_absent(&error) => String::new(),
+        text => text?,
+    };
+    let mut lines = text.lines().map(String::from);
+    if lines.next() != Some(line_of_folder(path)?) || folder.is_symlink() {
+        let path = path.display();
+        return Err(io::Error::other(format!("nothing shows that an overwrite of {path} made it")));
+    }
+    Ok(lines.collect())
+}
+
+fn names_in(folder: &Path) -> String {
+    let Contents { files, others, .. } = Contents::of(folder).unwrap_or_default();
+    let names = files.iter().chain(&others).map(|name| name.display().to_string());
+    let named = Vec::from_iter(names.take(MAX_NAMED)).join(", ");
+    match (files.len() + others.len()).saturating_sub(MAX_NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
