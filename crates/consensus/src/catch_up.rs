@@ -11,6 +11,10 @@
 //! members one may stay silent, if it cannot be the only one that knows: see
 //! [`enough_without_all`].
 //!
+//! A member with no log at all may be a replacement, whose predecessor is only cut off. So it takes
+//! part only when most members have logs and have answered it: every quorum then has a member that
+//! refuses the predecessor. See [`is_admitted`].
+//!
 //! All of this holds within one [history](crate::history), which is therefore chosen first.
 //!
 //! Replacing one's own log with a more advanced one is safe for the same reason as voting for its
@@ -26,6 +30,7 @@ use crate::store::{LogStore, RaftState, Write};
 use crate::{Config, MemberId, State, disk};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::NoLeader;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -95,6 +100,7 @@ pub async fn catch_up<S: State>(
             let Some(choice) = Choice::among(&own, &claims, config.members.len()) else {
                 break 'attempt history::advice(&Vec::from_iter(positions.into_keys()));
             };
+            let is_admitted = config.force_join || is_admitted(config, &choice, &positions);
             let foreign = keep_to(&choice, &mut positions);
             silent.extend(foreign.iter().map(|id| (*id, "its log is of another history".into())));
             // If no peer has heard a leader, all are starting, and the next leader knows that anyway.
@@ -117,6 +123,15 @@ pub async fn catch_up<S: State>(
                     "this disk may be old, and these schedulers may know what it has forgotten: \
                      {silent:?}"
                 ));
+            }
+            match learn_revocations(config, &positions, peers).await {
+                Ok(false) => {}
+                Ok(true) => break 'attempt "a peer's credential may be revoked".into(),
+                Err(error) => break 'attempt error.to_string(),
+            }
+            peers.lacks_admission.store(!is_admitted, Relaxed);
+            if !is_admitted {
+                break 'attempt format!("scheduler {} {}", config.id, NoLeader::NOT_ADMITTED);
             }
             if let Some(why) = why_predecessor_may_vote(config, &positions, store, peers) {
                 break 'attempt peers.missing().explain(&format!(
@@ -177,6 +192,36 @@ pub async fn catch_up<S: State>(
         }
         tokio::time::sleep(ASK_INTERVAL).await;
     }
+}
+
+/// Whether this member has a log, or most members do, or the cluster is only now being founded.
+///
+/// A member of a new cluster stores the first entry before it votes. So most have a log by the time
+/// that any has a second entry, and one that is slow to start is not shut out.
+fn is_admitted(config: &Config, choice: &Choice, positions: &Positions) -> bool {
+    let ours =
+        positions.iter().filter(|(_, peer)| choice.standing(&peer.claim) != Standing::Foreign);
+    let logs = BTreeMap::from_iter(ours.filter_map(|(id, peer)| Some((*id, peer.last?))));
+    logs.contains_key(&config.id)
+        || logs.len() > config.members.len() / 2
+        || logs.values().all(|last| last.index == 0)
+}
+
+/// Refuses from now on the credentials that any of these peers refuses, since this disk may lack a
+/// revocation. Returns whether one was new, in which case a peer's answer may no longer count.
+async fn learn_revocations(
+    config: &Config,
+    positions: &Positions,
+    peers: &Peers,
+) -> io::Result<bool> {
+    let mut has_learned = false;
+    for &id in positions.keys().filter(|id| **id != config.id && config.security.is_tls()) {
+        match peers.client(id).call(Call::Revoked).await? {
+            Reply::Revoked(revoked) => has_learned |= config.security.revoke(revoked),
+            other => return Err(other.unexpected()),
+        }
+    }
+    Ok(has_learned)
 }
 
 /// Why an earlier process of this member could still form a quorum, with members that have not been

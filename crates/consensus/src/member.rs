@@ -56,6 +56,10 @@ pub struct Config {
     // Off (empty) by default: see --presume-lost in crates/server/src/config.rs, and
     // journal/rolled-back-disks.md.
     pub presume_lost: BTreeSet<MemberId>,
+    /// Whether to take part with no log although most members have none. If the members that were
+    /// replaced still run, there are then two quorums.
+    // Off by default: see --force-join in crates/server/src/config.rs.
+    pub force_join: bool,
     /// The versions that this member speaks and reads.
     pub versions: Versions,
 }
@@ -233,7 +237,8 @@ impl<S: State> Member<S> {
     /// What keeps this member from having a leader, supposing that it has none.
     pub fn why_no_leader(&self) -> NoLeader {
         let (missing, is_out_of_room) = (self.peers.missing(), self.store.room().is_waiting());
-        NoLeader { catching_up: !self.raft.initialized(), missing, is_out_of_room }
+        let lacks_admission = self.peers.lacks_admission.load(Ordering::Relaxed);
+        NoLeader { catching_up: !self.raft.initialized(), missing, is_out_of_room, lacks_admission }
     }
 
     /// Answers a peer's calls until it hangs up. The caller has read [`Opening::Peer`] from it, and
@@ -318,6 +323,7 @@ impl<S: State> Member<S> {
                 Reply::Refused("it is stopping".into())
             }
             (Call::State, _) => Reply::State(Box::new(self.store.read(Clone::clone))),
+            (Call::Revoked, _) => Reply::Revoked(self.config.security.revoked()),
             (_, None) => Reply::CatchingUp,
             _ if self.store.room().is_waiting() => Reply::CatchingUp,
             _ if self.peers.is_foreign(card) => {

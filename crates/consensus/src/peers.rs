@@ -19,7 +19,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::Version;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{ContentHash, MissingSchedulers};
+use sluice_protocol::{ContentHash, MissingSchedulers, Serial};
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -100,6 +100,8 @@ pub enum Call {
     Doubt(u64),
     /// Raft's TimeoutNow: the leader names its successor.
     HandOver(TransferLeaderRequest<Types>),
+    /// Asks which credentials it refuses.
+    Revoked,
 }
 
 /// The answer to a [`Call`]. It is sent with the [`Card`] and the [`ProcessId`] of the process that
@@ -124,6 +126,7 @@ pub enum Reply {
     Progress(Progress),
     /// The call has been passed on to Raft, and has no answer.
     Noted(()),
+    Revoked(Vec<Serial>),
 }
 
 /// How far the one called has come with a long call.
@@ -167,6 +170,8 @@ pub struct Peers {
     voter_is_elsewhere: Arc<AtomicBool>,
     /// How many nodes reach this member but not the leader.
     pub stranded: Arc<AtomicU32>,
+    /// Whether this member waits only because it has no log, and too few others have one.
+    pub lacks_admission: Arc<AtomicBool>,
 }
 
 struct Peer {
@@ -231,6 +236,7 @@ impl Peers {
             voters: Arc::new(Mutex::new(voters)),
             voter_is_elsewhere: Arc::new(is_copy.into()),
             stranded: Arc::default(),
+            lacks_admission: Arc::default(),
         }
     }
 

@@ -14,12 +14,24 @@ pub struct NoLeader {
     /// Whether it can store nothing until there is room on its disk.
     #[serde(default)]
     pub is_out_of_room: bool,
+    /// Whether it has no log, and too few of its peers have one to admit it.
+    #[serde(default)]
+    pub lacks_admission: bool,
+}
+
+impl NoLeader {
+    /// What is said of a scheduler that [lacks admission](Self::lacks_admission).
+    pub const NOT_ADMITTED: &str = "has an empty folder, and may not vote while most schedulers \
+        have no log. Bring back their disks. If those are lost, make sure that the old schedulers \
+        are off, and start the new ones with --force-join, which goes on from the logs that are left";
 }
 
 impl fmt::Display for NoLeader {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(if self.is_out_of_room {
             "waits for room on its disk"
+        } else if self.lacks_admission {
+            NoLeader::NOT_ADMITTED
         } else if self.catching_up {
             "has just started, and may not vote until it has compared logs with its peers"
         } else {

@@ -77,6 +77,13 @@ pub struct Config {
     // journal/rolled-back-disks.md and journal/bugs/two-quorums-after-presume-lost.md.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     pub presume_lost: Vec<MemberId>,
+    /// Let this scheduler vote with an empty folder although most schedulers have no log. Make sure
+    /// that the old ones are off. Changes that only they had stored are lost
+    // Ends the wait after most disks were lost; the gain was not measured. It is off since the old
+    // schedulers may only be cut off, and both sides would then confirm changes. Give it for one
+    // start. See journal/admitting-a-scheduler.md.
+    #[arg(long)]
+    pub force_join: bool,
     /// If the schedulers' folders are empty, carry on from this file of `sluice admin backup`
     /// instead of founding a new cluster. Give it to all of them
     // Brings back the catalog, without which the workers' blobs are of no use; the gain was not
@@ -121,6 +128,9 @@ impl Config {
                 "--presume-lost lets an old disk lose commits; leave it out of the next start"
             );
         }
+        if self.force_join {
+            tracing::warn!("--force-join can make two quorums; leave it out of the next start");
+        }
         let presume_lost = self.presume_lost.iter().copied().collect();
         Ok(sluice_consensus::Config {
             id: self.id,
@@ -129,6 +139,7 @@ impl Config {
             security,
             presume_lost,
             versions: Versions::SUPPORTED,
+            force_join: self.force_join || self.restore.is_some(),
         })
     }
 

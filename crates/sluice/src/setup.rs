@@ -24,9 +24,15 @@ const WORKER_UNIT: &str = include_str!("../../../deploy/systemd/sluice-worker.se
 pub struct Init {
     /// The folder to make. Keep it secret, and off the nodes
     dir: PathBuf,
-    /// The 1, 3 or 5 machines that are also schedulers, by the names that all others call them
+    /// The 5 or 3 machines that are also schedulers, by the names that all others call them
     #[arg(long, value_name = "HOST", required = true, value_delimiter = ',', value_parser = host)]
     schedulers: Vec<String>,
+    /// Accept a single scheduler. If its disk is lost, so is every data set and output that no
+    /// backup names
+    // Saves two processes; there is no other gain. It is off since one lost machine must lose no
+    // data. Give it for a trial. See journal/admitting-a-scheduler.md.
+    #[arg(long)]
+    allow_one_scheduler: bool,
     /// A folder or s3://BUCKET/PREFIX where jobs may read and output may be delivered; give it
     /// once for each
     // Off by default: see --root in crates/worker/src/config.rs, and journal/delivery.md.
@@ -66,11 +72,18 @@ fn host(name: &str) -> Result<String, &'static str> {
     (is_plain && !name.is_empty()).then(|| name.into()).ok_or("give a host's name or IPv4 address")
 }
 
-pub fn init(Init { dir, schedulers, root, memory, slots, port_rate }: Init) -> Result<Outcome> {
+pub fn init(options: Init) -> Result<Outcome> {
+    let Init { dir, schedulers, allow_one_scheduler, root, memory, slots, port_rate } = options;
     let count = BTreeSet::from_iter(&schedulers).len();
     ensure!(
         count == schedulers.len() && [1, 3, 5].contains(&count),
         "--schedulers needs 1, 3 or 5 different machines"
+    );
+    ensure!(
+        count > 1 || allow_one_scheduler,
+        "if the only scheduler, {}, loses its disk, every data set and output is lost with it; name \
+         5 or 3 machines in --schedulers, or give --allow-one-scheduler",
+        schedulers[0]
     );
     if let Some(path) = root.iter().find(|it| !it.starts_with('/') && !it.starts_with("s3://")) {
         anyhow::bail!("--root {path}: give the whole path that the folder has on the workers");

@@ -78,11 +78,15 @@ impl Security {
         self.tls().map_or(Ok(()), |own| own.revocations.keep_in(&folder.join("revoked")))
     }
 
-    /// Refuses these credentials from now on, also on connections that are open.
-    pub fn revoke(&self, serials: impl IntoIterator<Item = Serial>) {
-        if let Some(own) = self.tls() {
-            own.revocations.add(serials);
-        }
+    /// Refuses these credentials from now on, also on connections that are open. Returns whether
+    /// any was new.
+    pub fn revoke(&self, serials: impl IntoIterator<Item = Serial>) -> bool {
+        self.tls().is_some_and(|own| own.revocations.add(serials))
+    }
+
+    /// All that it refuses so.
+    pub fn revoked(&self) -> Vec<Serial> {
+        self.tls().map(|own| own.revocations.all()).unwrap_or_default()
     }
 
     /// What to tell the holder, if this credential has expired or soon will.

@@ -47,8 +47,9 @@ impl Revocations {
     }
 
     /// Takes effect at once. The file is written on another thread if one can be had, since the disk may be slow.
-    pub fn add(self: &Arc<Self>, serials: impl IntoIterator<Item = Serial>) {
-        if self.insert(serials) {
+    pub fn add(self: &Arc<Self>, serials: impl IntoIterator<Item = Serial>) -> bool {
+        let is_news = self.insert(serials);
+        if is_news {
             let revocations = self.clone();
             let save = move || {
                 if let Err(error) = revocations.save() {
@@ -59,6 +60,11 @@ impl Revocations {
                 save();
             }
         }
+        is_news
+    }
+
+    pub fn all(&self) -> Vec<Serial> {
+        self.serials.read().unwrap_or_else(PoisonError::into_inner).iter().copied().collect()
     }
 
     /// Returns whether any was new.
@@ -72,8 +78,7 @@ impl Revocations {
     fn save(&self) -> io::Result<()> {
         let Some(path) = self.file.get() else { return Ok(()) };
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
-        let serials = self.serials.read().unwrap_or_else(PoisonError::into_inner).clone();
-        let text = String::from_iter(serials.iter().map(|serial| format!("{serial}\n")));
+        let text = String::from_iter(self.all().iter().map(|serial| format!("{serial}\n")));
         let unfinished = path.with_extension("new");
         let mut file = File::create(&unfinished)?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;

@@ -1,8 +1,9 @@
 //! Two processes with one id.
 
-use crate::rig::{A_WHILE, Cluster, Running, eventually};
-use sluice_consensus::{Config, MemberId};
+use crate::rig::{A_WHILE, Cluster, Diary, Running, eventually};
+use sluice_consensus::{Config, Member, MemberId};
 use std::fs;
+use std::sync::Arc;
 use std::thread::sleep;
 
 /// Starts a second process as a member, with an empty disk, on a machine that no cut affects.
@@ -64,6 +65,34 @@ fn a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since() {
     cluster.await_caught_up();
     cluster.cut_off(&[informed]);
     assert!(eventually("the old one stops", || cluster.failure(old)).contains("another process"));
+}
+
+#[test]
+fn replacements_of_most_members_do_not_vote_while_the_old_ones_may() {
+    let cluster = Cluster::started(3);
+    cluster.commit("before");
+    let [leader, follower, witness] = cluster.roles();
+    cluster.cut_off(&[witness]);
+    // Each reaches the witness and the other replacement, which it finds once that has called.
+    let replace = |id, other, at: String| {
+        cluster.launch(id, |config, address| {
+            config.folder.set_extension("new");
+            let members =
+                [(id, address.to_string()), (other, at), (witness, cluster.address(witness))];
+            config.members = members.into();
+        })
+    };
+    let first = replace(leader, follower, "127.0.0.1:1".into());
+    let second = replace(follower, leader, first.address.to_string());
+    let replacements = [&first.member, &second.member];
+    eventually("both have decided", || {
+        let has_decided = |new: &&Arc<Member<Diary>>| {
+            new.status().caught_up || new.why_no_leader().lacks_admission
+        };
+        replacements.iter().all(has_decided).then_some(())
+    });
+    cluster.commit("late");
+    assert!(replacements.iter().all(|new| !new.status().caught_up), "there are two quorums");
 }
 
 /// Starts a second process as `id`, which reaches only `witness` and presumes the third member lost.

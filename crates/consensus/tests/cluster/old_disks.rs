@@ -98,13 +98,19 @@ fn when_most_members_start_again_the_next_leader_knows_that_commits_may_be_lost(
 }
 
 #[test]
-fn one_disk_restores_two_empty_ones() {
+fn one_disk_restores_two_empty_ones_but_only_by_force() {
     let mut cluster = Cluster::started(3);
     cluster.commit("precious");
     let [survivor, b, c] = cluster.roles();
     (1..=3).for_each(|id| cluster.kill(id));
     [b, c].iter().for_each(|&id| fs::remove_file(cluster.disk(id)).unwrap());
     (1..=3).for_each(|id| cluster.start(id));
+    let is_refused = |id| cluster.member(id).why_no_leader().lacks_admission;
+    eventually("both are refused", || (is_refused(b) && is_refused(c)).then_some(()));
+    assert!(!cluster.caught_up(b) && !cluster.caught_up(c));
+
+    cluster.kill(b);
+    cluster.start_with(b, |config, _| config.force_join = true);
     cluster.await_caught_up();
     cluster.kill(survivor);
     assert_eq!(cluster.diary(), ["precious"]);

@@ -83,7 +83,7 @@ pub struct Record {
 
 pub struct Running {
     _runtime: Runtime,
-    address: SocketAddr,
+    pub address: SocketAddr,
     pub member: Arc<Member<Diary>>,
     seen: Arc<Mutex<Seen>>,
 }
@@ -186,6 +186,7 @@ impl Cluster {
             folder: self.folder.path().join(id.to_string()),
             security: Security::plaintext(false),
             presume_lost: BTreeSet::new(),
+            force_join: false,
             versions: Versions::SUPPORTED,
         }
     }

@@ -62,7 +62,7 @@ fn settings_and_credentials_are_on_the_disk_before_they_are_confirmed() {
     let sandbox = Sandbox::new();
     let top = sandbox.path("").canonicalize().unwrap();
     for command in [
-        "cluster init new/secrets --schedulers a",
+        "cluster init new/secrets --schedulers a,b,c",
         "credentials renew new/secrets",
         "cluster up --dir cluster --threads 1 --schedulers 1 --workers 2",
     ] {

@@ -124,6 +124,7 @@ fn a_survivor_that_had_missed_an_upload_sets_its_blobs_aside() {
     for id in (1..=3).filter(|id| *id != late) {
         sandbox.signal(&format!("scheduler-{id}"), Signal::KILL);
         fs::remove_dir_all(sandbox.path(&format!("cluster/scheduler-{id}"))).unwrap();
+        sandbox.shell(&format!("echo 'force-join = true' >>cluster/scheduler-{id}.toml"));
     }
     sandbox.signal(&format!("scheduler-{late}"), Signal::CONT);
     sandbox.restart();

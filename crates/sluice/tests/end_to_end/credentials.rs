@@ -92,7 +92,7 @@ fn init_overwrites_nothing_and_a_false_key_signs_nothing() {
     let sandbox = Sandbox::new();
     sandbox.shell("sluice credentials init real; sluice credentials init other; mkdir mine");
     sandbox.shell("cp real/operator.pem mine; rm real/authority.pem; cp -a real before");
-    sandbox.fails("cluster init mine --schedulers a", "operator.pem");
+    sandbox.fails("cluster init mine --schedulers a,b,c", "operator.pem");
     sandbox.fails("credentials init real", "new or empty folder");
     sandbox.shell("diff -r real before; cmp {real,mine}/operator.pem; cp other/authority.pem real");
     sandbox.fails("credentials renew real", "not the key");
@@ -117,7 +117,7 @@ fn another_authoritys_credentials_are_neither_revoked_nor_taken_up() {
 #[test]
 fn an_installer_is_private_and_lets_no_revoked_machine_back_in() {
     let sandbox = Sandbox::new();
-    sandbox.ok("cluster init secrets --schedulers a");
+    sandbox.ok("cluster init secrets --schedulers a,b,c");
     let mode =
         sandbox.shell("umask 022; sluice cluster installer secrets b >b.sh; stat -c %a b.sh");
     assert_eq!(mode, "600\n");
@@ -142,7 +142,7 @@ fn credentials_can_be_made_below_a_folder_that_may_not_be_searched() {
     Sandbox::new().shell(
         r#"closed=$PWD/closed; mkdir -p closed/open; cd closed/open
         trap 'chmod 700 "$closed"' EXIT; chmod 0 "$closed"
-        unshare --user sluice cluster init secrets --schedulers a"#,
+        unshare --user sluice cluster init secrets --schedulers a,b,c"#,
     );
 }
 

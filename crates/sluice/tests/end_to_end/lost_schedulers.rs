@@ -112,6 +112,54 @@ fn a_cluster_of_three_says_whom_it_waits_for_and_the_advice_works() {
 }
 
 #[test]
+fn when_most_schedulers_are_replaced_they_say_what_to_do_and_the_advice_works() {
+    let sandbox = Sandbox::with_cluster("--schedulers 3 --workers 2 --threads 1");
+    sandbox.write("text", "word");
+    sandbox.ok("data put kept text");
+    let [_, first, second] = ids_from_the_leader(&sandbox)[..] else { panic!("not three") };
+    [first, second].into_iter().for_each(|id| destroy(&sandbox, id));
+    [first, second].into_iter().for_each(|id| sandbox.cluster().start_node(&name(id)).unwrap());
+    until("a command gives the advice", || {
+        sandbox.shell("sluice data ls --timeout 2s 2>&1 || true").contains("--force-join")
+    });
+
+    sandbox.signal(&name(first), Signal::KILL);
+    sandbox.shell(&format!("echo 'force-join = true' >>cluster/{}.toml", name(first)));
+    sandbox.restart();
+    sandbox.ok("data get kept -o copy");
+    assert_eq!(sandbox.parts("copy"), b"word");
+}
+
+#[test]
+fn a_scheduler_with_an_empty_folder_refuses_a_peer_that_the_others_have_revoked() {
+    let sandbox = Sandbox::with_cluster("--schedulers 3 --workers 2 --threads 1");
+    let [_, emptied, revoked] = ids_from_the_leader(&sandbox)[..] else { panic!("not three") };
+    sandbox.signal(&name(revoked), Signal::KILL);
+    sandbox.shell(&format!("cp cluster/credentials/{}.pem kept.pem", name(revoked)));
+    sandbox.ok(&format!("credentials revoke cluster/credentials {}", name(revoked)));
+    sandbox.shell(&format!("cp kept.pem cluster/credentials/{}.pem", name(revoked)));
+    sandbox.cluster().start_node(&name(revoked)).unwrap();
+
+    destroy(&sandbox, emptied);
+    sandbox.shell(&format!(": >cluster/{}.log", name(emptied)));
+    sandbox.cluster().start_node(&name(emptied)).unwrap();
+    let log = || fs::read_to_string(sandbox.path(&format!("cluster/{}.log", name(emptied))));
+    until("it has decided", || {
+        log()
+            .is_ok_and(|log| log.contains("credential is revoked") || log.contains("has caught up"))
+    });
+    assert!(!log().unwrap().contains("has caught up"), "it has counted the revoked one");
+}
+
+#[test]
+fn a_cluster_is_set_up_with_one_scheduler_only_on_purpose() {
+    let sandbox = Sandbox::new();
+    sandbox.fails("cluster init secrets --schedulers a", "--allow-one-scheduler");
+    assert!(!sandbox.path("secrets").exists());
+    sandbox.ok("cluster init secrets --schedulers a --allow-one-scheduler");
+}
+
+#[test]
 fn the_settings_that_we_ship_name_five_schedulers() {
     for (settings, key) in [
         (include_str!("../../../../deploy/systemd/scheduler.toml"), "peers"),

@@ -341,7 +341,7 @@ impl Node {
             }
             FromLeader::Withdrawn(more) => self.withdrawals.add(more),
             FromLeader::Landmark(new) => self.landmarks.change(|held| new.enter(held)),
-            FromLeader::Revoked(serials) => self.security.revoke(serials),
+            FromLeader::Revoked(serials) => _ = self.security.revoke(serials),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {
                 return Err(io::Error::other(format!("the leader ended the session: {why}")));
