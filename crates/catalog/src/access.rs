@@ -12,6 +12,9 @@
 //! Only a worker can tell where a path leads once its links are resolved. So the leader does not
 //! judge paths, but sends the user's [folders](Caller::folders) with each job and adoption, and the
 //! worker opens nothing outside them.
+//!
+//! An adoption copies nothing, so it gives no right of its own. The workers list each file by its path
+//! without links, and at every use that must lie in a folder which the data set's owner may read now.
 
 use crate::{AdoptionStep, Change, MetaState};
 use crate::{dataset_names, output_name};
@@ -146,7 +149,7 @@ impl Caller {
         }
     }
 
-    /// Like [`Caller::may`], but says why not.
+    /// Like [`Caller::may`], but says why not. To read adopted files also takes their owner's right.
     pub fn check(
         &self,
         meta: &MetaState,
@@ -154,7 +157,9 @@ impl Caller {
         resource: &Resource,
     ) -> Result<(), Refusal> {
         if self.may(meta, action, resource) {
-            return Ok(());
+            let is_analysts_read = action == Action::Read && !self.is_operator;
+            let closed = is_analysts_read.then(|| meta.closed_folder(resource, None)).flatten();
+            return closed.map_or(Ok(()), |why| Err(Refusal::forbidden(why)));
         }
         Err(match (action, meta.owner(resource), resource) {
             (Action::Write, ..) => Refusal::conflict(format!(
@@ -213,19 +218,50 @@ impl MetaState {
         }
     }
 
-    /// An input of an unfinished job that its user may no longer read.
-    pub fn withdrawn_input(&self, spec: &JobSpec) -> Option<Resource> {
+    /// Why an unfinished job may no longer read its input, if it may not.
+    pub fn withdrawn_input(&self, job: JobId, spec: &JobSpec) -> Option<String> {
         let then = spec.program.folders.as_ref()?;
         let caller = Caller { user: spec.user.clone(), is_operator: false };
         let now = caller.folders(self)?;
-        let is_covered = |path: &str| now.iter().any(|folder| Path::new(path).starts_with(folder));
         // A link could lead any file of the job into any of its folders.
         let reads_files = spec.inputs.iter().any(|input| matches!(input, Input::File(_)));
-        let folder = then.iter().find(|folder| reads_files && !is_covered(folder));
-        let mut datasets = datasets_of(spec);
-        let dataset = datasets.find(|dataset| !caller.may(self, Action::Read, dataset));
-        dataset.or(folder.cloned().map(Resource::Folder))
+        let folder = then.iter().find(|folder| reads_files && !covers(&now, Path::new(folder)));
+        let dataset = datasets_of(spec).find(|dataset| !caller.may(self, Action::Read, dataset));
+        match dataset.or(folder.cloned().map(Resource::Folder)) {
+            Some(input) => Some(format!("{input} is no longer shared with {}", spec.user)),
+            None => datasets_of(spec).find_map(|dataset| self.closed_folder(&dataset, Some(job))),
+        }
     }
+
+    /// Says so if a data set has adopted files in a folder that its owner may not read. An unfinished
+    /// `job` is judged by the files that it was accepted with.
+    fn closed_folder(&self, dataset: &Resource, job: Option<JobId>) -> Option<String> {
+        let Resource::Dataset(name) = dataset else { return None };
+        let entry = self.datasets.get(name)?;
+        let is_operator = self.audit.was_made_by_operator(&entry.owner, name);
+        let folders = Caller { user: entry.owner.clone(), is_operator }.folders(self)?;
+        let mut last_open = None;
+        let copies = entry.files_for(job).into_iter().flat_map(DataFile::adopted_copies);
+        let mut paths = copies.map(|(_, copy)| Path::new(&copy.path));
+        // A data set may have 100,000 files, of which most lie beside the one before.
+        let closed = paths.find(|path| {
+            if last_open != Some(path.parent()) {
+                let is_open = path.parent().is_some_and(|parent| covers(&folders, parent));
+                last_open = is_open.then(|| path.parent());
+            }
+            last_open.is_none() && !covers(&folders, path)
+        })?;
+        Some(format!(
+            "{dataset} has adopted files in {folder}, which is not shared with its owner, {owner}; \
+             drop them from it, or have an operator run `sluice share {folder} {owner}`",
+            folder = closed.parent().unwrap_or(closed).display(),
+            owner = entry.owner,
+        ))
+    }
+}
+
+fn covers(folders: &[String], path: &Path) -> bool {
+    folders.iter().any(|folder| path.starts_with(folder))
 }
 
 /// What a request is judged by.

@@ -6,7 +6,7 @@
 //! first. A flood then pushes out only its own kind of entry.
 
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{Action, AuditEntry, AuditReport};
+use sluice_protocol::{Action, AuditEntry, AuditReport, Resource};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -113,6 +113,18 @@ impl From<AuditLog> for Stored {
 }
 
 impl AuditLog {
+    /// Whether its owner had an operator's credential when she asked for a data set to be made. If that
+    /// entry has been dropped, the latest of her entries about her own things stands in for it.
+    pub fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
+        let Some(pair) = self.pairs.get(&(owner.into(), Some(owner.into()))) else { return false };
+        let making = (Action::Write as u8, Resource::Dataset(dataset.into()).to_string(), true);
+        let made = pair.0.iter().find_map(|kinds| kinds.queues.get(&making)?.back());
+        // A job's commit is recorded in its owner's name, whatever her role.
+        let requests = || pair.entries().filter(|(_, entry)| entry.object.starts_with("data:"));
+        let latest = made.or_else(|| requests().max_by_key(|(number, _)| *number));
+        latest.is_some_and(|(_, entry)| entry.as_operator)
+    }
+
     pub fn len(&self) -> u64 {
         self.appended - self.dropped
     }

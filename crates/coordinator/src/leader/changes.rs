@@ -2,7 +2,7 @@
 //! for it.
 
 use super::Leader;
-use sluice_catalog::Change;
+use sluice_catalog::{AdoptionStep, Change};
 use sluice_protocol::{Refusal, Setting};
 
 impl Leader {
@@ -27,7 +27,11 @@ impl Leader {
             Change::RegisterWorker(name) => self.welcome_back(name),
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, verdict),
             Change::Edit(edit) => self.end_uploads_of(&edit.added, verdict),
-            Change::Adoption(step) => self.adoptions.applied(&mut self.cluster, step),
+            Change::Adoption(step) => {
+                // A folder may have been listed just before it was unshared.
+                self.must_review_rights |= matches!(**step, AdoptionStep::Listed(..));
+                self.adoptions.applied(&mut self.cluster, step)
+            }
             Change::End { .. } => self.adoptions.job_ended(&mut self.cluster),
             // A job may have been allowed just before its input was unshared, and come after.
             Change::Unshare(_) | Change::WithdrawAgain(_) | Change::Submit { .. } => {

@@ -234,17 +234,8 @@ impl Leader {
                 Reply::Done
             }
             Request::Remove(name) => {
-                let entry = meta.entry(&name)?;
-                let is_adopted = |file: &DataFile| file.adopted_copies().next().is_some();
-                if entry.owner == user || !entry.dataset.files.iter().any(is_adopted) {
-                    return self.change(request_id, Change::Remove(name));
-                }
-                // The files stay on the disks, where her jobs could read them after a restore.
-                let taken_back = Change::TakenBack((name.clone(), entry.id()));
-                let removal = Change::Remove(name);
-                meta.check(&removal)?;
-                self.cluster.propose_together(vec![removal, taken_back], request_id);
-                return Ok(None);
+                meta.entry(&name)?;
+                return self.change(request_id, Change::Remove(name));
             }
             Request::Share(sharing) => {
                 self.cluster.check_shares(request_id.0, &sharing)?;

@@ -11,10 +11,8 @@ impl Leader {
     pub(super) fn stop_work_without_rights(&mut self) {
         let meta = self.cluster.meta();
         let unfinished = meta.jobs.iter().filter(|(_, record)| record.end.is_none());
-        let withdrawn = unfinished.filter_map(|(job, record)| {
-            let input = meta.withdrawn_input(&record.spec)?;
-            Some((*job, format!("{input} is no longer shared with {}", record.spec.user)))
-        });
+        let withdrawn = unfinished
+            .filter_map(|(job, record)| Some((*job, meta.withdrawn_input(*job, &record.spec)?)));
         for (job, reason) in withdrawn.collect::<Vec<_>>() {
             let report = Box::new(self.status(job).map(|it| it.report).unwrap_or_default());
             let (ending, unix_ms) = (Ending::Failed(reason), self.cluster.unix_ms());

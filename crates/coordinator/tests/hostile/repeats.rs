@@ -44,9 +44,12 @@ impl Scenario {
     /// Gives the first analyst a data set `reads` of these files.
     fn make(&mut self, token: &str, names: &[&str]) {
         let file = |name: &&str| {
-            let copy = PlainFile { path: name.to_string(), ..PlainFile::default() };
+            let copy = PlainFile { path: format!("/reads/{name}"), ..PlainFile::default() };
             DataFile::new(name.to_string(), 1, None, Location::Adopted(vec![("w".into(), copy)]))
         };
+        let (resource, with) =
+            (Resource::Folder("/reads".into()), vec![Principal::User("ada".into())]);
+        self.happen(Event::Applied(Change::Share(Sharing { resource, with })));
         let files = names.iter().map(file).collect();
         let dataset = Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }.into();
         let (owner, token) = ("ada".into(), token.into());

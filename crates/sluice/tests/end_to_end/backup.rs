@@ -254,19 +254,25 @@ fn a_restore_gives_back_no_adopted_files_that_an_operator_has_taken_away() {
     sandbox.ok("credentials issue cluster/credentials --user eve");
     sandbox.ok(&format!("share {folder} eve"));
     let eve = "--credential cluster/credentials/client-eve.pem";
-    for name in ["taken", "kept", "slip"] {
+    sandbox.write("tumours/other", "public\n");
+    sandbox.write("harmless", "word\n");
+    for name in ["taken", "dropped", "replaced"] {
         sandbox.ok(&format!("{eve} data adopt {name} {folder}"));
     }
     sandbox.ok("admin backup before");
-    sandbox.ok(&format!("{eve} data rm slip"));
+    sandbox.ok(&format!("unshare {folder} eve"));
     sandbox.ok("data rm taken");
+    sandbox.ok("data drop dropped jane");
+    sandbox.ok("data add replaced harmless --remove jane");
     // The workers have heard of that by the time that they have stored this.
     sandbox.ok("data put later tumours/jane");
 
     wipe_and_restore(&sandbox, "before");
-    sandbox.ok(&format!("{eve} run wordcount data:kept"));
-    sandbox.ok(&format!("{eve} run wordcount data:slip"));
-    sandbox.fails(&format!("{eve} run wordcount data:taken"), "taken");
+    for name in ["taken", "dropped", "replaced"] {
+        sandbox.fails(&format!("{eve} run wordcount data:{name}"), "not shared with its owner");
+    }
+    sandbox.ok(&format!("share {folder} eve"));
+    sandbox.ok(&format!("{eve} run wordcount data:dropped"));
 }
 
 #[test]

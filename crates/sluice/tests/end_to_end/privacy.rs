@@ -122,6 +122,41 @@ fn an_owner_shares_and_unshares_and_the_audit_log_outlives_the_leader() {
 }
 
 #[test]
+fn nobody_reads_an_unshared_folder_through_a_data_set_that_was_adopted_from_it() {
+    const CLOSED: &str = "not shared with its owner, ada";
+    let sandbox = two_analysts();
+    let folder = sandbox.path("ada").display().to_string();
+    sandbox.write("uploaded", "word\n");
+    sandbox.ok(&format!("{ADA} data adopt eager {folder}"));
+    sandbox.ok(&format!("{ADA} run wordcount --adopt {folder} data:lazy"));
+    sandbox.ok(&format!("data adopt operators {folder}"));
+    sandbox.ok("share data:operators ada");
+    sandbox.ok(&format!("{ADA} share data:eager eve"));
+
+    for (what, whom) in [(&*folder, "group:team-ada"), ("group:team-ada", "ada")] {
+        sandbox.ok(&format!("unshare {what} {whom}"));
+        for (user, name) in [(ADA, "eager"), (ADA, "lazy"), (EVE, "eager")] {
+            sandbox.fails(&format!("{user} run wordcount data:{name}"), CLOSED);
+        }
+        // What an operator has adopted rests on no share of its folder.
+        sandbox.ok(&format!("{ADA} run wordcount data:operators"));
+        sandbox.ok(&format!("share {what} {whom}"));
+        sandbox.ok(&format!("{EVE} run wordcount data:eager"));
+    }
+
+    // A job that waits fails too.
+    ["worker-1", "worker-2"].iter().for_each(|name| _ = sandbox.ok(&format!("admin drain {name}")));
+    let job = sandbox.ok(&format!("{EVE} submit wordcount data:eager"))["job"].clone();
+    sandbox.ok(&format!("unshare {folder} group:team-ada"));
+    sandbox.fails(&format!("{EVE} wait {job}"), CLOSED);
+    ["worker-1", "worker-2"]
+        .iter()
+        .for_each(|name| _ = sandbox.ok(&format!("admin undrain {name}")));
+    sandbox.ok(&format!("{ADA} data add eager uploaded --remove text"));
+    sandbox.ok(&format!("{EVE} run wordcount data:eager"));
+}
+
+#[test]
 fn what_one_analysts_job_makes_of_its_input_does_not_change_anothers_plan() {
     let sandbox = two_analysts();
     sandbox.write("eve/text", "word\n".repeat(4 << 20));
