@@ -15,7 +15,6 @@ pub struct NoLeader {
     #[serde(default)]
     pub is_out_of_room: bool,
     /// Whether it has no log, and too few of its peers have one to admit it.
-    #[serde(default)]
     pub lacks_admission: bool,
 }
 
