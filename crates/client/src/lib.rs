@@ -29,7 +29,7 @@ mod transfer;
 
 pub use error::{Error, Result};
 pub use input::s3::{cached_copy, copy_objects};
-pub use input::{LocalFile, check_as_listed, inputs};
+pub use input::{LocalFile, check_as_listed, inputs, inputs_of_kind};
 pub use output::destination::{Destination, StagingFolder};
 pub use output::folder::adoption_notes::AdoptionNotes;
 pub use output::folder::marks::delivered_among;

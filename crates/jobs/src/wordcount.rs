@@ -34,7 +34,7 @@ fn find_space(bytes: &[u8]) -> Option<usize> {
 impl Job for Wordcount {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut table = Table::new(out, split.workspace.memory_bytes);
-        let mut reader = Reader::new(split, split.range.start);
+        let mut reader = Reader::of_text(split);
         if split.range.start == 0 {
             table.add(reader.take_until(find_space)?)?;
         }

@@ -5,8 +5,8 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Base, Cache, Cautions, ContentHash, Failure, KeyRange, Legend, OnDemand, OutputFormat,
-    PlainParts, RecordBoundaries, Selectivity, Staged, Workspace,
+    Base, Cache, Cautions, ContentHash, Failure, FileKind, KeyRange, Legend, OnDemand,
+    OutputFormat, PlainParts, RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
@@ -36,6 +36,14 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     // off so that every worker can help. Set it in a job that starts programs. See
     // journal/bugs/one-worker-refuses-stream-jobs.md.
     const RUNS_PROGRAMS: bool = false;
+
+    /// The files that the job takes from a folder. By default, those with its [`JobFactory::EXTENSIONS`].
+    fn file_kind() -> FileKind {
+        match Self::EXTENSIONS {
+            [] => FileKind::Any,
+            extensions => FileKind::Named(extensions.iter().copied().map(String::from).collect()),
+        }
+    }
 
     /// Runs once, at the client: checks the options, makes paths absolute and reads small files
     /// into them.

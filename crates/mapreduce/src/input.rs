@@ -11,6 +11,19 @@ use std::os::unix::fs::FileExt;
 const STEP_BYTES: u64 = 256 << 10;
 const FIRST_STEP_BEYOND_BYTES: u64 = 4 << 10;
 
+/// Ends a part that has to be rendered before it is text. It follows a length of eight bytes, in
+/// little-endian order, so the byte before it is zero.
+pub const COMPACT_PART_END: &[u8; 8] = b"SluiceV1";
+/// How compressed files begin.
+const COMPRESSED: [(&str, &[u8]); 6] = [
+    ("gzip or BAM", b"\x1f\x8b\x08"),
+    ("CRAM", b"CRAM\x02"),
+    ("CRAM", b"CRAM\x03"),
+    ("zstd", b"\x28\xb5\x2f\xfd"),
+    ("xz", b"\xfd7zXZ\0"),
+    ("bzip2", b"BZh91AY&SY"),
+];
+
 impl ReadAt for Vec<u8> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let rest = self.get(offset as usize..).unwrap_or_default();
@@ -37,12 +50,40 @@ pub struct Reader<'a> {
     start: usize,
     end: usize,
     position: u64,
+    expects_text: bool,
 }
 
 impl<'a> Reader<'a> {
     /// A reader that stands at `position` in the file.
     pub fn new(split: &'a InputSplit<'a>, position: u64) -> Self {
-        Reader { split, buffer: Vec::new(), start: 0, end: 0, position }
+        Reader { split, buffer: Vec::new(), start: 0, end: 0, position, expects_text: false }
+    }
+
+    /// A reader that stands at the split's start, and fails if the file turns out to be compressed, or
+    /// a compact part of a job's output. Neither would give an error as text, only a wrong answer.
+    pub fn of_text(split: &'a InputSplit<'a>) -> Self {
+        Reader { expects_text: true, ..Reader::new(split, split.range.start) }
+    }
+
+    /// Looks at the file's two ends as they pass, so that it costs no read.
+    fn check_text(&self) -> Result<()> {
+        let (held, name) = (&self.buffer[self.start..self.end], self.split.name);
+        let format = COMPRESSED.iter().find(|(_, magic)| held.starts_with(magic));
+        if let Some((format, _)) = format.filter(|_| self.position == 0) {
+            return Err(Failure::Input(format!(
+                "{name} is {format}, and this job reads only plain text; decompress it first, after \
+                 `sluice fetch` if it is a job's output"
+            )));
+        }
+        let is_at_end = self.position + held.len() as u64 == self.split.file_bytes;
+        if is_at_end && held.strip_suffix(COMPACT_PART_END).is_some_and(|rest| rest.ends_with(&[0]))
+        {
+            return Err(Failure::Input(format!(
+                "{name} is a compact part of a job's output, and this job reads only plain text; \
+                 write that output to a folder with `sluice fetch`, and decompress it"
+            )));
+        }
+        Ok(())
     }
 
     /// The offset in the file of the next byte.
@@ -126,7 +167,7 @@ impl<'a> Reader<'a> {
             ))),
             bytes => {
                 self.end += bytes;
-                Ok(true)
+                if self.expects_text { self.check_text().map(|()| true) } else { Ok(true) }
             }
         }
     }
@@ -168,7 +209,7 @@ impl<'a> Lines<'a> {
     /// Stands before the split's first line.
     pub fn new(split: &'a InputSplit<'a>) -> Self {
         let at_first_line = split.range.start == 0 && !split.range.is_empty();
-        Lines { reader: Reader::new(split, split.range.start), at_first_line }
+        Lines { reader: Reader::of_text(split), at_first_line }
     }
 
     /// The next line, without its newline. The file's last line need not have one.

@@ -20,6 +20,7 @@ mod block;
 mod buffer;
 mod cache;
 mod division;
+pub mod folder;
 mod input;
 pub mod kept;
 mod local;
@@ -43,16 +44,16 @@ mod writers;
 pub use api::*;
 pub use cache::{Cache, Make};
 pub use division::{divide, sample};
-pub use input::{Lines, Reader, hidden_content};
+pub use input::{COMPACT_PART_END, Lines, Reader, hidden_content};
 pub use kept::Reusable;
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Blame, Cautions, ContentHash, Failure, KeyRange, Legend, Names, OnDemand,
-    PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection, Selectivity,
-    Sequence, SkewSample, Staging, tails,
+    Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, KeyRange, Legend, Names,
+    OnDemand, PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection,
+    Selectivity, Sequence, SkewSample, Staging, tails,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -3,7 +3,7 @@
 
 use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
-use crate::{Failure, Host, Job, JobFactory, OutputFormat, Program, Result};
+use crate::{Failure, FileKind, Host, Job, JobFactory, OutputFormat, Program, Result};
 use clap::{ArgMatches, Command};
 use sluice_protocol::REFUSED_REVISION;
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ pub struct Registry {
 struct Entry {
     name: &'static str,
     revision: u32,
-    extensions: &'static [&'static str],
+    file_kind: FileKind,
     preparation: &'static str,
     runs_programs: bool,
     command: fn() -> Command,
@@ -36,7 +36,7 @@ impl Registry {
         self.entries.push(Entry {
             name: R::NAME,
             revision: R::REVISION,
-            extensions: R::EXTENSIONS,
+            file_kind: R::file_kind(),
             preparation: R::PREPARATION,
             runs_programs: R::RUNS_PROGRAMS,
             command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
@@ -64,9 +64,9 @@ impl Registry {
         self.entries.iter().map(|entry| (entry.command)()).collect()
     }
 
-    /// A job's [`JobFactory::EXTENSIONS`].
-    pub fn extensions(&self, kind: &str) -> Result<&'static [&'static str]> {
-        Ok(self.find(kind)?.extensions)
+    /// A job's [`JobFactory::file_kind`].
+    pub fn file_kind(&self, kind: &str) -> Result<FileKind> {
+        Ok(self.find(kind)?.file_kind.clone())
     }
 
     /// A job's [`JobFactory::PREPARATION`].

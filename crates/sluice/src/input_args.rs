@@ -1,36 +1,44 @@
 //! Expands the folders and the lists among a job's inputs into the files that they stand for.
 
 use anyhow::{Context, Result, ensure};
-use std::fs;
+use sluice_mapreduce::Failure;
+use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
+use sluice_protocol::{FileKind, Subfolders};
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-/// Adds the lines of `lists` to `inputs`, and replaces each folder with those of its files that
-/// have one of `extensions`, or with all if there are none. Returns those paths, and what `stamp`
-/// has noted of them.
+/// Adds the lines of `lists` to `inputs`, and replaces each folder with those of its files that are
+/// [input](is_input). Returns those paths, and what `stamp` has noted of them.
 pub fn expand<T>(
     mut inputs: Vec<PathBuf>,
     lists: &[PathBuf],
-    extensions: &[&str],
+    kind: &FileKind,
+    subfolders: Subfolders,
     stamp: impl FnOnce(&[PathBuf]) -> Result<T>,
 ) -> Result<(Vec<PathBuf>, T)> {
     for list in lists {
         inputs.extend(read_list(list)?);
     }
-    let paths = expand_folders(&inputs, extensions)?;
+    let paths = expand_folders(&inputs, kind, subfolders)?;
     let stamps = stamp(&paths)?;
     // If a folder was replaced in between, the stamps are of only some of the new one's files.
     ensure!(
-        expand_folders(&inputs, extensions)? == paths,
+        expand_folders(&inputs, kind, subfolders)? == paths,
         "a folder among the inputs changed while it was listed; run again once it is complete"
     );
     Ok((paths, stamps))
 }
 
-fn expand_folders(inputs: &[PathBuf], extensions: &[&str]) -> Result<Vec<PathBuf>> {
+fn expand_folders(
+    inputs: &[PathBuf],
+    kind: &FileKind,
+    subfolders: Subfolders,
+) -> Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
     for input in inputs {
         if input.is_dir() {
-            expanded.extend(files_in(input, extensions)?);
+            expanded.extend(files_in(input, kind, subfolders)?);
         } else {
             expanded.push(input.clone());
         }
@@ -57,36 +65,75 @@ pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
     Ok(inputs)
 }
 
-/// The files directly in a folder, sorted, without the hidden ones. A broken link stays in, so that
-/// it is reported instead of silently costing a sample.
-fn files_in(folder: &Path, extensions: &[&str]) -> Result<Vec<PathBuf>> {
-    let name = folder.display();
-    let mut files: Vec<_> = fs::read_dir(folder)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-        .with_context(|| format!("cannot list the folder {name}"))?;
-    files.retain(|file| {
-        let is_hidden = file.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
-        let has =
-            |wanted: &&str| file.extension().is_some_and(|it| it.eq_ignore_ascii_case(wanted));
-        !is_hidden && (extensions.is_empty() || extensions.iter().any(has)) && !file.is_dir()
-    });
-    let endings = match extensions {
-        [] => String::new(),
-        _ => format!(" named *.{}", extensions.join(" or *.")),
+/// The input in a folder, sorted. A broken link stays in, so that it is reported instead of silently
+/// costing a sample.
+fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<PathBuf>> {
+    let (mut files, mut folders) = (Vec::new(), vec![PathBuf::new()]);
+    while let Some(folder) = folders.pop() {
+        let (here, is_top) = (top.join(&folder), folder.as_os_str().is_empty());
+        let advice = if is_top { "" } else { " (--flat leaves subfolders out)" };
+        let mut names: Vec<_> = fs::read_dir(&here)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
+            .with_context(|| format!("cannot list the folder {}{advice}", here.display()))?;
+        names.sort();
+        for below in names.iter().map(|name| folder.join(name)).filter(|below| !is_hidden(below)) {
+            let path = top.join(&below);
+            if !path.is_dir() {
+                let is_taken = is_input(kind, subfolders, top, &below, || head(&path, subfolders))?;
+                files.extend(is_taken.then_some(path));
+            } else if subfolders != Subfolders::Skip && !leads_back(&path, top) {
+                folders.push(below);
+            }
+        }
+    }
+    let endings = match kind.extensions().join(" or *.") {
+        endings if endings.is_empty() => endings,
+        endings => format!(" named *.{endings}"),
     };
-    ensure!(
-        !files.is_empty(),
-        "{name} holds no file{endings}; folders inside it are not searched, so name those"
-    );
+    ensure!(!files.is_empty(), "{} holds no file{endings}", top.display());
     files.sort();
     Ok(files)
+}
+
+/// Whether a subfolder is a link to a folder through which it was reached from `top`.
+fn leads_back(folder: &Path, top: &Path) -> bool {
+    let Ok(real) = folder.canonicalize() else { return false };
+    let mut above = folder.ancestors().skip(1).take_while(|above| above.starts_with(top));
+    above.any(|above| above.canonicalize().is_ok_and(|above| above == real))
+}
+
+/// The first bytes of a file whose name is not that of input. What is no file, or is not the user's to
+/// read, has none.
+fn head(path: &Path, subfolders: Subfolders) -> Result<Vec<u8>, Failure> {
+    let mut head = Vec::new();
+    let read = path.metadata().and_then(|metadata| match metadata.is_file() {
+        true => File::open(path)?.take(HEAD_BYTES).read_to_end(&mut head),
+        false => Ok(0),
+    });
+    let may_be_subfolder = path.extension().is_none() && subfolders != Subfolders::Skip;
+    match read {
+        Err(error) if error.kind() == ErrorKind::NotFound && may_be_subfolder => {
+            Err(Failure::Input(format!(
+                "{} is a broken link, perhaps to a folder of input; mend or remove it, or give --flat",
+                path.display()
+            )))
+        }
+        Err(error)
+            if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
+        {
+            Err(Failure::Input(format!("{}: {error}", path.display())))
+        }
+        _ => Ok(head),
+    }
 }
 
 #[test]
 fn a_folder_that_has_other_files_by_the_time_of_the_stamps_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let write = |name| Ok(fs::write(folder.path().join(name), "")?);
-    let expand_while_writing = |name| expand(vec![folder.path().into()], &[], &[], |_| write(name));
+    let expand_while_writing = |name| {
+        expand(vec![folder.path().into()], &[], &FileKind::Any, Subfolders::Refuse, |_| write(name))
+    };
     write("part-0").unwrap();
     expand_while_writing(".hidden").unwrap();
     assert!(expand_while_writing("part-1").unwrap_err().to_string().contains("changed"));

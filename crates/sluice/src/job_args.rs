@@ -8,8 +8,8 @@ use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, DEFAULT_COPIES, DataFile, Input, JobSpec, Location, MAX_COPIES, NewAdoption,
-    OnDemand, Program, Reuse,
+    AdoptOptions, DEFAULT_COPIES, DataFile, FileKind, Input, JobSpec, Location, MAX_COPIES,
+    NewAdoption, OnDemand, Program, Reuse, Subfolders,
 };
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -24,6 +24,16 @@ pub struct JobArgs {
     /// A text file that names more inputs, one on each line
     #[arg(long, value_name = "FILE")]
     input_list: Vec<PathBuf>,
+    /// Read the subfolders of an input folder too, as is done anyway on S3 and by --adopt
+    // This and --flat say what a folder means, and gain nothing. Both are off since input in a subfolder
+    // may be a second batch or an old copy, so it is refused until the user says which. See
+    // journal/complete-input.md.
+    #[arg(long, conflicts_with = "flat")]
+    recursive: bool,
+    /// Leave the subfolders of an input folder out
+    // Off by default: see --recursive above, and journal/complete-input.md.
+    #[arg(long)]
+    flat: bool,
     /// What to take from earlier jobs. With none, all input is read again, and replaces the
     /// pileups that were kept of it
     // `none` gains a check on all that was kept, and `pileups` spreads the output over new workers;
@@ -93,6 +103,17 @@ pub struct JobArgs {
     // journal/identity-of-data.md.
     #[arg(long, help_heading = "Scheduling")]
     token: Option<String>,
+}
+
+impl JobArgs {
+    /// What the user has chosen for subfolders, or else this.
+    pub fn subfolders_or(&self, usual: Subfolders) -> Subfolders {
+        match (self.recursive, self.flat) {
+            (true, _) => Subfolders::Read,
+            (_, true) => Subfolders::Skip,
+            _ => usual,
+        }
+    }
 }
 
 // The options of `run` and `submit` for files that the cluster has never seen. As a doc comment, this
@@ -208,6 +229,7 @@ pub struct Submission {
     pub program: Program,
     pub args: JobArgs,
     pub inputs: Vec<Input>,
+    pub file_kind: FileKind,
     /// The names in `--adopt-list`. It is read only once, since it may be a pipe.
     adopt_list: Arc<BTreeSet<String>>,
     matches: ArgMatches,
@@ -224,9 +246,13 @@ impl Submission {
         let (kind, matches) =
             all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
         let mut args = JobArgs::from_arg_matches(matches)?;
-        let (extensions, inputs) = (registry.extensions(kind)?, std::mem::take(&mut args.inputs));
-        let stamp = |paths: &[PathBuf]| Ok(sluice_client::inputs(paths)?);
-        let (paths, inputs) = input_args::expand(inputs, &args.input_list, extensions, stamp)?;
+        let (file_kind, inputs) = (registry.file_kind(kind)?, std::mem::take(&mut args.inputs));
+        let [on_s3, on_disk] =
+            [Subfolders::Read, Subfolders::Refuse].map(|usual| args.subfolders_or(usual));
+        let stamp =
+            |paths: &[PathBuf]| Ok(sluice_client::inputs_of_kind(paths, &file_kind, on_s3)?);
+        let (paths, inputs) =
+            input_args::expand(inputs, &args.input_list, &file_kind, on_disk, stamp)?;
         args.inputs = paths;
         let files = inputs.iter().filter_map(|input| match input {
             Input::File(file) if !sluice_client::is_s3(&file.name) => {
@@ -239,7 +265,15 @@ impl Submission {
         let list = matches.try_get_one::<PathBuf>("adopt_list").ok().flatten();
         let listed = list.map(|path| input_args::read_list(path)).transpose()?;
         let adopt_list = data::names(listed.unwrap_or_default());
-        Ok(Submission { program, args, inputs, adopt_list, matches: matches.clone(), copied_urls })
+        Ok(Submission {
+            program,
+            args,
+            inputs,
+            file_kind,
+            adopt_list,
+            matches: matches.clone(),
+            copied_urls,
+        })
     }
 
     /// The adoption that `run` or `submit` asks for, if any.

@@ -24,8 +24,15 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     }
     destination.spare_adopted(None)?;
     let staging = destination.stage()?;
-    let (urls, paths): (Vec<_>, Vec<_>) =
-        copy_objects(&submission.args.inputs, &staging.scratch())?.into_iter().unzip();
+    let subfolders = submission.args.subfolders_or(sluice_protocol::Subfolders::Read);
+    let (urls, paths): (Vec<_>, Vec<_>) = copy_objects(
+        &submission.args.inputs,
+        &submission.file_kind,
+        subfolders,
+        &staging.scratch(),
+    )?
+    .into_iter()
+    .unzip();
     let files = LocalFile::list(&paths)?;
     let input_bytes = files.iter().map(|file| file.bytes).sum();
 

@@ -6,7 +6,9 @@ pub(crate) mod s3;
 
 use crate::error::{Error, Result, at};
 use sluice_mapreduce::hidden_content;
-use sluice_protocol::{DataFile, FileId, FileStamp, Input, Location, PlainFile};
+use sluice_protocol::{
+    DataFile, FileId, FileKind, FileStamp, Input, Location, PlainFile, Subfolders,
+};
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -109,6 +111,15 @@ impl LocalFile {
 /// Turns a job's arguments into its input. Each is `data:NAME`, an `s3://` URL, or a file that
 /// every worker can read.
 pub fn inputs(arguments: &[PathBuf]) -> Result<Vec<Input>> {
+    inputs_of_kind(arguments, &FileKind::Any, Subfolders::Read)
+}
+
+/// As [`inputs`], but a prefix on S3 stands only for these of its objects.
+pub fn inputs_of_kind(
+    arguments: &[PathBuf],
+    kind: &FileKind,
+    subfolders: Subfolders,
+) -> Result<Vec<Input>> {
     let mut datasets = Vec::new();
     let (mut paths, mut urls) = (Vec::new(), Vec::new());
     let mut seen = HashSet::new();
@@ -126,7 +137,7 @@ pub fn inputs(arguments: &[PathBuf]) -> Result<Vec<Input>> {
     files
         .iter()
         .map(|file| file.shared().map(Input::File))
-        .chain(crate::input::s3::input_files(&urls)?.into_iter().map(Input::File).map(Ok))
+        .chain(s3::input_files(&urls, kind, subfolders)?.into_iter().map(Input::File).map(Ok))
         .chain(datasets.into_iter().map(Ok))
         .collect()
 }

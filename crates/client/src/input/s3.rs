@@ -3,8 +3,13 @@
 use crate::error::{Error, Result, at};
 use crate::input::text;
 use crate::output::read_back::consists_of;
-use crate::output::s3::{changed_between, half_published, is_being_published};
-use sluice_protocol::{ContentHash, ContentHasher, DataFile, Location, PlainFile, Rendering};
+use crate::output::s3::{
+    changed_between, check_listed_whole, half_published, is_being_published, success_of,
+};
+use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
+use sluice_protocol::{
+    ContentHash, ContentHasher, DataFile, FileKind, Location, PlainFile, Rendering, Subfolders,
+};
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
 use std::fs;
@@ -15,12 +20,11 @@ use tempfile::NamedTempFile;
 
 /// As many as a job may read.
 const MAX_OBJECTS: usize = 500_000;
-const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
 const STEP_BYTES: u64 = 32 << 20;
 
-/// The objects that some URLs name. One that ends in a slash, or names no object, stands for all
-/// objects below it, less indexes and those whose names begin with `.` or `_`.
-fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
+/// The objects that some URLs name. One that ends in a slash, or names no object, stands for the
+/// objects below it that are [input](is_input).
+fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<ObjectInfo>> {
     use rayon::prelude::*;
     let find = |url: &&Path| {
         let url = text(url)?;
@@ -32,15 +36,17 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
             return Ok(vec![named]);
         }
         let prefix = format!("{}/", url.trim_end_matches('/'));
+        // An output may have a folder of its own, as that of Parquet has.
+        let above = url.trim_end_matches('/').rsplit_once('/').map(|(above, _)| above);
+        let success_above = above.and_then(success_of);
         let mut found = object.list(MAX_OBJECTS + 1)?;
         if found.len() > MAX_OBJECTS {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
         }
         // The pages of a listing are of different moments, and a delivery may have begun between them.
         let again = object.list(MAX_OBJECTS + 1)?;
-        let is_read = |url: &str| url.strip_prefix(&prefix).is_none_or(is_data);
-        // An output may have a folder of its own, as that of Parquet has.
-        let above = url.trim_end_matches('/').rsplit_once('/').map(|it| it.0);
+        let is_read =
+            |url: &str| url.strip_prefix(&prefix).is_none_or(|below| !is_hidden(below.as_ref()));
         let claimed = || above.filter(|it| !found.is_empty() && is_being_published(it));
         let unended = half_published(&found).chain(half_published(&again)).find(|it| is_read(it));
         if let Some(folder) = unended.or_else(claimed) {
@@ -49,28 +55,48 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
                  If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
             )));
         }
-        if let Some(folder) = changed_between([&found, &again], is_read) {
+        let tag = |success: &Option<ObjectInfo>| success.as_ref().map(ObjectInfo::version);
+        let replaced = || above.filter(|above| tag(&success_of(above)) != tag(&success_above));
+        if let Some(folder) = changed_between([&found, &again], is_read).or_else(replaced) {
             return Err(Error::Local(format!(
                 "{folder} changed while it was listed; run again once it is complete"
             )));
         }
+        if let Some(success) = success_above.filter(|_| !found.is_empty()) {
+            check_listed_whole(&success, None)?;
+        }
+        let is_wanted = |object: &&ObjectInfo| {
+            let folder = Path::new(&object.url).parent().unwrap_or(prefix.as_ref());
+            let is_top = folder == Path::new(&prefix);
+            object.url.ends_with("/_SUCCESS")
+                && (is_top || subfolders == Subfolders::Read && is_read(&folder.to_string_lossy()))
+        };
+        found
+            .par_iter()
+            .filter(is_wanted)
+            .try_for_each(|success| check_listed_whole(success, Some(&found)))?;
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));
         let folders: HashSet<_> = listed.iter().flat_map(|it| it.ancestors().skip(1)).collect();
-        found.retain(|it| {
-            let is_folder = it.bytes == 0 && folders.contains(Path::new(&it.url));
-            !is_folder && it.url.strip_prefix(&prefix).is_some_and(is_data)
-        });
-        // The listing drops the slash that ends the name of an empty folder, so that is not found.
-        let keep = |it: ObjectInfo| match it.bytes {
-            0 => Ok(Object::parse(&it.url)?.find()?.map(|_| it)),
-            _ => Ok(Some(it)),
+        found.retain(|it| it.bytes > 0 || !folders.contains(Path::new(&it.url)));
+        let keep = |listed: ObjectInfo| {
+            let Some(below) = listed.url.strip_prefix(&prefix) else { return Ok(None) };
+            let head = || match listed.bytes.min(HEAD_BYTES) {
+                0 => Ok(Vec::new()),
+                bytes => Object::parse(&listed.url)?.read(Some(0..bytes), None),
+            };
+            // The listing drops the slash that ends the name of an empty folder, so that is not found.
+            let is_kept = is_input(kind, subfolders, prefix.as_ref(), below.as_ref(), head)?
+                && (listed.bytes > 0 || Object::parse(&listed.url)?.find()?.is_some());
+            Ok(is_kept.then_some(listed))
         };
         let found = found.into_par_iter().map(keep).collect::<Result<Vec<_>>>()?;
         let found = Vec::from_iter(found.into_iter().flatten());
         match named {
             _ if !found.is_empty() => Ok(found),
             Some(empty) => Ok(vec![empty]),
-            None => Err(Error::Local(format!("{url} was not found, and has no objects below it"))),
+            None => Err(Error::Local(format!(
+                "{url} was not found, and has no objects below it that this job reads"
+            ))),
         }
     };
     let found = urls.par_iter().map(find).collect::<Result<Vec<_>>>()?.concat();
@@ -81,28 +107,32 @@ fn list(urls: &[&Path]) -> Result<Vec<ObjectInfo>> {
     }
 }
 
-fn is_data(name: &str) -> bool {
-    let is_index = name.rsplit_once('.').is_some_and(|(_, end)| INDEX_EXTENSIONS.contains(&end));
-    !is_index && !name.split('/').any(|step| step.starts_with(['.', '_']))
-}
-
 /// The objects that some URLs name, as a job's input.
-pub(crate) fn input_files(urls: &[&Path]) -> Result<Vec<DataFile>> {
+pub(crate) fn input_files(
+    urls: &[&Path],
+    kind: &FileKind,
+    subfolders: Subfolders,
+) -> Result<Vec<DataFile>> {
     let file = |object: ObjectInfo| {
         let listed =
             PlainFile { path: object.url.clone(), modified_ns: 0, changed_ns: object.version() };
         let location = Location::Shared(listed);
         DataFile::new(object.url, object.bytes, None, location)
     };
-    Ok(list(urls)?.into_iter().map(file).collect())
+    Ok(list(urls, kind, subfolders)?.into_iter().map(file).collect())
 }
 
 /// Copies the objects among these inputs into `folder`, and returns the inputs as ordinary files.
 /// Each copy comes with its object's URL.
-pub fn copy_objects(inputs: &[PathBuf], folder: &Path) -> Result<Vec<(Option<String>, PathBuf)>> {
+pub fn copy_objects(
+    inputs: &[PathBuf],
+    kind: &FileKind,
+    subfolders: Subfolders,
+    folder: &Path,
+) -> Result<Vec<(Option<String>, PathBuf)>> {
     let (urls, files): (Vec<_>, Vec<_>) =
         inputs.iter().map(PathBuf::as_path).partition(|it| is_s3(it));
-    let objects = list(&urls)?;
+    let objects = list(&urls, kind, subfolders)?;
     let copies = objects.iter().map(|object| Ok((Some(object.url.clone()), copy(object, folder)?)));
     files.into_iter().map(|file| Ok((None, file.to_owned()))).chain(copies).collect()
 }

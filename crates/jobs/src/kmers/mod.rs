@@ -40,6 +40,10 @@ impl JobFactory for Kmers {
     const REVISION: u32 = 2;
     const ABOUT: &'static str = "Count canonical k-mers in FASTA or FASTQ files, plain or gzipped";
 
+    fn file_kind() -> FileKind {
+        FileKind::Sequences
+    }
+
     fn open(self, _: &Host) -> Result<Box<dyn Job>> {
         if !(1..=MAX_BASES).contains(&self.k) {
             return Err(Failure::Fatal(format!(

@@ -43,6 +43,65 @@ fn mistakes_in_folders_and_lists_are_refused() {
     sandbox.fails("run wordcount -o out texts", "texts/two");
 }
 
+/// Writes `ref.fa`, and the sample `name` as a BAM file in `folder`, with all that lies beside such files.
+pub fn write_untidy_sample(sandbox: &Sandbox, folder: &str, name: &str) {
+    let read = format!("{name}\t0\tc\t1\t60\t1M\t*\t0\t0\tC\t*\tRG:Z:x\n").repeat(3);
+    sandbox.write("sample.sam", format!("@SQ\tSN:c\tLN:4\n@RG\tID:x\tSM:{name}\n{read}"));
+    sandbox.write("ref.fa", ">c\nACCT\n");
+    sandbox.write(&format!("{folder}/logs/align.log"), format!("aligned {name}"));
+    sandbox.shell(&format!(
+        "samtools view -b -o {folder}/{name}.bam sample.sam; cd {folder}; samtools index {name}.bam
+        md5sum *.bam >MD5SUMS; printf '@{name}\\nACGT\\n+\\nIIII\\n' | gzip >{name}.fq.gz; mkdir -p tmp"
+    ));
+}
+
+/// The samples in the output of `variants`.
+pub fn samples(sandbox: &Sandbox, output: &str) -> String {
+    let vcf = String::from_utf8(sandbox.vcf(output)).unwrap();
+    vcf.lines().find_map(|line| line.split_once("\tFORMAT\t")).unwrap().1.replace('\t', " ")
+}
+
+#[test]
+fn no_reads_in_a_folder_are_passed_over_unless_the_user_asks() {
+    let sandbox = Sandbox::new();
+    let job = |output: &str| format!("run variants --reference ref.fa -o {output} reads");
+    write_untidy_sample(&sandbox, "reads", "A");
+    sandbox.shell("ln -s . reads/self");
+    sandbox.ok(&job("untidy"));
+    assert_eq!(samples(&sandbox, "untidy"), "A");
+    sandbox.ok("run kmers -k 4 -o kmers reads");
+    assert_eq!(sandbox.parts("kmers"), b"ACGT\t1\n");
+
+    write_untidy_sample(&sandbox, "reads/batch2", "B");
+    sandbox.fails(&job("out"), "reads/batch2/B.bam lies in a subfolder");
+    for (option, expected) in [("recursive", "A B"), ("flat", "A")] {
+        sandbox.ok(&format!("{} --{option}", job(option)));
+        assert_eq!(samples(&sandbox, option), expected);
+    }
+    sandbox.shell("mv reads/batch2/B.bam reads/B.aligned");
+    sandbox.fails(&job("out"), "reads/B.aligned holds aligned reads");
+    sandbox.shell("samtools view -h reads/B.aligned | bgzip >reads/B.sam.gz; rm reads/B.aligned");
+    sandbox.fails(&job("out"), "reads/B.sam.gz");
+    sandbox.shell("rm reads/B.sam.gz; ln -s /unmounted/batch3 reads");
+    sandbox.fails(&job("out"), "reads/batch3 is a broken link");
+}
+
+#[test]
+fn text_jobs_refuse_gzip_and_compact_parts() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "lane1.sam");
+    sandbox.shell("seq 1000 | gzip >numbers");
+    sandbox.fails("run stream --mapper cat -o out numbers", "numbers is gzip");
+    sandbox.fails("run wordcount --split-size 1 -o out numbers", "numbers is gzip");
+    sandbox.up("--threads 1 --schedulers 1 --workers 2");
+    sandbox.ok("run variants --reference ref.fa lane1.sam");
+    sandbox.fails("run wordcount data:job-1", "reads only plain text");
+    // Only the first part begins with the VCF's header, which is gzipped.
+    sandbox.write("later-part", b"rows\x04\0\0\0\0\0\0\0SluiceV1");
+    sandbox.fails("run wordcount later-part", "is a compact part");
+    sandbox.fails("run wordcount numbers", "numbers is gzip");
+}
+
 #[test]
 fn zeros_in_a_comment_of_a_list_are_refused() {
     let sandbox = Sandbox::new();

@@ -1095,6 +1095,32 @@ fn an_output_that_is_overwritten_between_two_pages_of_its_listing_is_no_input() 
     assert_eq!(sandbox.parts("uploading"), b"word\t3\n");
     sandbox.fails(&job_during("killed", &[&vouchers, "DELETE _SUCCESS", "DELETE d"]), "not ended");
     sandbox.fails(&job_during("replaced", &["PUT a", "DELETE d"]), "changed while it was listed");
+    // The parts have a folder of their own, and `_SUCCESS` lies above it.
+    let job = job_during("nested/parts", &[]);
+    change("DELETE nested/parts/_SUCCESS");
+    *due.lock().unwrap() = ["PUT nested/parts/a", "PUT nested/_SUCCESS"].map(String::from).into();
+    sandbox.fails(&job.replace("-o nested/parts", "-o nested"), "changed while it was listed");
+}
+
+#[test]
+fn a_prefix_gives_what_the_same_folder_gives_and_an_output_must_be_whole() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    crate::inputs::write_untidy_sample(&sandbox, "reads", "A");
+    crate::inputs::write_untidy_sample(&sandbox, "reads/batch2", "_B");
+    s3(&sandbox, "for file in $(find reads -type f); do s3 /$file -T $file; done");
+    for (output, option, expected) in [("all", "", "A _B"), ("top", " --flat", "A")] {
+        sandbox.ok(&format!("run variants --reference ref.fa -o {output} s3://lab/reads{option}"));
+        assert_eq!(crate::inputs::samples(&sandbox, output), expected);
+    }
+
+    sandbox.ok("run wordcount -o s3://lab/words ref.fa");
+    sandbox.ok("run wordcount -o whole s3://lab/words");
+    s3(&sandbox, "s3 /words/part-00000.tsv -X DELETE");
+    sandbox.fails("run wordcount -o short s3://lab/words", "lacks 1 of the objects");
 }
 
 #[test]

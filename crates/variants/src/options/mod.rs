@@ -13,7 +13,8 @@ use crate::reference::Reference;
 use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites, checksum};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
-    Cache, Cautions, ContentHash, Failure, Host, Job, JobFactory, OutputFormat, Result, Roster,
+    Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, OutputFormat, Result,
+    Roster,
 };
 use std::path::PathBuf;
 
@@ -249,8 +250,11 @@ impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
     const REVISION: u32 = 4;
-    const EXTENSIONS: &'static [&'static str] = &["bam", "cram", "sam"];
     const PREPARATION: &'static str = "the reference";
+
+    fn file_kind() -> FileKind {
+        FileKind::Alignments
+    }
 
     fn prepare(&mut self) -> Result<()> {
         self.reference = std::path::absolute(&self.reference)

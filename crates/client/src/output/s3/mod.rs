@@ -27,6 +27,7 @@ use crate::error::{Error, Result};
 use crate::output::folder::marks::not_ours;
 use crate::output::s3::claim::Claim;
 use rayon::prelude::*;
+use sluice_mapreduce::folder::is_hidden;
 use sluice_protocol::{ContentHash, MultipartUpload, STAGING_PREFIX, Secret};
 use sluice_storage::{Object, ObjectInfo, etag_of_chunks};
 use std::collections::{BTreeMap, BTreeSet};
@@ -573,6 +574,41 @@ pub(crate) fn changed_between(
 pub(crate) fn is_being_published(prefix: &str) -> bool {
     let has = |name| Some(Object::parse(prefix).ok()?.join(name).ok()?.find().ok()?.is_some());
     has(CLAIM) == Some(true) && has(SUCCESS) == Some(false)
+}
+
+/// The `_SUCCESS` of a prefix, if it has one that the user may see.
+pub(crate) fn success_of(prefix: &str) -> Option<ObjectInfo> {
+    Object::parse(prefix).ok()?.join(SUCCESS).ok()?.find().ok()?
+}
+
+/// Refuses an output that lacks an object which its `_SUCCESS` vouches for. If no listing that covers
+/// the output is given, it is listed.
+pub(crate) fn check_listed_whole(
+    success: &ObjectInfo,
+    listed: Option<&[ObjectInfo]>,
+) -> Result<()> {
+    let text = if success.bytes > 0 { read_text(&success.url)? } else { String::new() };
+    let (mut lines, prefix) = (text.lines(), success.url.trim_end_matches(SUCCESS));
+    // Other programs write one too.
+    if !lines.next().is_some_and(crate::is_token) {
+        return Ok(());
+    }
+    let own = listed.is_none().then(|| Object::parse(prefix)?.list(MAX_OBJECTS)).transpose()?;
+    let objects = listed.or(own.as_deref()).unwrap_or_default().iter().filter_map(|object| {
+        let name = object.url.strip_prefix(prefix).filter(|name| !is_hidden(name.as_ref()))?;
+        Some(voucher(name, object.etag.clone()))
+    });
+    let (present, vouched) = (BTreeSet::from_iter(objects), Vec::from_iter(lines));
+    let found = vouched.iter().filter(|voucher| present.contains(**voucher)).count();
+    // A copy of an output has other ETags, so its objects can only be counted.
+    match vouched.len().saturating_sub(if found == 0 { present.len() } else { found }) {
+        0 => Ok(()),
+        lacking => Err(Error::Local(format!(
+            "{prefix} is an output that lacks {lacking} of the objects that were delivered; deliver it \
+             again, or remove {} to read it as it is",
+            success.url
+        ))),
+    }
 }
 
 impl Drop for S3Output {

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 /// No BGZF block ends so, since its last four bytes are a length of at most 65,536.
-const MAGIC: &[u8; 8] = b"SluiceV1";
+const MAGIC: &[u8; 8] = sluice_mapreduce::COMPACT_PART_END;
 
 /// It is stored as compressed JSON, so that later revisions can add to it.
 #[derive(Default, Serialize, Deserialize)]
