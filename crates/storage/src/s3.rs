@@ -112,7 +112,9 @@ impl Object {
             if buckets.len() >= MAX_CACHED_BUCKETS {
                 buckets.clear();
             }
-            let store = aws_settings::builder().with_bucket_name(bucket).build();
+            // Another worker's settings may be right.
+            let unset = |why| Failure::Retryable(format!("{url}: {why}; check the AWS settings"));
+            let store = aws_settings::builder().map_err(unset)?.with_bucket_name(bucket).build();
             buckets.insert(bucket.into(), Arc::new(store.map_err(|it| explain(url, &it))?));
         }
         let (store, lease) = (buckets[bucket].clone(), Lease::default());

@@ -1245,6 +1245,27 @@ fn a_job_waits_while_its_input_on_s3_is_out_of_reach() {
 }
 
 #[test]
+fn workers_take_up_rotated_keys_and_a_mistyped_profile_is_an_error() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    s3(&sandbox, "echo word >text; s3 /in/text -T text");
+    sandbox.write("keys", "[lab]\naws_access_key_id = reader\naws_secret_access_key = expired\n");
+    let by_profile = "env -u AWS_ACCESS_KEY_ID -u AWS_SECRET_ACCESS_KEY \
+                      AWS_SHARED_CREDENTIALS_FILE=$PWD/keys AWS_CONFIG_FILE=$PWD/none";
+    let run = "sluice run wordcount s3://lab/in -o out";
+    let said = sandbox.shell(&format!("! {by_profile} AWS_PROFILE=lap {run} 2>&1"));
+    assert!(said.contains("AWS_PROFILE is lap, but no such profile"), "{said}");
+
+    sandbox.shell(&format!(
+        "trap 'sluice cluster down --dir inner' EXIT
+        {by_profile} AWS_PROFILE=lab sluice cluster up --dir inner --schedulers 1 --workers 2 --threads 1
+        if {run} --cluster inner; then exit 1; fi
+        sed -i s/expired/{SECRET}/ keys; {run} --cluster inner"
+    ));
+    assert_eq!(sandbox.parts("out"), b"word\t1\n");
+}
+
+#[test]
 fn a_restarted_node_keeps_its_settings_for_s3_and_asks_no_cloud_for_keys() {
     let mut sandbox = Sandbox::new();
     sandbox.set("AWS_ACCESS_KEY_ID", "first");
