@@ -114,6 +114,10 @@ class Cluster:
         # unnoticed. Turn it on for a file that was redone. No journal entry treats this keyword.
         replace: bool = False,
         remove: Sequence[str] = (),
+        # Saves uploading a colleague's output; the gain was not measured. It is off since her `overwrite` without this
+        # cluster could delete the files. Turn it on if she never does that.
+        # See journal/overwrite-keeps-the-old-folder.md.
+        allow_unguarded: bool = False,
         token: str | None = None,
     ) -> None:
         """Adds files to a data set, and takes out those in `remove`, in one step.
@@ -125,7 +129,7 @@ class Cluster:
         if adopt is not None and files is not None and not listed:
             raise ValueError("`files` is empty; leave it out to adopt the whole folder")
         options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove or None, "token": token}
-        self._ask(["data", "add"], [name, *listed], options)
+        self._ask(["data", "add"], [name, *listed], options | {"allow_unguarded": allow_unguarded})
 
     def drop(self, name: str, *files: str, token: str | None = None) -> None:
         """Takes files out of a data set, in one step."""

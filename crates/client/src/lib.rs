@@ -31,7 +31,7 @@ pub use error::{Error, Result};
 pub use input::s3::{cached_copy, copy_objects};
 pub use input::{LocalFile, check_as_listed, inputs, inputs_of_kind};
 pub use output::destination::{Destination, StagingFolder};
-pub use output::folder::adoption_notes::AdoptionNotes;
+pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};
 pub use output::folder::marks::delivered_among;
 pub use output::s3::early_upload::EarlyUpload;
 pub use session::call::{Client, Command, Notice, own_token};
@@ -43,7 +43,7 @@ pub fn new_token() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
-/// Tells the user of something that a delivery has left, on standard error. The delivery succeeds.
+/// Tells the user of something that does not make her command fail, on standard error.
 fn warn(warning: &str) {
     use std::io::Write;
     let _ = writeln!(std::io::stderr(), "warning: {}", warning.replace(char::is_control, "?"));

@@ -78,6 +78,7 @@ pub enum Command {
   sluice data add cohort new/*.bam --remove withdrawn.bam
   sluice data add cohort --adopt /scratch/reads S401.bam S402.bam")]
     #[command(mut_arg("allow_absent", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("allow_unguarded", |arg| arg.requires("adopt")))]
     #[command(mut_arg("trust_copies", |arg| arg.requires("adopt")))]
     Add {
         /// The data set
@@ -178,6 +179,12 @@ pub struct AdoptArgs {
     // as in the benchmarks. See journal/identity-of-data.md and journal/second-night.md.
     #[arg(long)]
     trust_copies: bool,
+    /// Adopt even an output of Sluice in which you cannot leave a note for its owner's --overwrite
+    // Saves uploading a colleague's output; the gain was not measured. It is off since her
+    // --overwrite without this cluster would replace the files, and the next one delete them. Turn it
+    // on if she never does that. See journal/overwrite-keeps-the-old-folder.md.
+    #[arg(long)]
+    allow_unguarded: bool,
 }
 
 impl FileArgs {
@@ -189,9 +196,14 @@ impl FileArgs {
 }
 
 impl AdoptArgs {
-    fn options(self, files: FileArgs) -> Result<AdoptOptions> {
-        let AdoptArgs { allow_absent, trust_copies } = self;
-        Ok(AdoptOptions { only: names(files.paths()?), allow_absent, trust_copies, is_lazy: false })
+    fn options(self, folder: &str, files: FileArgs) -> Result<AdoptOptions> {
+        let AdoptArgs { allow_absent, trust_copies, allow_unguarded } = self;
+        let only = names(files.paths()?);
+        let options = AdoptOptions { only, allow_absent, trust_copies, is_lazy: false };
+        if !allow_unguarded {
+            sluice_client::check_notes_can_be_left(folder, &options)?;
+        }
+        Ok(options)
     }
 }
 
@@ -224,14 +236,14 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             }
         }
         Command::Adopt { name, folder, files, checks, lazy, token } => {
-            let options = AdoptOptions { is_lazy: lazy, ..checks.options(files)? };
+            let options = AdoptOptions { is_lazy: lazy, ..checks.options(&folder, files)? };
             adopt(&mut client, &name, &folder, options, None, token).await
         }
         Command::Add {
             name, files, adopt: Some(folder), replace, remove, checks, token, ..
         } => {
             let edit = Some(Edit { remove, replace });
-            adopt(&mut client, &name, &folder, checks.options(files)?, edit, token).await
+            adopt(&mut client, &name, &folder, checks.options(&folder, files)?, edit, token).await
         }
         Command::Add { name, files, replace, remove, block_size, token, .. } => {
             let (files, token) =

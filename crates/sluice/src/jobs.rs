@@ -28,7 +28,7 @@ pub async fn run(
         interrupts.or(client.spare_inputs(None, destination)).await?;
     }
     let (spec, format) = submission.spec(&client.user, registry)?;
-    let command = Command::new(adoption.clone().map(Proviso::Adopting));
+    let command = command_for(&adoption)?;
     let whole_folder = adoption.clone().filter(|it| it.options.only.is_empty());
     let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
@@ -64,6 +64,13 @@ pub async fn run(
         }
         Err(error) => Ok(Outcome::default().with("job", job).failing(error)),
     }
+}
+
+fn command_for(adoption: &Option<NewAdoption>) -> Result<Command> {
+    if let Some(NewAdoption { folder, options, .. }) = adoption {
+        sluice_client::check_notes_can_be_left(folder, options)?;
+    }
+    Ok(Command::new(adoption.clone().map(Proviso::Adopting)))
 }
 
 /// Submits a job, and warns if its adoption may leave files out.
@@ -186,7 +193,7 @@ pub async fn submit(
 ) -> Result<Outcome> {
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
-    let command = Command::new(adoption.clone().map(Proviso::Adopting));
+    let command = command_for(&adoption)?;
     let submitted = submit_and_warn(&mut client, &command, &spec, adoption.clone());
     Ok(match interrupts.or(submitted).await {
         Ok(status) => {

@@ -174,7 +174,15 @@ impl Destination {
     /// Refuses if publishing would replace files that are noted as adopted,
     /// unless by the cluster that has been `asked`.
     pub fn spare_adopted(&self, asked: Option<u128>) -> Result<()> {
-        for (found, path) in &self.old_contents()? {
+        let contents = self.old_contents()?;
+        if let Some(note) = adoption_notes::waiting_for(&contents, asked)? {
+            return Err(self.refuse(format!(
+                "may hold files that a cluster has adopted; run this on that cluster or choose \
+                 another folder, or if they are not adopted, remove {}",
+                note.display()
+            )));
+        }
+        for (found, path) in &contents {
             let note = adoption_notes::read(path, found);
             if let Some((_, name)) = note.filter(|(cluster, _)| Some(*cluster) != asked) {
                 return Err(self.refuse(format!(

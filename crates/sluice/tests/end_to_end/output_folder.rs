@@ -4,7 +4,6 @@
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use std::fs;
-use std::time::Instant;
 
 fn is_never_overwritten_unasked(sandbox: &Sandbox) {
     sandbox.write("text", "to be or not to be");
@@ -169,13 +168,49 @@ fn a_lazy_adoption_of_a_relative_path_waits_for_the_listings_and_leaves_a_note()
     {
         let run = format!("--cluster= run wordcount -o {name} --overwrite old");
         sandbox.ok(&run);
-        let (folder, began) = (sandbox.path(name).display().to_string(), Instant::now());
+        let folder = sandbox.path(name).display().to_string();
         sandbox.ok(&format!("{adoption} {}", &folder[1..]));
-        // On a very busy machine the command may give up on the listings, but only after its wait.
-        if began.elapsed().as_secs() < 10 {
-            sandbox.fails(&run, &format!("adopted as data:{name}"));
-        }
+        // On a very busy machine the command may give up on the listings, and its note still waits.
+        sandbox.fails(&run, "files that a cluster has adopted");
     }
+}
+
+#[test]
+fn an_adoption_whose_workers_list_it_late_still_keeps_a_run_without_the_cluster_away() {
+    let mut sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let state = sandbox.path("state");
+    sandbox.set("XDG_STATE_HOME", state.to_string_lossy());
+    sandbox.write("old", "old");
+    let run = "--cluster= run wordcount -o out --overwrite old";
+    sandbox.ok(run);
+    sandbox.signal("worker", Signal::STOP);
+    let folder = sandbox.path("out").display().to_string();
+    sandbox.ok(&format!("data adopt --lazy kept {} --timeout 2s", &folder[1..]));
+    sandbox.signal("worker", Signal::CONT);
+    sandbox.fails(run, "may hold files that a cluster has adopted");
+    sandbox.ok("data rm kept");
+    sandbox.ok(run);
+}
+
+#[test]
+fn an_output_that_is_read_only_gets_its_note_or_is_not_adopted() {
+    let sandbox = Sandbox::unprivileged();
+    sandbox.up("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("old", "old");
+    let run = "--cluster= run wordcount -o out --overwrite old";
+    let adopt = format!("data adopt kept {}", sandbox.path("out").display());
+    sandbox.shell(&format!("sluice {run}; chmod a-w out; sluice {adopt}; test ! -w out"));
+    sandbox.fails(run, "adopted as data:kept");
+    sandbox.shell("sluice data rm kept; chmod u+w out");
+    assert_eq!(sandbox.names("out"), ["part-00000.tsv"]);
+
+    if std::os::unix::fs::chown(sandbox.path("out"), Some(4005), None).is_err() {
+        return sluice_testing::skip("only root can play two users");
+    }
+    sandbox.fails(&adopt, "--allow-unguarded");
+    let out = sandbox.path("out").display().to_string();
+    sandbox.fails(&format!("run wordcount --adopt {out} data:kept"), "--allow-unguarded");
+    sandbox.ok(&format!("{adopt} --allow-unguarded"));
 }
 
 #[test]

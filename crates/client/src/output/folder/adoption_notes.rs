@@ -3,14 +3,22 @@
 //! The command that adopts an earlier output leaves an empty, hidden file beside the adopted ones, whose
 //! name gives the cluster and the data set. A client of that cluster ignores this *note*, since its leader
 //! knows better. Every other command refuses to replace the folder. Workers leave no notes, because they
-//! may write only where the analyst could.
+//! may write only where the analyst could, and so an output in which she cannot leave one is not adopted.
+//!
+//! Where a path that is relative to the workers' roots leads is known only once they have listed it. Until
+//! then the note lies in the user's own state folder, and holds that path.
 
+use crate::error::{Error, Result, at};
+use crate::output::destination::is_absent;
 use crate::output::export::blocking;
 use crate::output::folder::marks::with_write_permission;
 use crate::{Client, delivered_among};
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 use sluice_protocol::{AdoptOptions, DataFile, DatasetSummary};
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,6 +35,71 @@ pub(crate) fn read<'a>(path: &'a Path, found: &fs::Metadata) -> Option<(u128, &'
     (found.is_file() && found.len() == 0).then_some((u128::from_str_radix(cluster, 16).ok()?, name))
 }
 
+/// Where this user keeps the notes whose places are not known yet.
+fn waiting_room() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty());
+    let state =
+        state.map(PathBuf::from).or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    Some(state?.join("sluice/adoptions"))
+}
+
+/// A waiting note, not of the cluster that has been `asked`, whose adoption may have taken one of these files.
+pub(crate) fn waiting_for(
+    files: &[(fs::Metadata, PathBuf)],
+    asked: Option<u128>,
+) -> Result<Option<PathBuf>> {
+    let Some(room) = waiting_room().filter(|_| !files.is_empty()) else { return Ok(None) };
+    let entries = match fs::read_dir(&room) {
+        Err(error) if is_absent(&error) || error.kind() == io::ErrorKind::PermissionDenied => {
+            return Ok(None);
+        }
+        entries => entries.map_err(at(&room))?,
+    };
+    let own = asked.map(|cluster| format!("{PREFIX}{cluster:032x}-"));
+    for entry in entries {
+        let note = entry.map_err(at(&room))?.path();
+        let read =
+            note.metadata().and_then(|found| Ok((found.modified()?, fs::read_to_string(&note)?)));
+        let (adopted, folder) = match read {
+            Err(error) if is_absent(&error) => continue,
+            read => read.map_err(at(&note))?,
+        };
+        let may_be_taken = |(found, path): &(fs::Metadata, PathBuf)| {
+            let made = found.created().or_else(|_| found.modified());
+            found.is_file()
+                && !made.is_ok_and(|made| made > adopted)
+                && path
+                    .ancestors()
+                    .any(|above| above.ends_with(folder.trim_start_matches(['.', '/'])))
+        };
+        let name = note.file_name().unwrap_or_default().to_string_lossy();
+        if !own.as_ref().is_some_and(|own| name.starts_with(own)) && files.iter().any(may_be_taken)
+        {
+            return Ok(Some(note));
+        }
+    }
+    Ok(None)
+}
+
+/// Refuses to adopt an earlier output in which this user could leave no note.
+pub fn check_notes_can_be_left(folder: &str, options: &AdoptOptions) -> Result<()> {
+    let is_closed = |folder: &PathBuf| {
+        let is_own = |found: fs::Metadata| found.uid() == rustix::process::geteuid().as_raw();
+        accessat(CWD, folder, Access::WRITE_OK, AtFlags::EACCESS) == Err(rustix::io::Errno::ACCESS)
+            && !folder.metadata().is_ok_and(is_own)
+    };
+    let delivered = delivered_among(files_to_adopt(folder.into(), &options.only));
+    match delivered.iter().map(|file| Path::new(file).with_file_name("")).find(is_closed) {
+        Some(closed) => Err(Error::Local(format!(
+            "{} is an output of Sluice in which you cannot leave a note, so its owner's --overwrite \
+             could delete what you adopt; upload it with `sluice data put`, or adopt it with `sluice \
+             data adopt --allow-unguarded`",
+            closed.display()
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// The name of one data set's notes, and the files beside which they may lie.
 #[derive(Default)]
 pub struct AdoptionNotes {
@@ -37,6 +110,7 @@ pub struct AdoptionNotes {
 impl AdoptionNotes {
     /// Removes those that this user may remove, even where the adopted files are gone.
     pub fn remove(self) {
+        self.stop_waiting();
         let beside = |it: PathBuf| it.canonicalize().unwrap_or(it).with_file_name(&self.name);
         let notes = BTreeSet::from_iter(self.files.into_iter().map(beside));
         for note in notes {
@@ -45,6 +119,10 @@ impl AdoptionNotes {
             }
         }
     }
+
+    fn stop_waiting(&self) {
+        waiting_room().inspect(|room| _ = fs::remove_file(room.join(&self.name)));
+    }
 }
 
 impl Client {
@@ -52,19 +130,35 @@ impl Client {
     /// user can write there.
     pub async fn note_adoption(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
         // After a lazy adoption the catalog has no files yet.
+        let is_listed =
+            !options.is_lazy && Path::new(folder).is_relative() && self.is_listed(name).await;
         let listed = if options.is_lazy { None } else { Some(self.adoption_notes(name).await) };
-        let (note, folder, only) = (self.note(name), PathBuf::from(folder), options.only.clone());
+        let (note, folder, only) = (self.note(name), folder.to_owned(), options.only.clone());
         let write = move || {
-            let files = match listed {
-                Some(listed) => listed.files,
-                None if folder.is_relative() => Vec::new(),
-                None if only.is_empty() => files_below(folder),
-                None => only.iter().map(|it| folder.join(it)).collect(),
+            let files = match (&listed, waiting_room()) {
+                (Some(listed), _) => listed.files.clone(),
+                (None, Some(room)) if Path::new(&folder).is_relative() => {
+                    let _ =
+                        fs::create_dir_all(&room).and_then(|()| fs::write(room.join(note), folder));
+                    return Ok(());
+                }
+                (None, _) => files_to_adopt(folder.into(), &only),
             };
             for file in delivered_among(files) {
-                let made = File::create_new(Path::new(&file).with_file_name(&note));
-                let _ = made.and_then(|it| it.sync_all());
+                let note = Path::new(&file).with_file_name(&note);
+                let folder = note.with_file_name("");
+                match with_write_permission(&folder, || File::create_new(&note)?.sync_all()) {
+                    Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                        crate::warn(&format!(
+                            "no note of this adoption can be left in {} ({error}), so only a command \
+                         on this cluster will refuse to overwrite it",
+                            folder.display()
+                        ))
+                    }
+                    _ => {}
+                }
             }
+            listed.filter(|_| is_listed).inspect(AdoptionNotes::stop_waiting);
             Ok(())
         };
         let _ = blocking(write).await;
@@ -76,17 +170,23 @@ impl Client {
         if !options.is_lazy || Path::new(folder).is_absolute() {
             return;
         }
-        let is_awaited = |it: &DatasetSummary| {
-            it.name == name && it.incomplete.as_ref().is_some_and(|why| why.starts_with("waiting"))
-        };
         let patience = LISTING_TIMEOUT.min(self.timeout);
         let listed = async {
-            while self.datasets().await.is_ok_and(|all| all.iter().any(is_awaited)) {
+            while !self.is_listed(name).await {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
         let _ = tokio::time::timeout(patience, listed).await;
         self.note_adoption(name, folder, &AdoptOptions::default()).await;
+    }
+
+    /// Whether the leader says that a data set waits for no worker's listing.
+    async fn is_listed(&mut self, name: &str) -> bool {
+        let is_awaited = |one: &DatasetSummary| {
+            one.name == name
+                && one.incomplete.as_ref().is_some_and(|why| why.starts_with("waiting"))
+        };
+        self.datasets().await.is_ok_and(|all| !all.iter().any(is_awaited))
     }
 
     /// Where a data set may have notes.
@@ -102,17 +202,25 @@ impl Client {
     }
 }
 
-/// The files that a worker would find below a folder, by way of links too, and none that is hidden.
-/// What this user cannot list is passed over.
-fn files_below(top: PathBuf) -> Vec<PathBuf> {
-    let (mut unread, mut seen, mut files) = (vec![top], HashSet::new(), Vec::new());
-    while let Some(path) = unread.pop().filter(|_| seen.len() + files.len() < MAX_ENTRIES) {
+/// Of the files that an adoption would take, those that this user can find: every link, and one of the
+/// others in each folder. None is hidden.
+fn files_to_adopt(top: PathBuf, only: &BTreeSet<String>) -> Vec<PathBuf> {
+    if top.is_relative() || !only.is_empty() {
+        return only.iter().map(|name| top.join(name)).filter(|path| path.is_absolute()).collect();
+    }
+    let (mut unread, mut seen, mut files, mut entries) = (vec![top], HashSet::new(), Vec::new(), 0);
+    while let Some(path) = unread.pop().filter(|_| entries < MAX_ENTRIES) {
         if !path.is_dir() {
             files.push(path);
         } else if path.canonicalize().is_ok_and(|real| seen.insert(real)) {
-            let entries = fs::read_dir(path).into_iter().flatten().flatten();
-            let shown = entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b"."));
-            unread.extend(shown.map(|it| it.path()));
+            let listed =
+                fs::read_dir(path).into_iter().flatten().flatten().inspect(|_| entries += 1);
+            let shown =
+                listed.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+            let (plain, others): (Vec<_>, _) =
+                shown.partition(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
+            files.extend(plain.first().map(fs::DirEntry::path));
+            unread.extend(others.iter().map(fs::DirEntry::path));
         }
     }
     files
