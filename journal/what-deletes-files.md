@@ -6,8 +6,9 @@ Paths are below `crates/`.
 
 | where | what it destroys | why that is Sluice's own |
 |---|---|---|
-| `client/src/destination.rs`, publishing | the folder at `-o` | It is empty, or every file has its mark and none is input. That is checked again after the exchange, and for each file as it is deleted (`marks.rs`), which must then have no writer. |
-| `client/src/destination.rs`, dropping | the hidden folder | It was made under a new name. It is kept if it has come to hold a user's file. |
+| `client/src/output/destination.rs`, publishing | the folder at `-o` | It is empty. Any other is [renamed](overwrite-keeps-the-old-folder.md). |
+| `client/src/output/folder/previous.rs` | files in `DIR.previous` | A receipt of this `DIR` lists each, it is as it was delivered (`marks.rs`), and no data set or job names a file there. |
+| `client/src/output/destination.rs`, dropping | the hidden folder | It was made under a new name, and never holds a folder that was visible at `-o`. |
 | `client/src/{delivery,export,download}.rs`, `mapreduce/src/{output,run}.rs`, `mapreduce/src/local/` | parts, runs and indexes | They lie in that hidden folder, or in a job's folder on a worker. |
 | `client/src/attachments.rs`, `jobs/src/stream/shipped.rs` | options and shipped files | They lie in a new private folder. |
 | `client/src/s3_input.rs` | a cached copy of the wrong length | Its folder is named by a hash, below `sluice/s3` in the cache. |
@@ -36,7 +37,7 @@ Paths are below `crates/`.
 | `sluice/src/backup_file.rs` | the drafts of other backups to that file | Their names hold a hash of its name, and none was confirmed. |
 | `sluice/src/credentials.rs` | a revoked credential's file | Its serial number is the one that this authority's cluster has just revoked. |
 | `sluice/src/setup.rs`, `sluice/src/local_cluster/layout.rs` | nothing | They write settings into a folder that was empty. |
-| `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that `up` and the nodes give. A failed `up` removes only a cluster that it has just made. |
+| `sluice/src/local_cluster/mod.rs` | a local cluster, and its record | `down` removes the names that a node gives in its own folder. Settings, logs and credentials must show by their content that they are the cluster's. A failed `up` removes only a cluster that it has just made. |
 | `sluice/src/dashboard.rs` | the file of `report --html` | It is empty, or an earlier report. |
 | `deploy/systemd/install.sh` | the program, units, credentials and settings | That is its purpose. Settings that differ are kept. |
 | `deploy/slurm/sluice.sbatch` | the allocation's scratch folders and credentials | It made them under new names. |

@@ -11,10 +11,12 @@ Only the folder of a job is still removed as a tree, as the worker itself remove
 
 **Cost.** A new kind of file in a worker's folder must be added to that list, or `down` leaves it behind.
 
-**Left.** A file with exactly the name of one of the worker's, such as `blobs/7`, is taken for the worker's (`known-issues/down-deletes-a-file-under-a-name-of-its-own`).
+**Left.** A file with exactly the name of one of the worker's, such as `blobs/7`, is taken for the worker's.
 
 An independent attempt to break the fix killed every node during uploads, jobs and deliveries, in clusters of this build and of e0185c3. `down` left nothing behind.
 
 **An attempt that failed.** `down` was built to delete a numbered file in `blobs` only if it ends in a blob's trailer that agrees with its length. The script then passed. But with its file at `blobs/tmp-thesis`, `damaged/7` or `cache/lock`,
 it failed as before, and the content of those cannot help: a draft or a damaged blob may hold any bytes. And when one byte was cut off a real blob, `down` left it behind, and the next `cluster up` refused the folder as not empty.
 So the change cured only the script's one name and broke the removal of a damaged cluster, and it was dropped. A full fix would have every node mark each file as it makes it. There was no time to build that.
+
+**Later.** [One rule](../overwrite-keeps-the-old-folder.md) has dealt with what was left, and the known issue is gone.

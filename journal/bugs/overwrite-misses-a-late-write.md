@@ -27,7 +27,7 @@ has the right to write it, or if `/proc` hides them. That leaves an old output b
 A store that answers a conditional completion with "not implemented" gets a plain one. The client now looks at the object just before that, so the gap is one round trip, and no longer all the time since the listing.
 The test is `a_store_without_conditional_completion_is_asked_just_before_each_object_is_replaced`.
 
-**Left.** Where there is no lease, a writer is missed who is on another machine or outside the client's container (`known-issues/overwrite-cannot-see-a-writer-outside-its-container`). So is a process of root's,
+**Left.** Where there is no lease, a writer is missed who is on another machine or outside the client's container. So is a process of root's,
 and on a network file system a colleague who writes the user's own file. The client sees the same with such a writer as without, so the only safe rules are never to delete such a file, which would leave a whole output behind
 each night, or to refuse every `--overwrite` there. We built neither.
 
@@ -40,3 +40,5 @@ An independent attempt to break this tried other users' outputs, read-only ones,
 
 An attempt on the second fix had two users replace an output of 700 files in turn, also with leases made to fail. Files with writers were kept in each batch, and a user's own output was never kept without one.
 A command that is killed in a batch leaves that batch's files in its hidden folder, under random names.
+
+**Later.** [One rule](../overwrite-keeps-the-old-folder.md) has dealt with what was left, and the known issue is gone.

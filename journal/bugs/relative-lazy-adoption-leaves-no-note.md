@@ -10,8 +10,10 @@
 
 **Cost.** With a relative path these commands no longer return at once. They take the full ten seconds while a worker is down, and ask for the list of data sets ten times a second meanwhile. The job does not wait for them.
 
-**Left.** An output whose worker lists it only after the wait gets no note (`known-issues/overwrite-without-a-cluster-after-a-slow-lazy-adoption`). A wait without a limit would close that, but the adoption would
+**Left.** An output whose worker lists it only after the wait gets no note. A wait without a limit would close that, but the adoption would
 no longer be lazy. Telling clients the roots would change the protocol, and there was no time for that. Neither was built.
 
 An independent check adopted two outputs by relative paths, one with `submit` and one with `data adopt --lazy` and the form `./path/`. A run without a cluster then refused to overwrite either.
 The adoption of a path that no worker has did not wait out the ten seconds.
+
+**Later.** [One rule](../overwrite-keeps-the-old-folder.md) has dealt with what was left, and the known issue is gone.
