@@ -238,7 +238,7 @@ impl MetaState {
     fn closed_folder(&self, dataset: &Resource, job: Option<JobId>) -> Option<String> {
         let Resource::Dataset(name) = dataset else { return None };
         let entry = self.datasets.get(name)?;
-        let is_operator = self.audit.was_made_by_operator(&entry.owner, name);
+        let is_operator = entry.is_operators;
         let folders = Caller { user: entry.owner.clone(), is_operator }.folders(self)?;
         let mut last_open = None;
         let copies = entry.files_for(job).into_iter().flat_map(DataFile::adopted_copies);
@@ -358,15 +358,16 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
         Request::Unshare(sharing) => vec![of_sharing(Action::Unshare, sharing)],
         Request::Configure(setting) => vec![administer(format!("{setting:?}"))],
-        Request::Revoke(all) => {
-            let describe = |Credential { serial, role, name }: &Credential| {
-                administer(format!("revoke {serial} of {role:?} {name}"))
-            };
+        Request::Revoke(all, holder) => {
+            let of_holder = holder.iter().map(|RevokedHolder { role, name, .. }| {
+                format!("revoke all that {role:?} {name} has been issued")
+            });
+            let listed = all.iter().map(|Credential { serial, role, name }| {
+                format!("revoke {serial} of {role:?} {name}")
+            });
             // Even an empty list needs an operator.
-            all.iter()
-                .map(describe)
-                .chain(all.is_empty().then(|| administer("revoke".into())))
-                .collect()
+            let none = (all.is_empty() && holder.is_none()).then(|| "revoke".into());
+            listed.chain(of_holder).chain(none).map(administer).collect()
         }
         Request::Probe => vec![administer("probe".into())],
         Request::Backup { .. } => vec![administer("backup".into())],

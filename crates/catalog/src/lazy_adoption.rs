@@ -217,7 +217,12 @@ impl MetaState {
         let LazyAdoption { folder, options, .. } = adoption;
         let options = crate::migrations::hashes::adopt_options(options);
         let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
-        Entry { identity, adoption: Some(adoption.clone()), ..entry }
+        Entry {
+            identity,
+            is_operators: adoption.by_operator,
+            adoption: Some(adoption.clone()),
+            ..entry
+        }
     }
 
     /// Puts the data set that a change would begin in the catalog, so that a job on it can be judged.

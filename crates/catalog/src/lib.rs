@@ -17,16 +17,17 @@ mod input_paths;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
+mod memos;
 pub mod migrations;
 mod profiles;
 mod receipts;
 mod rereads;
-mod withdrawals;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
+pub use memos::Doubt;
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
@@ -70,6 +71,7 @@ pub struct MetaState {
     pub access: AccessLists,
     pub audit: AuditLog,
     revoked: BTreeMap<Serial, Role>,
+    revoked_holders: BTreeSet<RevokedHolder>,
     /// What committed jobs have measured.
     pub profiles: Profiles,
     pub receipts: receipts::Receipts,
@@ -80,7 +82,7 @@ pub struct MetaState {
     pub rereads: rereads::Rereads,
     /// For how long each output has existed at least, by [`Change::Elapsed`].
     pub output_ages: BTreeMap<JobId, Duration>,
-    pub withdrawals: withdrawals::Withdrawals,
+    pub memos: memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
@@ -145,6 +147,8 @@ pub struct Entry {
     /// The [`identity`] of its files or, from a lazy adoption until the first edit, of that request.
     pub identity: ContentHash,
     pub owner: String,
+    /// Whether its owner made it as an operator, whose right to adopted files rests on no share.
+    is_operators: bool,
     pub origin: Origin,
     history: edits::History,
     pub adoption: Option<LazyAdoption>,
@@ -228,8 +232,8 @@ pub enum Change {
     Unshare(Sharing),
     /// Appends to the audit log. This comes before whatever the entries record.
     Audit(Vec<AuditEntry>),
-    /// Revokes credentials.
-    Revoke(Vec<Credential>),
+    /// Revokes credentials, and perhaps any others that their holder has been issued.
+    Revoke(Vec<Credential>, Option<RevokedHolder>),
     /// Edits a data set, unless the same request has done so.
     Edit(Arc<DatasetEdit>),
     /// Takes a step of a lazy adoption.
@@ -245,18 +249,17 @@ pub enum Change {
     SetAside(String),
     /// At least this much time has passed since the last such change, by a monotonic clock.
     Elapsed(Duration),
-    /// Gives the cluster the secret with which it seals withdrawals, unless it has one.
-    Secret(u128),
-    /// Takes away again those of these rights whose withdrawal the log has lost.
-    WithdrawAgain(Vec<Withdrawal>),
+    /// Does again what these say, as far as the log has lost it.
+    Recall(Vec<Memo>),
     /// Since the latest [`Change::ColdStart`], the workers have shown what was withdrawn.
     RightsChecked(()),
     /// These workers have left, and no bytes of theirs can still be crossing the switch.
     WorkersGone(Vec<String>),
-    /// Records a [`Right::Adoption`] as withdrawn, if the data set of this name and id is gone.
-    TakenBack((String, String)),
-    /// Records each of these, which is a [`Right::Absence`], as withdrawn.
-    Withdrawn(Vec<Right>),
+    /// Has the workers remember that this one is on the roster.
+    NoteOnRoster(String),
+    /// Stands in an old log for a kind of [`Memo`] that is no longer kept. Memos are numbered in the
+    /// order of the log, and the workers hold the later ones by the numbers that they got then.
+    NumberSkipped,
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
 }
@@ -315,6 +318,7 @@ impl Entry {
             identity,
             dataset,
             owner: owner.into(),
+            is_operators: false,
             origin,
             history,
             adoption: None,
@@ -359,13 +363,6 @@ impl MetaState {
         self.revoked.keys().copied().collect()
     }
 
-    /// What a worker has to know of them, if anything. Schedulers are all that it authenticates.
-    pub fn revocations_for_workers(&self) -> Option<FromLeader> {
-        let schedulers = self.revoked.iter().filter(|(_, role)| **role == Role::Scheduler);
-        let serials = Vec::from_iter(schedulers.map(|(serial, _)| *serial));
-        (!serials.is_empty()).then_some(FromLeader::Revoked(serials))
-    }
-
     /// The next change that the leader of `term` must commit before it serves, if any. Enough
     /// schedulers have been running at every moment since the term `running_since`. A cluster without
     /// an identity takes that of the `backup`, or else a new one.
@@ -381,7 +378,7 @@ impl MetaState {
             (None, Some(backup)) => {
                 let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
                 restored.restores.push(rng.random());
-                restored.note_restored();
+                restored.memos.doubt = Some(Doubt::Restore);
                 restored.workers.doubt(&backup.draining);
                 Some(Change::Restore(Box::new(restored)))
             }
@@ -471,6 +468,7 @@ impl MetaState {
                 let origin = Origin::Client { token: token.clone() };
                 self.add(Entry {
                     absences: absences.clone(),
+                    is_operators: self.audit.was_made_by_operator(owner, &dataset.name),
                     ..Entry::new(dataset.clone(), owner, origin)
                 });
             }
@@ -485,12 +483,11 @@ impl MetaState {
                 let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
                 self.output_ages = ages.collect();
             }
-            Change::Revoke(all) => self.revoke(all),
-            Change::Secret(secret) => self.set_secret(*secret),
-            Change::WithdrawAgain(held) => self.withdraw_again(held),
-            Change::TakenBack(dataset) => self.note_taken_back(dataset),
-            Change::Withdrawn(rights) => self.note_withdrawn(rights),
-            Change::RightsChecked(()) => self.note_rights_checked(),
+            Change::Revoke(all, holder) => self.revoke(all, holder),
+            Change::Recall(held) => self.recall(held),
+            Change::NoteOnRoster(worker) => self.remember([Fact::OnRoster(worker.clone())]),
+            Change::NumberSkipped => self.skip_a_number(),
+            Change::RightsChecked(()) => self.memos.doubt = None,
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
@@ -498,6 +495,10 @@ impl MetaState {
                 self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
+                // A cluster that is only being founded has no offset, and nothing to forget.
+                if *id_offset != 0 {
+                    self.memos.doubt.get_or_insert(Doubt::ColdStart);
+                }
                 self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
@@ -561,7 +562,9 @@ impl MetaState {
                 Resource::Job(job) if !self.jobs.contains_key(job) => Err(MetaState::no_job(*job)),
                 _ => self.access.check(sharing),
             },
-            Change::Revoke(all) if self.revoked.len() + all.len() > MAX_REVOKED => {
+            Change::Revoke(all, _)
+                if self.revoked.len().max(self.revoked_holders.len()) + all.len() > MAX_REVOKED =>
+            {
                 Err(Refusal::too_large(format!(
                     "{MAX_REVOKED} credentials can be revoked at most; let replaced ones expire"
                 )))

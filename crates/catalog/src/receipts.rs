@@ -275,7 +275,9 @@ impl MetaState {
         }
         match &changes[..] {
             [Change::Edit(edit)] => self.check_edit(&self.sparing_uploads(edit)?),
-            [change] | [change, Change::TakenBack(_) | Change::Withdrawn(_)] => self.check(change),
+            [change] | [change, Change::NoteOnRoster(_) | Change::NumberSkipped] => {
+                self.check(change)
+            }
             [begin, submit] => {
                 let supposed = self.suppose(begin)?;
                 let verdict = self.check(submit);

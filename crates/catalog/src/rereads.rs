@@ -62,7 +62,7 @@ impl MetaState {
     pub(super) fn missing_reread(&self) -> Option<Change> {
         let job = JobId(self.last_job);
         let is_missing =
-            self.are_rights_in_doubt() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
+            self.memos.doubt().is_some() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
         is_missing.then(|| Change::Reread(FilesReread { job, analyst: None, files: None }.into()))
     }
 

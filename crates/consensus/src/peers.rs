@@ -19,7 +19,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::Version;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{ContentHash, MissingSchedulers, Serial};
+use sluice_protocol::{ContentHash, MissingSchedulers, Revocation};
 use sluice_wire::{Opening, Receiver, Role, Sender, framed_with};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -126,7 +126,7 @@ pub enum Reply {
     Progress(Progress),
     /// The call has been passed on to Raft, and has no answer.
     Noted(()),
-    Revoked(Vec<Serial>),
+    Revoked(Vec<Revocation>),
 }
 
 /// How far the one called has come with a long call.

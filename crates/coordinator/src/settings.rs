@@ -25,6 +25,8 @@ pub struct Settings {
     // Off by default: see --keep-outputs in crates/server/src/config.rs, and
     // journal/bugs/one-wrong-clock-deletes-outputs.md.
     pub keep_outputs: Option<Duration>,
+    /// Whether callers prove who they are. If not, all are operators, and none can be revoked.
+    pub has_credentials: bool,
 }
 
 impl Default for Settings {
@@ -38,6 +40,7 @@ impl Default for Settings {
             max_queued: 1000,
             input_timeout: Duration::from_secs(1800),
             keep_outputs: None,
+            has_credentials: false,
         }
     }
 }

@@ -694,7 +694,6 @@ impl Rig {
 #[test]
 fn the_old_blobs_of_a_file_that_is_added_again_under_new_ids_are_only_set_aside() {
     let mut rig = Rig::new(None);
-    rig.meta.apply(&Change::Secret(7));
     rig.put();
     // They have moved to a worker that the catalog does not know.
     let mut moved = std::mem::replace(&mut rig.blobs, PARTS.into());

@@ -96,11 +96,15 @@ fn a_restored_leader_names_the_workers_that_it_waits_for() {
 #[test]
 fn a_few_workers_that_may_have_missed_a_revocation_do_not_end_the_wait() {
     let (mut leader, now) = with_one_of(&["stale", "b", "c"]);
+    assert!(!is_served(&mut with_one_of(&["stale", "b"]).0, now, Role::Client, Request::Datasets));
     assert!(!is_served(&mut leader, now, Role::Client, Request::Datasets));
     assert!(!is_served(&mut leader, now, Role::Operator, Request::Datasets));
-    let drain = || Request::Configure(Setting::Drain("c".into(), true));
-    assert!(!is_served(&mut leader, now, Role::Client, drain()));
-    assert!(is_served(&mut leader, now, Role::Operator, drain()));
+    for lost in ["b", "c"] {
+        let drain = || Request::Configure(Setting::Drain(lost.into(), true));
+        assert!(!is_served(&mut leader, now, Role::Client, Request::Datasets));
+        assert!(!is_served(&mut leader, now, Role::Client, drain()));
+        assert!(is_served(&mut leader, now, Role::Operator, drain()));
+    }
     assert!(is_served(&mut leader, now, Role::Client, Request::Datasets));
 }
 
@@ -122,12 +126,12 @@ fn misses_a_retired_worker(is_restored: bool, later: &[Change]) -> bool {
     misses_old(meta, Vec::new())
 }
 
-/// Whether an adoption waits for the worker `old`, when the only other has joined with these withdrawals.
-fn misses_old(meta: MetaState, withdrawals: Vec<Withdrawal>) -> bool {
+/// Whether an adoption waits for the worker `old`, when the only other has joined with these memos.
+fn misses_old(meta: MetaState, memos: Vec<Memo>) -> bool {
     let (settings, policies, seed, mut now) = Default::default();
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
     let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
-    let inventory = Some(Inventory { withdrawals, ..Inventory::default() });
+    let inventory = Some(Inventory { memos, ..Inventory::default() });
     let join = || Event::Opened(worker, hello("w", "w", inventory.clone()), Role::Worker);
     if happen(leader, now, join()).contains(&Command::Close(worker)) {
         happen(leader, now, join());
@@ -211,7 +215,7 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
 /// Returns whether an adoption waits for the worker `old`.
 fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>) -> bool {
     let mut meta = MetaState::default();
-    let founding = [Change::Found(1), Change::Secret(7), Change::RegisterWorker("w".into())];
+    let founding = [Change::Found(1), Change::RegisterWorker("w".into())];
     founding.iter().chain(earlier).for_each(|change| meta.apply(change));
     let (settings, policies, seed, now) = Default::default();
     let init =
@@ -219,7 +223,7 @@ fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>) -> bool {
     let (mut leader, mut held) = (Leader::new(init), Vec::new());
     for event in [joining(0, "w")].into_iter().chain(lost) {
         for command in happen(&mut leader, now, event) {
-            if let Command::Send(SessionId(0), FromLeader::Withdrawn(more)) = command {
+            if let Command::Send(SessionId(0), FromLeader::Memos(more)) = command {
                 held.extend(more);
             }
         }

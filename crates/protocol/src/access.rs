@@ -139,6 +139,26 @@ pub struct Credential {
     pub name: String,
 }
 
+/// Every credential that a holder was issued before some moment, whether or not a record has it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevokedHolder {
+    /// What the holder may be.
+    pub role: Role,
+    /// The holder's name.
+    pub name: String,
+    /// By the clock of the authority's machine, in nanoseconds since 1970.
+    pub issued_before_ns: u64,
+}
+
+/// Credentials that are refused.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Revocation {
+    /// One.
+    Serial(Serial),
+    /// A holder's.
+    Holder(RevokedHolder),
+}
+
 impl fmt::Display for Serial {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:x}", self.0)

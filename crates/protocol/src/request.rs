@@ -2,7 +2,7 @@
 
 use crate::{
     AuditReport, BlobId, ContentHash, Credential, Dataset, Forecast, JobId, JobSpec, JobStatus,
-    JobTrace, Program, Purpose, Serial, Sharing, Term, UploadFile,
+    JobTrace, Program, Purpose, RevokedHolder, Serial, Sharing, Term, UploadFile,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,7 +73,7 @@ pub enum Request {
     /// The latest entries of the audit log. Answered by [`Reply::Audit`].
     Audit { last: u32 },
     /// Shut these credentials out for good; operators only. Answered by [`Reply::Done`].
-    Revoke(Vec<Credential>),
+    Revoke(Vec<Credential>, Option<RevokedHolder>),
     /// Answered by [`Reply::Revoked`].
     Revoked,
     /// Run tasks on the holders of an output's parts. Each result arrives as a
@@ -136,7 +136,7 @@ impl Request {
             | Purge
             | Share(_)
             | Unshare(_)
-            | Revoke(_) => true,
+            | Revoke(..) => true,
             Plan(_)
             | Status { .. }
             | Jobs

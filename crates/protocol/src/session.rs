@@ -58,8 +58,8 @@ pub struct Inventory {
     pub kept: Vec<FileKey>,
     /// The blobs of which it keeps a copy that has failed a read.
     pub damaged: Vec<BlobId>,
-    /// Its copy of the rights that the cluster has taken away.
-    pub withdrawals: Vec<Withdrawal>,
+    /// What it remembers for the schedulers.
+    pub memos: Vec<Memo>,
     /// The latest commits that it has been told of.
     pub landmarks: Vec<Landmark>,
 }
@@ -228,7 +228,7 @@ pub enum FromLeader {
     /// Look at the header and the end of these input files.
     Check(JobId, Vec<InputCheck>),
     /// To a worker: the revoked credentials of schedulers, which it must never follow again.
-    Revoked(Vec<Serial>),
+    Revoked(Vec<Revocation>),
     /// The answer to [`Failure::LacksFile`]: the worker now holds that file's blocks.
     Attach(crate::Attached),
     /// Carry out a step of an export.
@@ -266,7 +266,7 @@ pub enum FromLeader {
     /// Hash these unproved copies at once, since a job waits for them.
     HashNow(Vec<PlainFile>),
     /// To a worker: keep these, and show them to every later leader.
-    Withdrawn(Vec<Withdrawal>),
+    Memos(Vec<Memo>),
     /// Say which files these paths lead to now. They are adopted copies of a job's files of these numbers.
     Identify((JobId, Vec<(u32, String)>)),
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
@@ -377,7 +377,7 @@ pub struct HashProgress {
 }
 
 /// What a credential allows its holder to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// A member of the schedulers' quorum.

@@ -194,11 +194,11 @@ impl FromLeader {
             FromLeader::LookAt((number, copies)) => {
                 Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
             }
-            FromLeader::Withdrawn(all) => halves(all, FromLeader::Withdrawn),
+            FromLeader::Memos(all) => halves(all, FromLeader::Memos),
             FromLeader::Landmark(NewLandmark { latest, passed }) => {
                 halves(passed, |passed| FromLeader::Landmark(NewLandmark { latest, passed }))
             }
-            FromLeader::Revoked(serials) => halves(serials, FromLeader::Revoked),
+            FromLeader::Revoked(revoked) => halves(revoked, FromLeader::Revoked),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),
             FromLeader::Witness((job, all)) => halves(all, |it| FromLeader::Witness((job, it))),

@@ -169,6 +169,7 @@ impl Config {
             max_queued: self.max_queued.unwrap_or(usual.max_queued),
             input_timeout: self.input_timeout.unwrap_or(usual.input_timeout),
             keep_outputs: self.keep_outputs.or(usual.keep_outputs),
+            has_credentials: self.security.credential.is_some(),
         }
     }
 }

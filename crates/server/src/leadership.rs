@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations;
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
 use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
-use sluice_protocol::Right;
 use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
@@ -103,7 +102,7 @@ impl Leadership {
         meta: MetaState,
         threads: &[&tokio::runtime::Handle],
     ) -> Result<io::Error> {
-        self.security.revoke(meta.revoked());
+        self.security.revoke(meta.revocations());
         let leader = Leader::new(sluice_coordinator::LeaderInit {
             term: leader_term.term(),
             meta,
@@ -124,15 +123,7 @@ impl Leadership {
                 event = leader_term.next_event() => match event {
                     Ok(LeaderEvent::Applied(change)) => {
                         // Once the operator has her answer, the leader already refuses them.
-                        if let [Change::Revoke(credentials)] = change.parts() {
-                            self.security.revoke(credentials.iter().map(|it| it.serial));
-                        }
-                        if let Change::WithdrawAgain(all) = &change {
-                            self.security.revoke(all.iter().filter_map(|it| match it.right {
-                                Right::Credential(serial, _) => Some(serial),
-                                _ => None,
-                            }));
-                        }
+                        self.security.revoke(change.revocations());
                         driver.applied(change);
                     }
                     Ok(LeaderEvent::QuorumConfirmed(asked)) => driver.confirmed(asked),
@@ -167,7 +158,7 @@ pub async fn follow_revocations(member: Arc<Member<ReplicatedMeta>>, security: S
     loop {
         tokio::time::sleep(REVOCATIONS_INTERVAL).await;
         let (member, security) = (member.clone(), security.clone());
-        let update = move || security.revoke(member.read_local(|meta| meta.0.revoked()));
+        let update = move || security.revoke(member.read_local(|meta| meta.0.revocations()));
         let _ = tokio::task::spawn_blocking(update).await;
     }
 }
@@ -184,10 +175,8 @@ async fn next_term_with_cluster_id(
         if backup.is_some() && meta.cluster().is_some() {
             tracing::warn!("--restore is ignored, because the schedulers' folders are not empty");
         }
-        let next = |meta: &MetaState| {
-            let rng = &mut rand::rng();
-            meta.next_step_to_serve(term, since, backup, rng).or_else(|| meta.missing_secret(rng))
-        };
+        let next =
+            |meta: &MetaState| meta.next_step_to_serve(term, since, backup, &mut rand::rng());
         while let Some(change) = next(&meta) {
             leader_term.proposer().propose(change);
             loop {

@@ -9,7 +9,7 @@ use crate::Handle;
 use crate::session::{Caller, Connection, NewSession};
 use crate::stranded::Callers;
 use sluice_protocol::encoding::decode;
-use sluice_protocol::{FromLeader, Hello, SESSION_TIMEOUT};
+use sluice_protocol::{FromLeader, Hello, Refusal, SESSION_TIMEOUT};
 use sluice_wire::{
     Identity, MAX_FRAME_BYTES, Opening, Role, Security, compress, framed, move_to_current_runtime,
 };
@@ -159,8 +159,18 @@ impl Listener {
                 });
                 Ok(())
             }
-            Opening::Relay(user, role, request) => {
-                let reply = self.scheduler.request(&user, role, *request).await;
+            Opening::Relay(Identity { role, name }, certificate, request) => {
+                // The follower's log may be behind, and a request for a status may wait for long.
+                let check = || match certificate.iter().any(|shown| self.security.refuses(shown)) {
+                    true => Err(Refusal::forbidden("your credential is revoked, or has expired")),
+                    false => Ok(()),
+                };
+                let reply = async {
+                    check()?;
+                    let reply = self.scheduler.request(&name, role, *request).await;
+                    check().and(reply)
+                };
+                let reply = reply.await;
                 sender.feed(&FromLeader::Reply(0, reply));
                 sender.flush_unless_stalled(OPENING_TIMEOUT).await
             }

@@ -5,15 +5,13 @@ use crate::Handle;
 use crate::pacing::Pacing;
 use sluice_protocol::{FromLeader, Refusal, Reply, Request};
 use sluice_web::{Backend, SchedulerHealth};
-use sluice_wire::{Identity, MAX_FRAME_BYTES, Opening, Role, Security, framed, now};
+use sluice_wire::{Certificate, Identity, MAX_FRAME_BYTES, Opening, Role, Security, framed, now};
 use std::io;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// A leader that takes longer than this, beyond what the request allows it, is paused or cut off.
 const TIMEOUT: Duration = Duration::from_secs(5);
-
-const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Web {
     pub scheduler: Handle,
@@ -23,14 +21,19 @@ pub struct Web {
 }
 
 impl Backend for Web {
-    async fn ask(&self, caller: &Identity, request: Request) -> Result<Reply, Refusal> {
+    async fn ask(
+        &self,
+        caller: &Identity,
+        certificate: Option<&Certificate>,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
         let Some(leader) = self.scheduler.other_leader() else {
             return self.scheduler.request(&caller.name, caller.role, request).await;
         };
         let allowed =
             if let Request::Status { timeout, .. } = request { timeout } else { Duration::ZERO };
-        let relayed =
-            timeout(TIMEOUT + allowed, relay(&self.security, &leader, caller, request)).await;
+        let opening = Opening::Relay(caller.clone(), certificate.cloned(), Box::new(request));
+        let relayed = timeout(TIMEOUT + allowed, relay(&self.security, &leader, opening)).await;
         relayed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(|error| {
             let reason = format!("the leader at {leader} does not answer ({error})");
             Err(Refusal::unavailable(reason, Duration::from_secs(1)))
@@ -49,29 +52,14 @@ impl Backend for Web {
     }
 }
 
-/// The leader is told a caller's name and not her credential, so only this scheduler can refuse one
-/// that is revoked. Its own log does not say which are while its disk stalls, so it asks.
-pub async fn ask_for_revocations(scheduler: Handle, security: Security) {
-    let own = Identity { role: Role::Operator, name: "scheduler".into() };
-    loop {
-        tokio::time::sleep(REVOCATIONS_INTERVAL).await;
-        let Some(leader) = scheduler.other_leader() else { continue };
-        let answer = timeout(TIMEOUT, relay(&security, &leader, &own, Request::Revoked)).await;
-        if let Ok(Ok(Ok(Reply::Revoked(serials)))) = answer {
-            security.revoke(serials);
-        }
-    }
-}
-
 async fn relay(
     security: &Security,
     leader: &str,
-    caller: &Identity,
-    request: Request,
+    opening: Opening,
 ) -> io::Result<Result<Reply, Refusal>> {
     let stream = security.connect(leader, Role::Scheduler).await?;
     let (mut receiver, mut sender) = framed::<FromLeader, Opening>(stream, MAX_FRAME_BYTES).await?;
-    sender.send(&Opening::Relay(caller.name.clone(), caller.role, Box::new(request))).await?;
+    sender.send(&opening).await?;
     match receiver.recv().await? {
         FromLeader::Reply(_, reply) => Ok(reply),
         _ => Err(io::Error::other("it sent no reply")),

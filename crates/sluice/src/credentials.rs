@@ -8,8 +8,10 @@ use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use sluice_client::Error;
 use sluice_protocol::units::parse_duration;
-use sluice_protocol::{Credential, Request, Role};
-use sluice_wire::{Authority, DEFAULT_LIFETIME, Identity, describe_credential, sync_folder};
+use sluice_protocol::{Credential, Request, RevokedHolder, Role};
+use sluice_wire::{
+    Authority, DEFAULT_LIFETIME, Identity, describe_credential, sync_folder, unix_ns,
+};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -149,32 +151,11 @@ async fn revoke(
     holder: &str,
     keep_newest: bool,
 ) -> Result<Outcome> {
-    let mut credentials = authority.issued()?;
-    credentials.retain(|it| Identity::from(it).label() == holder);
-    // The record may have lost its end.
-    if let Some(file) = credentials.first().map(|it| authority.path_of(&Identity::from(it)))
-        && let Ok(present) = describe_credential(&file)
-        && Identity::from(&present).label() == holder
-        && !credentials.contains(&present)
-        && authority.has_issued(&file).unwrap_or(false)
-    {
-        credentials.push(present);
-    }
-    if credentials.is_empty() && holder.ends_with(".pem") {
-        credentials.push(describe_credential(holder.as_ref())?);
-        ensure!(authority.has_issued(holder.as_ref())?, "{holder} is of another authority");
-    }
-    ensure!(
-        !credentials.is_empty(),
-        "nothing was issued to {holder}; see `sluice credentials list`"
-    );
-    if keep_newest {
-        credentials.pop();
-    }
+    let (credentials, whole_holder) = to_revoke(authority, holder, keep_newest)?;
     ensure!(is_own_cluster(global, authority)?, "nothing is revoked: {OTHER_CLUSTER}");
     let mut client = global.client()?;
     let is_meant =
-        |path: &Path| describe_credential(path).is_ok_and(|it| credentials.contains(&it));
+        |path: &Path| describe_credential(path).is_ok_and(|own| credentials.contains(&own.into()));
     let files = credentials
         .first()
         .map(Identity::from)
@@ -186,7 +167,7 @@ async fn revoke(
     if let Some([file, _]) = moved {
         let _ = sync_folder(&file.with_file_name("."));
     }
-    match (client.change(Request::Revoke(credentials.clone())).await, moved) {
+    match (client.change(Request::Revoke(credentials.clone(), whole_holder)).await, moved) {
         (
             Err(error @ (Error::Refused(_) | Error::Denied(_) | Error::Unreachable(_))),
             Some([file, aside]),
@@ -204,6 +185,40 @@ async fn revoke(
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));
     let text = format!("revoked {} of {holder}", show::count(serials.len() as u64, "credential"));
     Ok(Outcome::new(json!({ "revoked": serials }), text))
+}
+
+/// The credentials that a holder's label or a file's name is known to stand for. For a holder, also what
+/// revokes those that the record lacks, as it does if the folder came from a backup.
+fn to_revoke(
+    authority: &Authority,
+    holder: &str,
+    keep_newest: bool,
+) -> Result<(Vec<Credential>, Option<RevokedHolder>)> {
+    let mut credentials = authority.issued()?;
+    credentials.retain(|issued| Identity::from(issued).label() == holder);
+    let Some(identity) = credentials.first().map(Identity::from) else {
+        ensure!(
+            holder.ends_with(".pem"),
+            "nothing was issued to {holder}; see `sluice credentials list`"
+        );
+        let credential = describe_credential(holder.as_ref())?.into();
+        ensure!(authority.has_issued(holder.as_ref())?, "{holder} is of another authority");
+        return Ok((Vec::from_iter((!keep_newest).then_some(credential)), None));
+    };
+    let file = authority.path_of(&identity);
+    let present = describe_credential(&file).ok().filter(|present| {
+        present.holder == identity && authority.has_issued(&file).unwrap_or(false)
+    });
+    let unlisted = present.clone().map(Credential::from).filter(|own| !credentials.contains(own));
+    credentials.extend(unlisted);
+    let issued_before_ns = match keep_newest.then(|| credentials.pop()).flatten() {
+        Some(kept) => present.filter(|own| own.serial == kept.serial).map(|own| own.issued_ns),
+        None => Some(unix_ns()),
+    };
+    let Identity { role, name } = identity;
+    let revoked =
+        issued_before_ns.map(|issued_before_ns| RevokedHolder { role, name, issued_before_ns });
+    Ok((credentials, revoked))
 }
 
 const OTHER_CLUSTER: &str =

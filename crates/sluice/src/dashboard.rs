@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use sluice_client::{Client, Error, new_token};
 use sluice_protocol::{JobId, Refusal, Reply, Request};
 use sluice_web::{Backend, JobView, SchedulerHealth};
-use sluice_wire::{Identity, Security};
+use sluice_wire::{Certificate, Identity, Security};
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -36,7 +36,12 @@ impl Proxy {
 }
 
 impl Backend for Proxy {
-    async fn ask(&self, _: &Identity, request: Request) -> Result<Reply, Refusal> {
+    async fn ask(
+        &self,
+        _: &Identity,
+        _: Option<&Certificate>,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
         let Request::Status { job, timeout } = request else { return self.pass_on(request).await };
         // A wait at the leader would outlast `TIMEOUT`, and keep the client from all other requests.
         let started = Instant::now();

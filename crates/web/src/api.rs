@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use sluice_protocol::*;
-use sluice_wire::Identity;
+use sluice_wire::{Certificate, Identity};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,7 @@ impl JobView {
 struct Leader<B> {
     backend: Arc<B>,
     caller: Identity,
+    certificate: Option<Certificate>,
 }
 
 impl<B: Backend> FromRequestParts<Arc<B>> for Leader<B> {
@@ -64,14 +65,14 @@ impl<B: Backend> FromRequestParts<Arc<B>> for Leader<B> {
         backend: &Arc<B>,
     ) -> Result<Leader<B>, StatusCode> {
         let caller = parts.extensions.remove().ok_or(StatusCode::UNAUTHORIZED)?;
-        Ok(Leader { backend: backend.clone(), caller })
+        Ok(Leader { backend: backend.clone(), caller, certificate: parts.extensions.remove() })
     }
 }
 
 /// Makes a request, and takes the one kind of reply that it can have.
 macro_rules! ask {
     ($leader:expr, $request:expr, $kind:pat => $value:expr) => {
-        match $leader.backend.ask(&$leader.caller, $request).await {
+        match $leader.backend.ask(&$leader.caller, $leader.certificate.as_ref(), $request).await {
             Ok($kind) => Ok($value),
             Ok(_) => Err(Error::with_status(
                 StatusCode::BAD_GATEWAY,

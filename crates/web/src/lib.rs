@@ -22,7 +22,7 @@ pub use server::{serve_by_credential, serve_by_link};
 pub use verdict::TimeRow;
 
 use sluice_protocol::{Refusal, Reply, Request};
-use sluice_wire::Identity;
+use sluice_wire::{Certificate, Identity};
 use std::time::Duration;
 
 /// What the routes send their requests to.
@@ -31,6 +31,7 @@ pub trait Backend: Send + Sync + 'static {
     fn ask(
         &self,
         caller: &Identity,
+        certificate: Option<&Certificate>,
         request: Request,
     ) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 

@@ -142,7 +142,11 @@ async fn answer(
     let _unauthenticated = permit.is_none().then_some(unauthenticated);
     let anyone = || Identity { role: Role::Operator, name: "operator".into() };
     let caller = proven.or_else(|| (!security.is_tls()).then(anyone));
+    let certificate = stream.certificate().cloned();
     let service = service_fn(move |mut request| {
+        if let Some(certificate) = &certificate {
+            request.extensions_mut().insert(certificate.clone());
+        }
         if let Some(caller) = &caller {
             request.extensions_mut().insert(caller.clone());
         }

@@ -4,12 +4,12 @@
 //! holder's key. In that order, curl and similar tools accept it unchanged. Keys are ECDSA P-256,
 //! which browsers accept too.
 //!
-//! The authority's folder also has a record of all that it has issued, so that a holder's
-//! credentials can be revoked by name.
+//! The authority's folder also has a record of all that it has issued, from which they are listed
+//! and renewed.
 
-use crate::identity::{serial_of, word};
-use crate::validity::unix_s;
-use crate::{Identity, Role, at, sync_folder};
+use crate::identity::{ISSUED, serial_of, word};
+use crate::validity::{unix_ns, unix_s};
+use crate::{Certificate, Identity, Role, at, sync_folder};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
@@ -112,7 +112,7 @@ impl Authority {
         let expires_unix_s = u128::from(unix_s() + lifetime.min(MAX_LIFETIME).as_secs());
         let serial = || Serial(expires_unix_s << 64 | u128::from(rand::random::<u64>()));
         let issued = Vec::from_iter(holders.iter().map(|holder| (holder, serial())));
-        // The record comes first, so that no credential exists which cannot be revoked by name.
+        // The record comes first, so that no credential exists which is not listed.
         self.record(&issued).map_err(|error| at(self.dir.join(RECORD_FILE).display(), error))?;
         for (holder, serial) in issued {
             let bundle = self.sign(holder, serial).map_err(io::Error::other)?;
@@ -201,6 +201,7 @@ impl Authority {
         params.not_after =
             rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(serial.expires_unix_s());
         params.subject_alt_names.push(SanType::URI(identity.uri().try_into()?));
+        params.subject_alt_names.push(SanType::URI(format!("{ISSUED}{:x}", unix_ns()).try_into()?));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         if matches!(identity.role, Role::Scheduler | Role::Worker) {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
@@ -229,14 +230,11 @@ fn without_fragment(text: &str) -> &str {
 }
 
 /// What the credential in a file says of itself.
-pub fn describe_credential(path: &Path) -> io::Result<Credential> {
+pub fn describe_credential(path: &Path) -> io::Result<Certificate> {
     let bundle = fs::read(path).map_err(|error| at(path.display(), error))?;
-    let describe = |certificate: CertificateDer| {
-        let Identity { role, name } = Identity::of(&certificate)?;
-        Some(Credential { serial: serial_of(&certificate)?, role, name })
-    };
-    let credential = CertificateDer::from_pem_slice(&bundle).ok().and_then(describe);
-    credential.ok_or_else(|| at(path.display(), io::Error::other("not a credential")))
+    let first = CertificateDer::from_pem_slice(&bundle).ok();
+    let certificate = first.as_ref().and_then(Certificate::read);
+    certificate.ok_or_else(|| at(path.display(), io::Error::other("not a credential")))
 }
 
 /// The authority's certificate, which is the last in a credential.

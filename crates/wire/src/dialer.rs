@@ -53,9 +53,9 @@ pub enum Opening {
     Session(Hello),
     /// Another scheduler calls, and consensus traffic follows.
     Peer,
-    /// Another scheduler passes on one request of this user, whose role it has checked. One reply
-    /// follows.
-    Relay(String, Role, Box<sluice_protocol::Request>),
+    /// Another scheduler passes on one request of this user, with the certificate that she has
+    /// proved to hold. The leader judges whether that still counts. One reply follows.
+    Relay(crate::Identity, Option<crate::Certificate>, Box<sluice_protocol::Request>),
     /// The next bytes of an encoded opening that is too large for one frame. An empty page ends them.
     /// Only a worker may send these, so that it can join whatever it holds.
     Page(Vec<u8>),

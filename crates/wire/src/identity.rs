@@ -1,14 +1,41 @@
 //! Who holds a credential. A certificate says so in one alternative name, the URI
-//! `sluice:ROLE/NAME`.
+//! `sluice:ROLE/NAME`. Another, `issued:TIME`, says when it was issued.
 
 use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use sluice_protocol::{Credential, Role, Serial};
 
 /// Keeps a certificate, and so every flight of a handshake, within one packet.
 const MAX_NAME_BYTES: usize = 64;
 
+/// Begins the URI that gives the time of issue, in nanoseconds since 1970 and in hexadecimal. The
+/// certificate's own start is long past, so that a node whose clock is late accepts it.
+pub(crate) const ISSUED: &str = "issued:";
+
+/// What a credential's certificate says, and so all that a revocation can go by.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// Whom it names.
+    pub holder: Identity,
+    /// What tells it from all others.
+    pub serial: Serial,
+    /// When it was issued. Those of earlier releases do not say, and count as issued in 1970.
+    pub issued_ns: u64,
+}
+
+impl Certificate {
+    /// The caller must verify the certificate too.
+    pub(crate) fn read(certificate: &CertificateDer) -> Option<Certificate> {
+        let (holder, serial) = (Identity::of(certificate)?, serial_of(certificate)?);
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let issued = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(ISSUED));
+        let issued_ns = u64::from_str_radix(issued.unwrap_or("0"), 16).ok()?;
+        Some(Certificate { holder, serial, issued_ns })
+    }
+}
+
 /// The holder of a credential.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// What it may do.
     pub role: Role,
@@ -51,6 +78,14 @@ impl Identity {
         let roles = [Role::Scheduler, Role::Worker, Role::Operator, Role::Client];
         let role = roles.into_iter().find(|&role| word(role) == claimed)?;
         Some(Identity { role, name: name.to_owned() }).filter(Identity::is_well_named)
+    }
+}
+
+impl From<Certificate> for Credential {
+    fn from(
+        Certificate { holder: Identity { role, name }, serial, .. }: Certificate,
+    ) -> Credential {
+        Credential { serial, role, name }
     }
 }
 

@@ -33,11 +33,12 @@ pub use frame::{
     GREETING, MAX_FRAME_BYTES, Receiver, Sender, compress, framed, framed_with, into_socket,
     move_to_current_runtime,
 };
-pub use identity::Identity;
+pub use identity::{Certificate, Identity};
 pub use security::{Security, SecurityArgs};
 pub use session::{Session, Uplink};
 pub use sluice_protocol::Role;
 pub use stream::Stream;
+pub use validity::unix_ns;
 
 /// Says where an error happened, and keeps its kind.
 fn at(place: impl std::fmt::Display, error: std::io::Error) -> std::io::Error {

@@ -4,14 +4,14 @@
 //! nobody proves anything, so plain text neither listens nor dials beyond loopback unless the
 //! operator asked for that.
 
-use crate::identity::{serial_of, word};
+use crate::identity::word;
 use crate::renewal::OwnCredential;
 use crate::stream::{Peer, Transport};
 use crate::tls::{Tls, explain};
-use crate::{Identity, Role, Stream, at};
+use crate::{Certificate, Identity, Role, Stream, at};
 use rustls::pki_types::ServerName;
 use rustls::{CommonState, ServerConfig};
-use sluice_protocol::Serial;
+use sluice_protocol::Revocation;
 use socket2::SockRef;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -80,13 +80,18 @@ impl Security {
 
     /// Refuses these credentials from now on, also on connections that are open. Returns whether
     /// any was new.
-    pub fn revoke(&self, serials: impl IntoIterator<Item = Serial>) -> bool {
-        self.tls().is_some_and(|own| own.revocations.add(serials))
+    pub fn revoke(&self, more: impl IntoIterator<Item = Revocation>) -> bool {
+        self.tls().is_some_and(|own| own.revocations.add(more))
     }
 
     /// All that it refuses so.
-    pub fn revoked(&self) -> Vec<Serial> {
+    pub fn revoked(&self) -> Vec<Revocation> {
         self.tls().map(|own| own.revocations.all()).unwrap_or_default()
+    }
+
+    /// Whether a certificate that another scheduler was shown has expired or been revoked.
+    pub fn refuses(&self, certificate: &Certificate) -> bool {
+        self.tls().is_some_and(|own| own.revocations.check(certificate).is_err())
     }
 
     /// What to tell the holder, if this credential has expired or soon will.
@@ -263,7 +268,9 @@ async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Resul
 fn secured(own: &OwnCredential, stream: TlsStream<TcpStream>) -> Stream {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let revocations = own.revocations.clone();
-    let peer = certificate.and_then(serial_of).map(|serial| Peer { serial, revocations });
+    let peer = certificate
+        .and_then(Certificate::read)
+        .map(|certificate| Peer { certificate, revocations });
     Stream(Transport::Tls(Box::new(stream), peer))
 }
 

@@ -1,8 +1,8 @@
 //! A connection, with or without TLS.
 
+use crate::Certificate;
 use crate::tls::explain;
 use crate::validity::Revocations;
-use sluice_protocol::Serial;
 use std::io;
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -23,7 +23,7 @@ pub(crate) enum Transport {
 
 /// The credential that the other end showed.
 pub(crate) struct Peer {
-    pub serial: Serial,
+    pub certificate: Certificate,
     pub revocations: Arc<Revocations>,
 }
 
@@ -31,8 +31,14 @@ impl Stream {
     /// Fails once the other end's credential has expired or been revoked.
     fn check_peer(&self) -> io::Result<()> {
         let Transport::Tls(_, Some(peer)) = &self.0 else { return Ok(()) };
-        let verdict = peer.revocations.check(peer.serial);
+        let verdict = peer.revocations.check(&peer.certificate);
         verdict.map_err(|problem| explain(io::Error::other(rustls::Error::from(problem))))
+    }
+
+    /// The certificate that the other end has proved to hold, if any.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        let Transport::Tls(_, Some(peer)) = &self.0 else { return None };
+        Some(&peer.certificate)
     }
 
     /// The socket, for its addresses and options.

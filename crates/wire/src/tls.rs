@@ -1,6 +1,7 @@
 //! TLS 1.3, set up for the moment when every node calls a new leader: one key share, one small
 //! certificate each way and no tickets, so that every flight of a handshake fits one packet.
 
+use crate::Certificate;
 use crate::Identity;
 use crate::identity::serial_of;
 use crate::validity::Revocations;
@@ -114,7 +115,7 @@ fn check_valid(
     revocations: &Revocations,
     certificate: &CertificateDer,
 ) -> Result<(), rustls::Error> {
-    Ok(revocations.check(serial_of(certificate).ok_or(CertificateError::BadEncoding)?)?)
+    Ok(revocations.check(&Certificate::read(certificate).ok_or(CertificateError::BadEncoding)?)?)
 }
 
 /// A credential is good from the moment that it is issued, but a certificate must name a start, and

@@ -4,12 +4,13 @@
 //! that are open. Schedulers learn of revocations from their log, and workers from the leader. Both
 //! keep them in a file, so that a restart does not let a revoked scheduler back in.
 
-use crate::at;
+use crate::{Certificate, Identity, at};
 use rustls::CertificateError;
-use sluice_protocol::Serial;
+use sluice_protocol::{Revocation, RevokedHolder};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 use std::time::SystemTime;
@@ -17,14 +18,22 @@ use std::time::SystemTime;
 /// The revoked credentials that this process knows of. It never forgets one.
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
-    serials: RwLock<BTreeSet<Serial>>,
+    known: RwLock<BTreeSet<Revocation>>,
     /// Locked while it is written.
     file: OnceLock<Mutex<PathBuf>>,
 }
 
 impl Revocations {
-    pub fn check(&self, serial: Serial) -> Result<(), CertificateError> {
-        if self.serials.read().unwrap_or_else(PoisonError::into_inner).contains(&serial) {
+    pub fn check(&self, certificate: &Certificate) -> Result<(), CertificateError> {
+        let Certificate { holder: Identity { role, name }, serial, issued_ns } = certificate;
+        let known = self.known.read().unwrap_or_else(PoisonError::into_inner);
+        // Any revocation of its holder that came after its issue sorts right behind this.
+        let at_issue =
+            RevokedHolder { role: *role, name: name.clone(), issued_before_ns: *issued_ns };
+        let next = known.range((Excluded(Revocation::Holder(at_issue)), Unbounded)).next();
+        if known.contains(&Revocation::Serial(*serial))
+            || matches!(next, Some(Revocation::Holder(next)) if (&next.role, &next.name) == (role, name))
+        {
             Err(CertificateError::Revoked)
         } else if unix_s() > serial.expires_unix_s() {
             Err(CertificateError::Expired)
@@ -37,7 +46,7 @@ impl Revocations {
     pub fn keep_in(&self, path: &Path) -> io::Result<()> {
         match fs::read(path) {
             Ok(text) => {
-                self.insert(String::from_utf8_lossy(&text).lines().flat_map(str::parse));
+                self.insert(String::from_utf8_lossy(&text).lines().filter_map(from_line));
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(at(path.display(), error)),
@@ -47,8 +56,8 @@ impl Revocations {
     }
 
     /// Takes effect at once. The file is written on another thread if one can be had, since the disk may be slow.
-    pub fn add(self: &Arc<Self>, serials: impl IntoIterator<Item = Serial>) -> bool {
-        let is_news = self.insert(serials);
+    pub fn add(self: &Arc<Self>, more: impl IntoIterator<Item = Revocation>) -> bool {
+        let is_news = self.insert(more);
         if is_news {
             let revocations = self.clone();
             let save = move || {
@@ -63,27 +72,55 @@ impl Revocations {
         is_news
     }
 
-    pub fn all(&self) -> Vec<Serial> {
-        self.serials.read().unwrap_or_else(PoisonError::into_inner).iter().copied().collect()
+    pub fn all(&self) -> Vec<Revocation> {
+        self.known.read().unwrap_or_else(PoisonError::into_inner).iter().cloned().collect()
     }
 
     /// Returns whether any was new.
-    fn insert(&self, serials: impl IntoIterator<Item = Serial>) -> bool {
-        let mut known = self.serials.write().unwrap_or_else(PoisonError::into_inner);
+    fn insert(&self, more: impl IntoIterator<Item = Revocation>) -> bool {
+        let mut more = more.into_iter().peekable();
+        // Every connection reads the list, and most changes of the log revoke nothing.
+        if more.peek().is_none() {
+            return false;
+        }
+        let mut known = self.known.write().unwrap_or_else(PoisonError::into_inner);
         let before = known.len();
-        known.extend(serials);
+        known.extend(more);
         known.len() > before
     }
 
     fn save(&self) -> io::Result<()> {
         let Some(path) = self.file.get() else { return Ok(()) };
         let path = path.lock().unwrap_or_else(PoisonError::into_inner);
-        let text = String::from_iter(self.all().iter().map(|serial| format!("{serial}\n")));
+        let text = String::from_iter(self.all().iter().map(to_line));
         let unfinished = path.with_extension("new");
         let mut file = File::create(&unfinished)?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
         fs::rename(unfinished, &*path)
     }
+}
+
+fn to_line(revocation: &Revocation) -> String {
+    match revocation.clone() {
+        Revocation::Serial(serial) => format!("{serial}\n"),
+        Revocation::Holder(RevokedHolder { role, name, issued_before_ns }) => {
+            format!("{} {issued_before_ns}\n", Identity { role, name }.uri())
+        }
+    }
+}
+
+fn from_line(line: &str) -> Option<Revocation> {
+    let Some((uri, time)) = line.split_once(' ') else {
+        return line.parse().ok().map(Revocation::Serial);
+    };
+    let (Identity { role, name }, issued_before_ns) =
+        (Identity::from_uri(uri)?, time.parse().ok()?);
+    Some(Revocation::Holder(RevokedHolder { role, name, issued_before_ns }))
+}
+
+/// The wall clock, in nanoseconds since 1970.
+pub fn unix_ns() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
 
 /// The wall clock, in seconds since 1970.

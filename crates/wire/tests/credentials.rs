@@ -106,13 +106,13 @@ async fn a_revoked_credential_is_refused_at_either_end_also_on_an_open_connectio
     let mut near = near.unwrap();
     near.write_all(b"order").await.unwrap();
 
-    scheduler.revoke([serial("worker-w.pem")]);
+    scheduler.revoke([sluice_protocol::Revocation::Serial(serial("worker-w.pem"))]);
     assert_eq!(far.read_u8().await.unwrap_err().kind(), ErrorKind::PermissionDenied);
     assert_eq!(far.write_u8(0).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
     let (called, _) = call(&worker, &scheduler, Role::Scheduler).await;
     assert!(called.unwrap_err().to_string().contains("our credential is revoked"));
 
-    worker.revoke([serial("scheduler-s.pem")]);
+    worker.revoke([sluice_protocol::Revocation::Serial(serial("scheduler-s.pem"))]);
     assert_eq!(near.write_u8(0).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
     while !cluster.0.path().join("revoked").exists() {
         tokio::task::yield_now().await;
@@ -212,7 +212,7 @@ fn a_record_that_was_cut_short_does_not_hide_the_next_credential() {
         (Authority::open(cluster.0.path()).unwrap(), cluster.0.path().join("issued.txt"));
     let issue = |name: &str| {
         let path = authority.issue(&Identity { role: Role::Client, name: name.into() }).unwrap();
-        describe_credential(&path).unwrap()
+        sluice_protocol::Credential::from(describe_credential(&path).unwrap())
     };
     std::fs::remove_file(&record).unwrap();
     let ada = issue("ada");

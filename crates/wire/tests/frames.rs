@@ -261,7 +261,7 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
         damaged: Vec::new(),
-        withdrawals: Vec::new(),
+        memos: Vec::new(),
         landmarks: Vec::new(),
         revisions: Default::default(),
         address: "a:1".into(),
@@ -275,7 +275,11 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let hello =
         Hello { name: "w".into(), machine: "m".into(), cluster: Some(7), clock: Time(5), worker };
     let spec = JobSpec::new("t", Program::new("sort", ""), vec![Input::Dataset("d".into())]);
-    let relay = Opening::Relay("ada".into(), Role::Client, Request::Submit(spec).into());
+    let relay = Opening::Relay(
+        sluice_wire::Identity { role: Role::Client, name: "ada".into() },
+        None,
+        Request::Submit(spec).into(),
+    );
     assert_eq!(fuzz(&[Opening::Session(hello), Opening::Peer, relay]), 5);
 }
 

@@ -3,7 +3,7 @@
 use super::Migrate;
 use super::data::{Absences, Absent, Dataset, FoundFile, HashedCopy};
 use super::jobs::{Ending, JobPlan, JobReport, JobSpec};
-use super::rights::{Right, Withdrawal};
+use super::rights::{Right, Withdrawal, memos};
 use super::state::{LazyAdoption, MetaState, SeenWorker};
 use crate::{Asker, FilesReread, PendingUpload, Provenance};
 use serde::{Deserialize, Serialize};
@@ -129,7 +129,7 @@ impl Migrate for Change {
             Self::Share(sharing) => crate::Change::Share(sharing),
             Self::Unshare(sharing) => crate::Change::Unshare(sharing),
             Self::Audit(entries) => crate::Change::Audit(entries),
-            Self::Revoke(credentials) => crate::Change::Revoke(credentials),
+            Self::Revoke(credentials) => crate::Change::Revoke(credentials, None),
             Self::Edit(edit) => crate::Change::Edit(edit.migrate()),
             Self::Adoption(step) => crate::Change::Adoption(step.migrate()),
             Self::Divide(division) => crate::Change::Divide(division),
@@ -137,12 +137,17 @@ impl Migrate for Change {
             Self::Reread(files) => crate::Change::Reread(files),
             Self::SetAside(name) => crate::Change::SetAside(name),
             Self::Elapsed(span) => crate::Change::Elapsed(span),
-            Self::Secret(secret) => crate::Change::Secret(secret),
-            Self::WithdrawAgain(held) => crate::Change::WithdrawAgain(held.migrate()),
+            // Nothing is sealed any more, and this changes nothing.
+            Self::Secret(_) => crate::Change::Audit(Vec::new()),
+            Self::WithdrawAgain(held) => crate::Change::Recall(memos(held)),
             Self::RightsChecked(()) => crate::Change::RightsChecked(()),
             Self::WorkersGone(workers) => crate::Change::WorkersGone(workers),
-            Self::TakenBack(dataset) => crate::Change::TakenBack(dataset),
-            Self::Withdrawn(rights) => crate::Change::Withdrawn(rights.migrate()),
+            Self::TakenBack(_) => crate::Change::NumberSkipped,
+            Self::Withdrawn(rights) => match &rights[..] {
+                [Right::Absence(worker)] => crate::Change::NoteOnRoster(worker.clone()),
+                // No leader wrote any other.
+                _ => crate::Change::NumberSkipped,
+            },
             Self::SeenDraining(workers) => crate::Change::SeenDraining(workers.migrate()),
         }
     }

@@ -31,7 +31,7 @@ pub mod frozen {
 use crate::MetaState;
 use serde::de::DeserializeOwned;
 use sluice_protocol::encoding::{Version, decode};
-use sluice_protocol::{Landmark, Withdrawal};
+use sluice_protocol::{Landmark, Memo};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -55,8 +55,8 @@ pub fn replay(meta: &mut MetaState, version: Version, bytes: &[u8]) -> io::Resul
 }
 
 /// A worker's copy of the rights that were taken away.
-pub fn withdrawals(version: Version, bytes: &[u8]) -> io::Result<Vec<Withdrawal>> {
-    read::<Vec<rights::Withdrawal>>(version, bytes)
+pub fn memos(version: Version, bytes: &[u8]) -> io::Result<Vec<Memo>> {
+    decode(version, bytes).map(rights::memos)
 }
 
 /// The commits that a worker remembers.

@@ -1,9 +1,11 @@
 //! Rights that were taken away, as versions 3 to 5 stored them.
 
-use super::Migrate;
+use crate::memos::{self, Doubt, Memos};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
-use sluice_protocol::{self as protocol, ContentHash, Principal, Resource, Role, Serial};
+use sluice_protocol::{
+    self as protocol, ContentHash, Fact, Memo, Principal, Resource, Role, Serial,
+};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -13,24 +15,23 @@ pub struct Withdrawals {
     latest: Vec<Withdrawal>,
 }
 
-impl Migrate for Withdrawals {
-    type Live = crate::withdrawals::Withdrawals;
-
-    fn migrate(self) -> Self::Live {
-        Self::Live { secret: self.secret, seen: self.seen.migrate(), latest: self.latest.migrate() }
+impl Withdrawals {
+    pub fn migrate(self, epoch: u64) -> Memos {
+        let Seen(mut seen) = self.seen;
+        let is_in_doubt = epoch != 0 && !seen.contains_key(&!epoch);
+        let restore = seen.contains_key(&RESTORED).then_some(Doubt::Restore);
+        seen.retain(|key, _| *key == 0 || (1 << 60..1 << 63).contains(key));
+        let doubt = restore.or(is_in_doubt.then_some(Doubt::ColdStart));
+        Memos { seen: memos::Seen(seen), latest: memos(self.latest), doubt }
     }
 }
 
+const RESTORED: u64 = 2;
+
+/// The highest number in each epoch. Its other keys are flags: [`RESTORED`], and the complement of each
+/// epoch in which the workers had been heard.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen(BTreeMap<u64, u64>);
-
-impl Migrate for Seen {
-    type Live = crate::withdrawals::Seen;
-
-    fn migrate(self) -> Self::Live {
-        crate::withdrawals::Seen(self.0)
-    }
-}
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawal {
@@ -38,14 +39,6 @@ pub struct Withdrawal {
     owner: String,
     right: Right,
     seal: ContentHash,
-}
-
-impl Migrate for Withdrawal {
-    type Live = protocol::Withdrawal;
-
-    fn migrate(self) -> Self::Live {
-        Self::Live { id: self.id, owner: self.owner, right: self.right.migrate(), seal: self.seal }
-    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -60,16 +53,42 @@ pub enum Right {
     Absence(String),
 }
 
-impl Migrate for Right {
-    type Live = protocol::Right;
+/// The removals of adopted data sets are left out: the right to their files is checked at every use.
+pub fn memos(withdrawals: Vec<Withdrawal>) -> Vec<Memo> {
+    let memo = |Withdrawal { id, owner, right, .. }| {
+        let owner = Some(owner).filter(|owner: &String| !owner.is_empty());
+        let right = match right {
+            Right::Credential(serial, role) => protocol::Right::Credential(serial, role),
+            Right::Share(resource, principal) => {
+                protocol::Right::Share { owner, resource, principal }
+            }
+            Right::ShareAndOlder(_) => protocol::Right::SomeSharesOf(owner),
+            Right::Absence(worker) => return Some(Memo { id, fact: Fact::OnRoster(worker) }),
+            Right::Adoption(_) => return None,
+        };
+        Some(Memo { id, fact: Fact::Withdrawn(right) })
+    };
+    withdrawals.into_iter().filter_map(memo).collect()
+}
 
-    fn migrate(self) -> Self::Live {
-        match self {
-            Self::Credential(serial, role) => protocol::Right::Credential(serial, role),
-            Self::Share(resource, principal) => protocol::Right::Share(resource, principal),
-            Self::ShareAndOlder(share) => protocol::Right::ShareAndOlder(share),
-            Self::Adoption(dataset) => protocol::Right::Adoption(dataset),
-            Self::Absence(worker) => protocol::Right::Absence(worker),
-        }
-    }
+#[cfg(test)]
+#[test]
+fn an_old_log_gives_its_withdrawals_the_numbers_under_which_the_workers_hold_them() {
+    use super::{Migrate, changes::Change};
+    let (resource, bob) = (Resource::Folder("/reads".into()), Principal::User("bob".into()));
+    let sharing = protocol::Sharing { resource: resource.clone(), with: vec![bob.clone()] };
+    let log = vec![
+        Change::Secret(7),
+        Change::Withdrawn(vec![Right::Absence("worker".into())]),
+        Change::TakenBack(("removed".into(), "id".into())),
+        Change::Share(sharing.clone()),
+        Change::Unshare(sharing.clone()),
+        Change::Share(sharing),
+    ];
+    let mut meta = crate::MetaState::default();
+    meta.replay(5, &log.migrate());
+    let (right, (owner, seal)) = (Right::Share(resource, bob), Default::default());
+    let held = memos(vec![Withdrawal { id: (0, 3), owner, right, seal }]);
+    assert_eq!(meta.memos.forgotten(&held), [], "a share that was given back would go again");
+    assert_eq!(meta.memos.missing_from(&[]).last(), held.last());
 }

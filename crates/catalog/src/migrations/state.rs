@@ -55,6 +55,11 @@ impl Migrate for MetaState {
     type Live = crate::MetaState;
 
     fn migrate(self) -> Self::Live {
+        let mut datasets = self.datasets.migrate();
+        for (name, entry) in datasets.iter_mut().filter(|(_, entry)| entry.adoption.is_none()) {
+            entry.is_operators = matches!(entry.origin, crate::Origin::Client { .. })
+                && self.audit.was_made_by_operator(&entry.owner, name);
+        }
         Self::Live {
             cluster: self.cluster,
             last_job: self.last_job,
@@ -62,7 +67,7 @@ impl Migrate for MetaState {
             id_offset: self.id_offset,
             removed_blobs: self.removed_blobs,
             jobs: self.jobs.migrate(),
-            datasets: self.datasets.migrate(),
+            datasets,
             slots: self.slots,
             keep_outputs: self.keep_outputs,
             draining: self.draining,
@@ -71,13 +76,14 @@ impl Migrate for MetaState {
             access: self.access,
             audit: self.audit,
             revoked: self.revoked,
+            revoked_holders: BTreeSet::new(),
             profiles: self.profiles,
             receipts: self.receipts.migrate(),
             restores: self.restores,
             cold_starts: self.cold_starts,
             rereads: self.rereads,
             output_ages: self.output_ages,
-            withdrawals: self.withdrawals.migrate(),
+            memos: self.withdrawals.migrate(self.id_offset),
             seen_draining: self.seen_draining.migrate(),
             replayed: None,
         }
@@ -126,6 +132,7 @@ impl Migrate for Entry {
             dataset: self.dataset.migrate(),
             identity: self.identity,
             owner: self.owner,
+            is_operators: self.adoption.as_ref().is_some_and(|lazy| lazy.by_operator),
             origin: self.origin.migrate(),
             history: self.history.migrate(),
             adoption: self.adoption.migrate(),

@@ -150,11 +150,11 @@ impl Cluster {
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
         let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
-        let seen = self.meta.withdrawals.seen.clone();
+        let seen = self.meta.memos.seen.clone();
         self.apply_to_meta(change);
-        let withdrawn = self.meta.withdrawals.since(&seen);
-        for worker in self.workers.ids().filter(|_| !withdrawn.is_empty()) {
-            self.send(worker, sluice_protocol::FromLeader::Withdrawn(withdrawn.clone()));
+        let memos = self.meta.memos.since(&seen);
+        for worker in self.workers.ids().filter(|_| !memos.is_empty()) {
+            self.send(worker, sluice_protocol::FromLeader::Memos(memos.clone()));
         }
         change.parts().iter().for_each(|part| self.follow(part, request_id));
         while let Some((node, reply)) = self.log.release() {
@@ -172,7 +172,7 @@ impl Cluster {
             Change::Divide((job, _)) => self.charge_division(*job),
             Change::Elapsed(_) => self.ages.logged_at(self.now),
             Change::EndUpload(first) => self.upload_ended(*first),
-            Change::Revoke(_) | Change::WithdrawAgain(_)
+            Change::Revoke(..) | Change::Recall(_)
                 if let Some(message) = self.meta.revocations_for_workers() =>
             {
                 self.workers.ids().for_each(|worker| self.send(worker, message.clone()));

@@ -4,9 +4,9 @@ use super::quota::cost_of_bytes;
 use super::session_table::SessionState;
 use super::{Cluster, Command, RequestId, SessionId};
 use crate::tuning::*;
-use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::limits::{check_name, shorten, size_of};
+use sluice_catalog::{Change, Doubt};
 use sluice_protocol::*;
 use sluice_slots::NodeId;
 
@@ -52,37 +52,29 @@ impl Cluster {
         }
     }
 
-    /// Whether a worker knows of rights that were taken away in a history that the log has lost. If
-    /// so, this proposes to take them away again, and the worker must not serve anyone until then.
-    pub fn must_withdraw_again(&mut self, Hello { name, worker, .. }: &Hello) -> bool {
-        let held = worker.as_ref().map_or(&[][..], |inventory| &inventory.withdrawals);
-        let forgotten = self.meta.withdrawals.forgotten(self.meta.id_offset, held);
+    /// Whether a worker has memos of a history that the log has lost. If so, this proposes to recall
+    /// them, and the worker must not serve anyone until then.
+    pub fn must_recall(&mut self, Hello { name, worker, .. }: &Hello) -> bool {
+        let held = worker.as_ref().map_or(&[][..], |inventory| &inventory.memos);
+        let forgotten = self.meta.memos.forgotten(held);
         let count = forgotten.len();
-        if count > 0 && !self.proposed().any(|it| matches!(it, Change::WithdrawAgain(_))) {
+        if count > 0 && !self.proposed().any(|change| matches!(change, Change::Recall(_))) {
             tracing::warn!(
                 worker = name,
                 count,
                 "repeating revocations, unsharings and news of workers that were lost"
             );
-            for withdrawal in &forgotten {
-                if let Right::Adoption(dataset @ (name, _)) = &withdrawal.right
-                    && self.meta.has_exactly(dataset)
-                    && !self.proposed().any(|it| matches!(it, Change::Remove(it) if it == name))
-                {
-                    self.propose(Change::SetAside(name.clone()), None);
-                }
-            }
-            self.propose(Change::WithdrawAgain(forgotten), None);
+            self.propose(Change::Recall(forgotten), None);
         }
         count > 0
     }
 
     /// Puts off a request whose right may have been withdrawn in a history that the log has lost. An
-    /// operator must be able to work without workers after a restart, so she waits only after a restore.
+    /// operator's credential may be among those, but she can always see which nodes are missing.
     pub fn check_rights_known(&self, id: RequestId, request: &Request) -> Result<(), Refusal> {
-        let is_for_all = self.meta.is_just_restored() && *request != Request::Cluster;
-        let must_wait = || !self.caller(id).is_operator || is_for_all;
-        if !self.meta.are_rights_in_doubt() || !must_wait() {
+        let Some(doubt) = self.meta.memos.doubt() else { return Ok(()) };
+        let has_no_right_to_lose = doubt == Doubt::ColdStart && !self.settings.has_credentials;
+        if self.caller(id).is_operator && (has_no_right_to_lose || *request == Request::Cluster) {
             return Ok(());
         }
         if self.have_workers_had_time()
@@ -93,7 +85,7 @@ impl Cluster {
             }
             // `sluice nodes` does not list those that have never met this leader and hold nothing.
             let why = format!(
-                "the schedulers were restored, and wait for half of the workers to tell them which \
+                "the schedulers were restored, and wait for most of the workers to tell them which \
                  rights have been withdrawn; start them, or drain those that are lost (such as {})",
                 Vec::from_iter(away.into_iter().take(10).cloned()).join(", ")
             );
@@ -107,9 +99,8 @@ impl Cluster {
     /// Ends the doubt about the rights once every worker has joined, or the others have had time to
     /// follow the first. Whatever they knew has been withdrawn again by then.
     pub fn settle_rights(&mut self) {
-        let is_pending =
-            |it: &Change| matches!(it, Change::RightsChecked(_) | Change::WithdrawAgain(_));
-        if !self.meta.are_rights_in_doubt() || self.proposed().any(is_pending) {
+        let is_pending = |it: &Change| matches!(it, Change::RightsChecked(_) | Change::Recall(_));
+        if self.meta.memos.doubt().is_none() || self.proposed().any(is_pending) {
             return;
         }
         let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
@@ -125,15 +116,15 @@ impl Cluster {
         arrivals.min().is_some_and(|first| self.now - first > REJOIN_TIME)
     }
 
-    /// The workers that have not joined since a restore, if those that have may all have missed what most
-    /// were told.
+    /// The workers that have not joined since a restore, unless they are fewer than those that have.
     fn too_many_away(&self) -> Option<Vec<&String>> {
         let staying = self.meta.workers.iter().filter(|it| !self.meta.draining.contains(*it));
         let is_back = |name: &&String| {
             self.workers.find(name).is_some_and(|id| self.workers[id].since.is_some())
         };
         let (back, away): (Vec<_>, Vec<_>) = staying.partition(is_back);
-        (self.meta.is_just_restored() && back.len() < away.len()).then_some(away)
+        let is_restored = self.meta.memos.doubt() == Some(Doubt::Restore);
+        (is_restored && !away.is_empty() && back.len() <= away.len()).then_some(away)
     }
 
     /// Proposes to note the workers that have left, once no slot is held on their account.
@@ -209,16 +200,16 @@ impl Cluster {
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
         self.table.worker_joined(self.now, name);
-        let absence = Right::Absence(name.clone());
+        let to_note = (!self.meta.memos.has(&Fact::OnRoster(name.clone()))).then(|| name.clone());
         if !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
         }
-        if self.meta.withdrawals.is_unrecorded(&absence) {
-            self.propose(Change::Withdrawn(vec![absence]), None);
+        if let Some(name) = to_note {
+            self.propose(Change::NoteOnRoster(name), None);
         }
-        let withdrawn = self.meta.withdrawals.missing_from(&inventory.withdrawals);
-        if !withdrawn.is_empty() {
-            self.send(node, FromLeader::Withdrawn(withdrawn));
+        let memos = self.meta.memos.missing_from(&inventory.memos);
+        if !memos.is_empty() {
+            self.send(node, FromLeader::Memos(memos));
         }
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);

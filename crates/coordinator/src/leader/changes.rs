@@ -34,7 +34,7 @@ impl Leader {
             }
             Change::End { .. } => self.adoptions.job_ended(&mut self.cluster),
             // A job may have been allowed just before its input was unshared, and come after.
-            Change::Unshare(_) | Change::WithdrawAgain(_) | Change::Submit { .. } => {
+            Change::Unshare(_) | Change::Recall(_) | Change::Submit { .. } => {
                 self.must_review_rights = true
             }
             _ => {}

@@ -242,7 +242,9 @@ impl Leader {
                 return self.change(request_id, Change::Share(sharing));
             }
             Request::Unshare(sharing) => return self.change(request_id, Change::Unshare(sharing)),
-            Request::Revoke(all) => return self.change(request_id, Change::Revoke(all)),
+            Request::Revoke(all, holder) => {
+                return self.change(request_id, Change::Revoke(all, holder));
+            }
             Request::Revoked => Reply::Revoked(meta.revoked()),
             Request::InputPaths((job, destination, doomed)) => {
                 let may_see = |it: &Resource| caller.may(meta, Action::List, it);
@@ -274,9 +276,9 @@ impl Leader {
                 )));
             }
             Request::Configure(Setting::Drain(name, false)) => {
-                let withdrawn = Change::Withdrawn(vec![Right::Absence(name.clone())]);
+                let on_roster = Change::NoteOnRoster(name.clone());
                 let undraining = Change::Configure(Setting::Drain(name, false));
-                self.cluster.propose_together(vec![undraining, withdrawn], request_id);
+                self.cluster.propose_together(vec![undraining, on_roster], request_id);
                 return Ok(None);
             }
             Request::Configure(setting) => {

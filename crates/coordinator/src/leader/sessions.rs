@@ -15,7 +15,7 @@ impl Leader {
         if let Err(reason) = self.cluster.check_hello(&hello, role) {
             return self.close_session(session, Some(reason));
         }
-        if self.cluster.must_withdraw_again(&hello) {
+        if self.cluster.must_recall(&hello) {
             return self.close_session(session, None);
         }
         if hello.worker.is_some() && self.cluster.must_register_again(&hello.name) {

@@ -132,7 +132,7 @@ fn as_edit(mut request: Request) -> Request {
 fn changes() -> Vec<Request> {
     vec![
         Request::Backup { offset: 0 },
-        Request::Revoke(Vec::new()),
+        Request::Revoke(Vec::new(), None),
         Request::Cancel(JobId(1)),
         Request::Remove("genome".into()),
         Request::Remove("job-1".into()),

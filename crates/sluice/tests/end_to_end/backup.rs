@@ -299,7 +299,7 @@ fn a_restore_leaves_out_no_file_that_was_dropped_and_adopted_again() {
 
 #[test]
 fn until_a_worker_has_joined_a_restored_cluster_only_lists_its_nodes() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 3 --schedulers 1");
     let [eve, bob, ada] = ["eve", "bob", "ada"].map(|user| {
         sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
         sandbox.shell(&format!("cp cluster/credentials/client-{user}.pem {user}.pem"));
@@ -324,9 +324,31 @@ fn until_a_worker_has_joined_a_restored_cluster_only_lists_its_nodes() {
     for line in [&eve, &bob, "data ls secret"] {
         sandbox.exits(3, &format!("{line} --timeout 2s"), "wait for a worker");
     }
-    // The other worker stays away.
-    sandbox.cluster().start_node("worker-1").unwrap();
+    // The third worker stays away.
+    ["worker-1", "worker-2"].iter().for_each(|name| sandbox.cluster().start_node(name).unwrap());
     sandbox.ok(&ada);
     sandbox.fails(&eve, "revoked");
     sandbox.fails(&bob, "not shared");
+}
+
+#[test]
+fn after_a_rollback_a_revoked_operator_is_not_served_while_the_workers_are_away() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
+    sandbox.ok("credentials issue cluster/credentials --operator eve");
+    sandbox.shell("cp cluster/credentials/operator-eve.pem eve.pem");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("cp -a cluster/scheduler-1 older");
+    sandbox.restart();
+    sandbox.ok("credentials revoke cluster/credentials operator-eve");
+    let kept = || fs::read(sandbox.path("cluster/worker-1/withdrawals")).unwrap_or_default();
+    until("a worker has stored it", || kept().windows(3).any(|name| name == b"eve"));
+
+    ["worker", "scheduler"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
+    sandbox.shell("rm -r cluster/scheduler-1; mv older cluster/scheduler-1");
+    sandbox.cluster().start_node("scheduler-1").unwrap();
+    sandbox.ok("nodes");
+    sandbox.exits(3, "--credential eve.pem data ls --timeout 2s", "wait for a worker");
+    sandbox.cluster().start_node("worker-1").unwrap();
+    sandbox.ok("data ls");
+    sandbox.fails("--credential eve.pem data ls", "revoked");
 }

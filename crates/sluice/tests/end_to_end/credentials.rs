@@ -154,3 +154,28 @@ fn a_holders_present_credential_is_revoked_though_the_record_has_lost_its_end() 
     let answer = sandbox.ok("credentials revoke cluster/credentials client-zed");
     assert_eq!(answer["revoked"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn a_credential_that_no_record_has_is_revoked_with_its_holder_and_a_later_one_is_not() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let issue = "credentials issue cluster/credentials --user ada";
+    let revoke = "credentials revoke cluster/credentials client-ada";
+    for revoke in [&format!("{revoke} --keep-newest"), revoke] {
+        sandbox.ok(issue);
+        sandbox.shell(
+            "cd cluster/credentials; cp client-ada.pem ../../lost.pem; sed -i '$d' issued.txt",
+        );
+        sandbox.ok(issue);
+        sandbox.ok("--credential lost.pem jobs");
+        sandbox.ok(revoke);
+        sandbox.fails("--credential lost.pem jobs", "our credential is revoked");
+        if revoke.ends_with("--keep-newest") {
+            sandbox.ok(&format!("{ADA} jobs"));
+        }
+    }
+    sandbox.ok(issue);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.restart();
+    sandbox.fails("--credential lost.pem jobs", "our credential is revoked");
+    sandbox.ok(&format!("{ADA} jobs"));
+}

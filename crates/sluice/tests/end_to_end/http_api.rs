@@ -82,7 +82,9 @@ fn a_follower_whose_disk_stalls_passes_nothing_on_for_a_revoked_credential() {
         sandbox.ok(&format!("--cluster cluster admin slots {slots}"));
     }
     sandbox.ok("--cluster cluster credentials revoke cluster/credentials client-eve");
-    until("it refuses her", || curl(&sandbox, follower, "../../stolen", call).0 == 0);
+    // If it has heard, it refuses her connection. If not, the leader refuses her request.
+    let (status, _) = curl(&sandbox, follower, "../../stolen", call);
+    assert!([0, 403].contains(&status), "she was answered with {status}");
     json(&sandbox, follower, "operator", call);
     sandbox.shell("rm stalled");
 }

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sluice_protocol::Withdrawal;
+use sluice_protocol::Memo;
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -40,12 +40,12 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered
     }
 }
 
-impl Remembered<Withdrawal> {
-    pub fn add(&self, more: Vec<Withdrawal>) {
+impl Remembered<Memo> {
+    pub fn add(&self, more: Vec<Memo>) {
         self.change(|held| {
             let ids = BTreeSet::from_iter(held.iter().map(|it| it.id));
             held.extend(more.into_iter().filter(|it| !ids.contains(&it.id)));
-            Withdrawal::trim(held);
+            Memo::trim(held);
         });
     }
 }

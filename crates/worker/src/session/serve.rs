@@ -19,9 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{
-    FromLeader, Hello, Inventory, Landmark, PROGRESS_INTERVAL, ToLeader, Withdrawal,
-};
+use sluice_protocol::{FromLeader, Hello, Inventory, Landmark, Memo, PROGRESS_INTERVAL, ToLeader};
 use sluice_store::Store;
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -110,7 +108,7 @@ struct Node {
     worker: Arc<Worker>,
     dialer: Dialer,
     security: Security,
-    withdrawals: Remembered<Withdrawal>,
+    memos: Remembered<Memo>,
     landmarks: Remembered<Landmark>,
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
@@ -170,7 +168,7 @@ impl Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             security: security.clone(),
-            withdrawals: Remembered::open(config.dir.join("withdrawals"), migrations::withdrawals),
+            memos: Remembered::open(config.dir.join("withdrawals"), migrations::memos),
             landmarks: Remembered::open(config.dir.join("sluice-landmarks"), migrations::landmarks),
             exchange: Arc::new(Exchange::new(
                 security,
@@ -239,7 +237,7 @@ impl Node {
                     free_bytes,
                     damaged: store.damaged(),
                     revisions: self.worker.registry.revisions_on(&self.worker.host),
-                    withdrawals: self.withdrawals.held(),
+                    memos: self.memos.held(),
                     landmarks: self.landmarks.held(),
                     ..held
                 }),
@@ -339,9 +337,9 @@ impl Node {
                 let store = worker.store.clone();
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
-            FromLeader::Withdrawn(more) => self.withdrawals.add(more),
+            FromLeader::Memos(more) => self.memos.add(more),
             FromLeader::Landmark(new) => self.landmarks.change(|held| new.enter(held)),
-            FromLeader::Revoked(serials) => _ = self.security.revoke(serials),
+            FromLeader::Revoked(revoked) => _ = self.security.revoke(revoked),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {
                 return Err(io::Error::other(format!("the leader ended the session: {why}")));

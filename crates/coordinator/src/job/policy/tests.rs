@@ -57,7 +57,7 @@ impl Fixture {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             damaged: Vec::new(),
-            withdrawals: Vec::new(),
+            memos: Vec::new(),
             landmarks: Vec::new(),
             kept: Vec::new(),
             address: name.clone(),

@@ -1,0 +1,129 @@
+//! What workers remember for the schedulers, whose log may be restored or rolled back: the rights that
+//! were taken away, and who is on the roster. To forget either would be unsafe.
+
+use crate::{Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How much is remembered of shares, by the schedulers and by each worker.
+const REMEMBERED_BYTES: u64 = 1 << 20;
+
+/// How many credentials and holders can be revoked. All of them are remembered.
+pub const MAX_REVOKED: usize = 100_000;
+
+/// One fact, and its place in the log's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Memo {
+    /// The epoch in which it came about, and its number among those of that epoch.
+    pub id: (u64, u64),
+    /// What must not be forgotten.
+    pub fact: Fact,
+}
+
+/// What a [`Memo`] says.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fact {
+    /// This right was taken away.
+    Withdrawn(Right),
+    /// Adoptions must hear from this worker. It has joined for the first time, or was undrained.
+    OnRoster(String),
+}
+
+/// What can be taken away.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Right {
+    /// A credential.
+    Credential(Serial, Role),
+    /// All that a holder had been issued.
+    Holder(RevokedHolder),
+    /// A share, or a membership of a group.
+    Share {
+        /// Whose it was to give. Folders and groups are the operators', and have no owner.
+        owner: Option<String>,
+        /// What was shared.
+        resource: Resource,
+        /// With whom.
+        principal: Principal,
+    },
+    /// Some shares of this owner's, which are no longer remembered one by one.
+    SomeSharesOf(Option<String>),
+}
+
+impl Memo {
+    /// Bounds a list. While it has too many shares, the older half of those of the owner who has the
+    /// most is summed up. So one user's flood pushes out only her own.
+    pub fn trim(all: &mut Vec<Memo>) {
+        if encoded_size(all) <= REMEMBERED_BYTES {
+            return;
+        }
+        // Of any other fact, the latest mention is enough.
+        let mut others = BTreeSet::new();
+        all.reverse();
+        all.retain(|memo| memo.sharer().is_some() || others.insert(memo.fact.clone()));
+        all.reverse();
+        loop {
+            let mut bytes = BTreeMap::<_, u64>::new();
+            for memo in all.iter() {
+                if let Some(owner) = memo.sharer() {
+                    *bytes.entry(owner).or_default() += encoded_size(memo);
+                }
+            }
+            let is_full = bytes.values().sum::<u64>() > REMEMBERED_BYTES;
+            let most = bytes.into_iter().max_by_key(|(_, bytes)| *bytes).filter(|_| is_full);
+            let Some((owner, bytes)) = most else { return };
+            let owner = owner.clone();
+            Memo::sum_up(all, &owner, bytes / 2);
+        }
+    }
+
+    /// The owner, if it tells of shares.
+    fn sharer(&self) -> Option<&Option<String>> {
+        match &self.fact {
+            Fact::Withdrawn(Right::Share { owner, .. } | Right::SomeSharesOf(owner)) => Some(owner),
+            _ => None,
+        }
+    }
+
+    /// Forgets so many bytes of an owner's oldest shares. The last of each epoch stands for the rest.
+    fn sum_up(all: &mut Vec<Memo>, owner: &Option<String>, bytes: u64) {
+        let (mut older, mut size) = (BTreeSet::new(), 0);
+        for memo in all.iter().filter(|memo| memo.sharer() == Some(owner)) {
+            // One that is left must stand for another, or else the list would not shrink.
+            if size <= bytes || older.len() < 2 {
+                older.insert(memo.id);
+                size += encoded_size(memo);
+            }
+        }
+        let mut last = BTreeMap::from_iter(older.iter().copied());
+        if last.len() == older.len() {
+            last.clear();
+        }
+        all.retain_mut(|memo| {
+            let is_last = last.get(&memo.id.0) == Some(&memo.id.1);
+            if is_last {
+                memo.fact = Fact::Withdrawn(Right::SomeSharesOf(owner.clone()));
+            }
+            is_last || !older.contains(&memo.id)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_pushes_out_only_the_older_withdrawals_of_its_author() {
+        let of = |owner: &str, number| {
+            let (resource, principal) =
+                (Resource::Dataset("reads".into()), Principal::User("bob".into()));
+            let right = Right::Share { owner: Some(owner.into()), resource, principal };
+            Memo { id: (0, number), fact: Fact::Withdrawn(right) }
+        };
+        let mut all = vec![of("ada", 0)];
+        all.extend((1..=100_000).map(|number| of("eve", number)));
+        Memo::trim(&mut all);
+        assert!(encoded_size(&all) <= REMEMBERED_BYTES);
+        assert_eq!((all.first(), all.last()), (Some(&of("ada", 0)), Some(&of("eve", 100_000))));
+    }
+}
