@@ -64,7 +64,8 @@ impl Timer {
             action.sa_flags = libc::SA_RESTART;
             event.sigev_notify = libc::SIGEV_THREAD_ID;
             event.sigev_signo = signal;
-            event.sigev_notify_thread_id = libc::gettid();
+            // The packages run on glibc 2.28, which has no function for this call.
+            event.sigev_notify_thread_id = libc::syscall(libc::SYS_gettid) as libc::pid_t;
             let (mut signals, mut timer) = (zeroed(), null_mut());
             if libc::sigaction(signal, &action, null_mut()) != 0
                 || libc::sigaddset(&mut signals, signal) != 0
