@@ -18,7 +18,7 @@ ifeq ($(shell stat -f -c %T "$${TMPDIR:-/tmp}" 2>/dev/null),tmpfs)
 export TMPDIR := /var/tmp
 endif
 
-.PHONY: build build-tests demo dist golden test test-deploy test-known-issues lint setup
+.PHONY: build demo dist golden test test-deploy test-known-issues lint setup
 
 build:
 	@scripts/setup.sh build
@@ -30,27 +30,19 @@ demo:
 	cargo build --release --locked --bin sluice --bin sluice-lab
 	@scripts/demo.sh
 
-# This builds the programs too. Tests ask for more of tokio, so `build` as well would compile most crates twice.
-build-tests:
+# JOBS chooses groups or single jobs, and JOBS=--list shows them. Only `tests` runs by default: `lint` and
+# `packages` insist on the pinned Rust, and `deploy` installs Debian's Slurm, which enables its services.
+JOBS := tests
+test:
 	@scripts/setup.sh build
-	cargo test --release --locked --workspace --no-run
-	scripts/next-release.sh
-
-test: setup build-tests
-	scripts/test.sh
+	@python3 -B -u -m scripts.runner $(JOBS)
 
 # The tests that are expected to fail. This fails if one of them passes.
-test-known-issues: setup build-tests
-	known-issues/run
+test-known-issues:
+	@$(MAKE) --no-print-directory test JOBS=known-issues
 
-# Apart from `test`, because installing Debian's Slurm also enables its services.
-test-deploy: build-tests
-	@scripts/setup.sh deploy
-	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test.sh
-	PATH="$(CURDIR)/target/release:$$PATH" deploy/systemd/test-installer.sh
-	PATH="$(CURDIR)/target/release:$$PATH" deploy/slurm/test.sh
-	PATH="$(CURDIR)/target/release:$$PATH" deploy/prometheus/test.sh
-	PATH="$(CURDIR)/target/release:$$PATH" deploy/package/test.sh
+test-deploy:
+	@$(MAKE) --no-print-directory test JOBS="deploy packages"
 
 # Makes the program, a wheel and a .deb in dist/, for machines without Rust. Zig compiles the C and links
 # against the symbols of an old glibc, that of Rocky 8, so they run on systems older than this one.
@@ -66,14 +58,18 @@ dist:
 golden:
 	UPDATE_GOLDEN=1 cargo test --release --locked --workspace --test golden
 
+# It has a target folder of its own, so that it can run beside the compiler. Nothing in it is run, so nothing is optimized.
+lint: export CARGO_TARGET_DIR := $(CURDIR)/target/lint
+lint: export CARGO_PROFILE_RELEASE_OPT_LEVEL := 0
 lint:
 	@scripts/setup.sh lint
 	cargo fmt --all --check
+	scripts/lint-python.sh
 	python3 -B -m doctest scripts/licences.py && scripts/licences.py
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --release --locked --workspace --no-deps
 	cp Cargo.lock fuzz/
-	cargo check --release --manifest-path fuzz/Cargo.toml --target-dir target
+	cargo check --release --manifest-path fuzz/Cargo.toml
 
 # Installs whatever the tests need and this machine lacks.
 setup:

@@ -1,41 +1,49 @@
 #!/bin/bash
 # The checker's part of `make test`: the judge's own tests, the power cuts, and short runs.
+# Each has its own nodes and folder, so `make test` runs them side by side.
+#
+#   checker/test.sh [NAME...]     these in turn; all by default
+#   checker/test.sh --list        their names
 set -euo pipefail
 cd "$(dirname "$0")/.."
-python3 -m unittest checker.test_judge
 
-if ! unshare --user --map-root-user --net true; then
-    echo "SKIPPED: the independent check needs a lab, and so network namespaces" >&2
-    [[ ${CI:-} != true ]]
+# What follows `python3 -m`. A run that is given a FOLDER keeps it if it fails.
+declare -A runs=(
+    [judge]="unittest checker.test_judge"
+    [power]="checker.power"
+    [faults]="checker FOLDER --seconds 40"
+    [owners]="checker FOLDER --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback"
+    [disk]="checker FOLDER --seconds 140 --analysts 4 --also stalling-disk"
+    [partition]="checker FOLDER --seconds 140 --analysts 4 --also lasting-partition"
+    [paused-reader]="checker.paused_reader FOLDER"
+    [slow-disks]="checker.slow_disks FOLDER"
+)
+
+can_mount_an_image() {
+    truncate --size=8M "$scratch/image"
+    mkfs.ext4 -q "$scratch/image" && unshare --mount mount -o loop "$scratch/image" "$scratch"
+}
+
+skip() {
+    echo "SKIPPED: $1" >&2
+    [[ ${CI:-} != true ]] || exit 1
+}
+
+if [[ ${1-} == --list ]]; then
+    printf '%s\n' "${!runs[@]}" | sort
     exit
 fi
-
-scratch=$(mktemp --directory)
-
-truncate --size=8M "$scratch/image"
-if mkfs.ext4 -q "$scratch/image" && unshare --mount mount -o loop "$scratch/image" "$scratch"; then
-    python3 -m checker.power
-else
-    echo "SKIPPED: the power cuts need root and loop devices" >&2
-    [[ ${CI:-} != true ]]
-fi
-
-check() {
-    if ! python3 -m checker "$scratch/$1" "${@:2}"; then
-        echo "The record and the nodes' logs are in $scratch/$1" >&2
+(($#)) || set -- "${!runs[@]}"
+for name; do
+    read -ra words <<<"${runs[$name]}"
+    scratch=$(mktemp --directory)
+    if [[ $name != judge ]] && ! unshare --user --map-root-user --net true; then
+        skip "the independent check needs a lab, and so network namespaces"
+    elif [[ $name == power ]] && ! can_mount_an_image; then
+        skip "the power cuts need root and loop devices"
+    elif ! python3 -m "${words[@]/#FOLDER/"$scratch/$name"}"; then
+        [[ ! -d $scratch/$name ]] || echo "The record and the nodes' logs are in $scratch/$name" >&2
         exit 1
     fi
-}
-check run --seconds 40
-check owners --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback
-check disk --seconds 140 --analysts 4 --also stalling-disk
-check partition --seconds 140 --analysts 4 --also lasting-partition
-if ! python3 -m checker.paused_reader "$scratch/reader"; then
-    echo "The nodes' logs are in $scratch/reader" >&2
-    exit 1
-fi
-if ! python3 -m checker.slow_disks "$scratch/slow"; then
-    echo "The nodes' logs are in $scratch/slow" >&2
-    exit 1
-fi
-rm -r "$scratch"
+    rm -r "$scratch"
+done

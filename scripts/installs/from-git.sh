@@ -1,0 +1,27 @@
+#!/bin/bash
+# Installs the program and the Python client from this clone's git URL, and so from its last commit.
+#
+#   from-git.sh install     compiles the program into target/from-git
+#   from-git.sh use         installs the client, and counts a cohort's variants with the two
+set -euo pipefail
+root=$(cd "$(dirname "$0")/../.." && pwd)
+into=$root/target/from-git
+commit=$(git -C "$root" rev-parse HEAD)
+
+case ${1-} in
+install)
+    # This shows that the commit has all that an installation needs. The same code is optimized for the tests and for
+    # `make dist`, and a third time would cost a minute of 32 cores.
+    cd /
+    CARGO_PROFILE_RELEASE_OPT_LEVEL=0 cargo install --locked --git "file://$root" --rev "$commit" sluice \
+        --root "$into" --target-dir "$into/build"
+    ;;
+use)
+    source "$root/scripts/installs/scene.sh"
+    install -D "$into/bin/sluice" bin/sluice
+    venv/bin/pip install --quiet "git+file://$root@$commit#subdirectory=python"
+    as_a_user PATH="$PWD/bin:/usr/bin:/bin" venv/bin/python count.py sluice
+    echo "ok: the program and the client from the git URL count the demo's cohort on a cluster"
+    ;;
+*) echo "usage: $0 install|use" >&2 && exit 2 ;;
+esac

@@ -1,0 +1,112 @@
+"""The table of jobs. Suites, runs of the checker and tests of deployments are found, and need no entry."""
+
+import shlex
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+
+from . import suites
+from .schedule import Job, Kind
+
+FOR_TESTS = ("build", "setup/test")
+WITH_PROGRAMS = 'PATH="$PWD/target/release:$PATH"'
+
+# The cores for the tests that take longest, in the order in which they start. The others fill in.
+LONGEST = {
+    "checker/slow-disks": 2,
+    "lab/benchmarks": 3,
+    "lab/operating": 1,
+    "lab/spark": 3,
+    "checker/disk": 1,
+    "checker/partition": 1,
+    "lab/survival": 8,
+    "sluice/end_to_end": 8,
+    "known-issues": 4,
+}
+CORES_OF_A_SUITE = 2
+# How many of a suite's tests run at once for each of its cores. Most wait for links, leases and disks.
+TESTS_FOR_EACH_CORE = 2
+TESTS_FOR_EACH_CORE_OF = {"lab/survival": 4}
+
+# Its small jobs have 3 s each, and come at its start.
+HEAD_STARTS_S = {"checker/slow-disks": 30}
+
+LARGEST_CLUSTER = "the_largest_cluster"
+
+
+def groups(host_cores: int) -> dict[str, list[Job]]:
+    """The jobs of each group. Background jobs start in this order, so those that others wait for come first."""
+    deployments = sorted(Path("deploy").glob("*/test*.sh"))
+    return {
+        "preparation": [
+            Job("build", "python3 -B -m scripts.runner.suites", Kind.PREPARATION),
+            *(
+                Job(f"setup/{purpose}", f"scripts/setup.sh {purpose}", Kind.PREPARATION)
+                for purpose in ("lint", "dist", "test", "deploy")
+            ),
+        ],
+        "packages": [
+            Job("dist", "make dist", Kind.BACKGROUND, needs=("setup/dist",)),
+            Job("dist/use", "scripts/installs/from-packages.sh", cores=2, needs=("build", "setup/deploy", "dist")),
+            Job("git-install", "scripts/installs/from-git.sh install", Kind.BACKGROUND),
+            Job("git-install/use", "scripts/installs/from-git.sh use", cores=2, needs=("build", "setup/dist", "git-install")),
+        ],
+        "lint": [Job("lint", "make lint", Kind.BACKGROUND, needs=("setup/lint",))],
+        "tests": [
+            Job("next-release", "scripts/next-release.sh", Kind.BACKGROUND, needs=("build",)),
+            *(job for name, folder in suites.discover().items() for job in of_suite(name, folder, host_cores)),
+            Job("doctests", "cargo test --release --locked --workspace --doc", Kind.BACKGROUND, needs=("build",)),
+            *(
+                Job(f"checker/{run}", f"checker/test.sh {run}", needs=FOR_TESTS)
+                for run in subprocess.check_output(["checker/test.sh", "--list"], text=True).split()
+            ),
+            Job("runner", "python3 -B -m unittest scripts.runner.test_schedule"),
+        ],
+        "deploy": [
+            Job(str(script.with_suffix("")), f"{WITH_PROGRAMS} {script}", cores=2, needs=("build", "setup/deploy"))
+            for script in deployments
+        ],
+        "known-issues": [Job("known-issues", "known-issues/run", needs=FOR_TESTS)],
+    }
+
+
+def of_suite(name: str, folder: Path, host_cores: int) -> list[Job]:
+    command = f"cd {shlex.quote(str(folder))} && {shlex.quote(str(suites.LINKS / name))}"
+    if name.startswith("sim/"):
+        # The simulator's time is virtual.
+        return [Job(name, command, Kind.BACKGROUND, needs=("build",))]
+    cores = LONGEST.get(name, CORES_OF_A_SUITE)
+    threads = min(host_cores, cores * TESTS_FOR_EACH_CORE_OF.get(name, TESTS_FOR_EACH_CORE))
+    job = Job(name, f"{command} --test-threads={threads}", cores=cores, needs=FOR_TESTS)
+    if name == "sluice/upgrade":
+        return [replace(job, needs=(*FOR_TESTS, "next-release"))]
+    if name == "lab/benchmarks":
+        alone = Job("lab/largest-cluster", f"{command} {LARGEST_CLUSTER}", Kind.ALONE, needs=FOR_TESTS)
+        return [replace(job, command=f"{job.command} --skip {LARGEST_CLUSTER}"), alone]
+    return [job]
+
+
+def select(words: list[str], host_cores: int) -> list[Job]:
+    """The jobs that these words name, and those that they need, in the order in which to start them.
+
+    A word is `all`, a group, a job's name, or a part of one between slashes.
+    """
+    table = groups(host_cores)
+    jobs = {job.name: job for group in table.values() for job in group}
+    if stale := {*LONGEST, *HEAD_STARTS_S, *TESTS_FOR_EACH_CORE_OF} - set(jobs):
+        raise SystemExit(f"{__file__} names jobs that do not exist: {', '.join(sorted(stale))}")
+
+    wanted: list[str] = []
+    for word in words:
+        named = [name for name in jobs if word == "all" or f"/{word}/" in f"/{name}/"]
+        if not named and word not in table:
+            raise SystemExit(f"There is no job or group `{word}`. `make test JOBS=--list` shows them.")
+        wanted += [job.name for job in table[word]] if word in table else named
+    for name in wanted:
+        wanted += [needed for needed in jobs[name].needs if needed not in wanted]
+
+    return [
+        replace(jobs[name], cores=LONGEST.get(name, jobs[name].cores), head_start_s=HEAD_STARTS_S.get(name, 0))
+        for name in [*LONGEST, *(name for name in jobs if name not in LONGEST)]
+        if name in wanted
+    ]
