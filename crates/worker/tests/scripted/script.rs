@@ -60,6 +60,7 @@ impl Rig {
     }
 
     pub async fn with_threads(threads: u32) -> Rig {
+        crate::clock::start();
         let flags = format!("--threads {threads}");
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut rig = Rig { root: TempDir::new().unwrap(), flags, listener, running: None };
