@@ -20,12 +20,13 @@ for name in "${names[@]}"; do
     git apply "$patches/$name.patch"
     mkdir "$name"
     if is_for model; then
-        env -u SEED cargo test --quiet --release -p sluice --test model >"$name/model" 2>&1 || true
+        env -u SEED cargo test --quiet --release --workspace --test model >"$name/model" 2>&1 || true
     else
-        cargo build --quiet --release --bin sluice --bin sluice-lab
+        # With --workspace and a test, all three commands ask for the same features, and share one build.
+        cargo build --quiet --release --workspace --bin sluice --bin sluice-lab --test randomized
         cp target/release/sluice target/release/sluice-lab "$name"
         "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
-        env -u SEED SEEDS=1000 cargo test --quiet --release -p sluice-sim --test randomized every_promise >"$name/simulator" 2>&1 || true
+        env -u SEED SEEDS=1000 cargo test --quiet --release --workspace --test randomized every_promise >"$name/simulator" 2>&1 || true
     fi
     git apply --reverse "$patches/$name.patch"
 done
