@@ -46,13 +46,14 @@ test-deploy:
 
 # Makes the program, a wheel and a .deb in dist/, for machines without Rust. Zig compiles the C and links
 # against the symbols of an old glibc, that of Rocky 8, so they run on systems older than this one.
+# Its target folder is its own, since cargo locks one while it compiles.
 GLIBC := 2.28
 TARGET := $(shell uname -m)-unknown-linux-gnu
 dist:
 	@scripts/setup.sh dist
 	PATH="$(CURDIR)/target/zig/bin:$$PATH" CARGO_PROFILE_RELEASE_STRIP=none \
-		cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC)
-	deploy/package/build.sh target/$(TARGET)/release/sluice dist $(GLIBC)
+		cargo zigbuild --release --locked --bin sluice --target $(TARGET).$(GLIBC) --target-dir target/dist
+	deploy/package/build.sh target/dist/$(TARGET)/release/sluice dist $(GLIBC)
 
 # Rewrites the golden bytes of the unreleased version, after a message has changed.
 golden:

@@ -19,7 +19,7 @@ if ! printf '%s\n' "$glibc" "${3:-$glibc}" | sort --version-sort --check=quiet; 
     echo "the program needs glibc $glibc, and may need only $3" >&2
     exit 1
 fi
-if objdump --private-headers sluice | grep NEEDED | grep -Ev 'lib(c|m|dl|pthread|gcc_s)\.so|ld-linux'; then
+if objdump --private-headers sluice | grep NEEDED | grep -Ev 'lib(c|m|dl|rt|pthread|gcc_s)\.so|ld-linux'; then
     echo "the packages would not work on a machine without that library" >&2
     exit 1
 fi

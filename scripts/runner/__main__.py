@@ -158,6 +158,8 @@ def main() -> None:
         return
 
     LOGS.mkdir(parents=True, exist_ok=True)
+    # No test may ask a cloud's metadata service for keys.
+    os.environ["AWS_METADATA_ENDPOINT"] = "http://127.0.0.1:1"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     runner = Runner(Schedule(cores, jobs.select(options.words, cores)))
     try:

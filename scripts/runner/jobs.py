@@ -11,22 +11,32 @@ from .schedule import Job, Kind
 FOR_TESTS = ("build", "setup/test")
 WITH_PROGRAMS = 'PATH="$PWD/target/release:$PATH"'
 
-# The cores for the tests that take longest, in the order in which they start. The others fill in.
+# The tests that take longest, in the order in which they start, with the cores that each needs.
+# Those down to `variants` fit on 32 cores together. All other tests come after them, and fill in.
 LONGEST = {
-    "checker/slow-disks": 2,
-    "lab/benchmarks": 3,
-    "lab/operating": 1,
+    "checker/slow-disks": 1,
+    "lab/benchmarks": 2,
     "lab/spark": 3,
+    "lab/survival": 6,
+    "sluice/end_to_end": 6,
+    "sluice/model": 6,
     "checker/disk": 1,
     "checker/partition": 1,
-    "lab/survival": 8,
-    "sluice/end_to_end": 8,
-    "known-issues": 4,
+    "lab/operating": 1,
+    "known-issues": 2,
+    "variants/variants": 3,
+    "checker/owners": 1,
+    "checker/faults": 1,
+    "checker/paused-reader": 1,
+    "consensus/cluster": 1,
+    "worker/scripted": 1,
+    "sluice/worker_death": 2,
 }
 CORES_OF_A_SUITE = 2
-# How many of a suite's tests run at once for each of its cores. Most wait for links, leases and disks.
-TESTS_FOR_EACH_CORE = 2
-TESTS_FOR_EACH_CORE_OF = {"lab/survival": 4}
+
+# How many of a suite's tests run at once, if the host has as many cores. Most wait for links, leases and disks.
+THREADS = 4
+THREADS_OF = {"lab/survival": 32, "sluice/end_to_end": 16, "variants/variants": 6}
 
 # Its small jobs have 3 s each, and come at its start.
 HEAD_STARTS_S = {"checker/slow-disks": 30}
@@ -71,13 +81,12 @@ def groups(host_cores: int) -> dict[str, list[Job]]:
 
 
 def of_suite(name: str, folder: Path, host_cores: int) -> list[Job]:
-    command = f"cd {shlex.quote(str(folder))} && {shlex.quote(str(suites.LINKS / name))}"
+    command = f'cd {shlex.quote(str(folder))} && CARGO_MANIFEST_DIR="$PWD" {shlex.quote(str(suites.LINKS / name))}'
     if name.startswith("sim/"):
         # The simulator's time is virtual.
         return [Job(name, command, Kind.BACKGROUND, needs=("build",))]
-    cores = LONGEST.get(name, CORES_OF_A_SUITE)
-    threads = min(host_cores, cores * TESTS_FOR_EACH_CORE_OF.get(name, TESTS_FOR_EACH_CORE))
-    job = Job(name, f"{command} --test-threads={threads}", cores=cores, needs=FOR_TESTS)
+    threads = min(host_cores, THREADS_OF.get(name, THREADS))
+    job = Job(name, f"{command} --test-threads={threads}", cores=CORES_OF_A_SUITE, needs=FOR_TESTS)
     if name == "sluice/upgrade":
         return [replace(job, needs=(*FOR_TESTS, "next-release"))]
     if name == "lab/benchmarks":
@@ -93,9 +102,6 @@ def select(words: list[str], host_cores: int) -> list[Job]:
     """
     table = groups(host_cores)
     jobs = {job.name: job for group in table.values() for job in group}
-    if stale := {*LONGEST, *HEAD_STARTS_S, *TESTS_FOR_EACH_CORE_OF} - set(jobs):
-        raise SystemExit(f"{__file__} names jobs that do not exist: {', '.join(sorted(stale))}")
-
     wanted: list[str] = []
     for word in words:
         named = [name for name in jobs if word == "all" or f"/{word}/" in f"/{name}/"]
