@@ -246,6 +246,12 @@ pub trait Job: Send + Sync {
         Cautions::default()
     }
 
+    /// Takes what the job's tasks have had to tell the user since the last call. The report shows
+    /// the first few [warnings](crate::TaskWarnings).
+    fn take_warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Large files that workers usually have already. Runs at the client, and must leave each file
     /// in [`Host::cache`]. A task that lacks one calls [`Host::ask_for`], and is run again once
     /// [`Host::received`] has it.

@@ -53,7 +53,7 @@ pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, KeyRange, Legend, Names,
     OnDemand, PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection,
-    Selectivity, Sequence, SkewSample, Staging, tails,
+    Selectivity, Sequence, SkewSample, Staging, TaskWarnings, tails,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -104,6 +104,33 @@ impl Cautions {
     }
 }
 
+/// What a job's tasks have had to tell its user. Every task may have something, so few are kept.
+#[derive(Debug, Default)]
+pub struct TaskWarnings {
+    first: Vec<String>,
+    further: u64,
+}
+
+impl TaskWarnings {
+    /// A longer warning is cut short.
+    pub const MAX_LETTERS: usize = 600;
+    const KEPT: usize = 5;
+
+    /// Takes in one more.
+    pub fn add(&mut self, warning: &str) {
+        match self.first.len() < Self::KEPT {
+            true => self.first.push(warning.chars().take(Self::MAX_LETTERS).collect()),
+            false => self.further += 1,
+        }
+    }
+
+    /// The warnings for the job's report.
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        let further = format!("the job's tasks gave {} more warnings", self.further);
+        self.first.iter().cloned().chain((self.further > 0).then_some(further))
+    }
+}
+
 /// A path, and what follows each of its slashes.
 pub fn tails(path: &str) -> impl Iterator<Item = &str> {
     std::iter::once(path).chain(path.match_indices('/').map(|(at, _)| &path[at + 1..]))

@@ -98,6 +98,8 @@ pub enum ToLeader {
     /// The worker has had a flush, a reduce or a stage task of this job for a whole
     /// [`PROGRESS_INTERVAL`], and all of those are getting on or are in line behind tasks that are.
     Progress(JobId),
+    /// A task has something to tell the job's user. This comes before the task's result.
+    Warning(JobId, String),
     /// How far the [`FromLeader::List`] with this number has come with hashing its files.
     Hashed(u64, HashProgress),
     /// A stage task is done.

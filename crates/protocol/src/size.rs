@@ -149,6 +149,7 @@ impl ToLeader {
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
+            | ToLeader::Warning(..)
             | ToLeader::Hashed(..)
             | ToLeader::BorrowForStorage { .. }
             | ToLeader::SlowSync(_)

@@ -42,6 +42,8 @@ pub(super) struct JobCore {
     pub reconcile_at: Option<Time>,
     pub waits: Waits,
     pub faults: Faults,
+    /// What this leader has heard from its tasks.
+    pub warnings: sluice_protocol::TaskWarnings,
     pub trace: Trace,
     /// Whether this leader has told the audit log that the job reads its files.
     pub is_audited: bool,

@@ -125,6 +125,9 @@ impl Leader {
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }
+            ToLeader::Warning(job, warning) if is_worker => {
+                self.jobs.with(cluster, job, |job, _| job.warn(&warning))
+            }
             ToLeader::Exported(number, result) if is_worker => self.exported(node, number, result),
             ToLeader::BorrowForStorage { number, access, bytes } if is_worker => {
                 self.loans.borrow_for_storage(cluster, node, number, access, bytes)

@@ -4,7 +4,7 @@
 #
 # Each new process or thread takes the next id. So there have never been more than were counted once,
 # plus the ids that were taken since. Only builtins are used, so that looking takes no id.
-command=$1 share=$2 sure=$3 ceiling=$4 rest=$5
+command=$1 share=$2 sure=$3 ceiling=$4 rest=$5 strict=$7
 exec {verdict}>&"$6"- {input}<&0 {output}>&1
 [[ $ceiling ]] && ulimit -u "$ceiling" 2>/dev/null
 read -r ids </proc/sys/kernel/pid_max || exit
@@ -16,10 +16,11 @@ read -r || exit
 exec 9<&-
 
 # When this script ends, the kernel kills everything in the sandbox, so `cat` stays until every process
-# has closed the output. Without `pipefail`, a crash early in a pipeline would pass for a short answer.
+# has closed the output. Options that are given in the environment reach every bash below, too.
 set -o pipefail
+[[ $strict ]] && options=(SHELLOPTS=errexit:pipefail BASHOPTS=inherit_errexit)
 exec {running}< <(
-    { /bin/bash -o pipefail -c "$command" | /bin/cat; } \
+    { /usr/bin/env "${options[@]}" /bin/bash -c "$command" | /bin/cat; } \
         <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&-
     exit
 )

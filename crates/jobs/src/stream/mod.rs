@@ -4,19 +4,19 @@
 //! first tab. A combiner reads one mapper's records, sorted, and prints others in their place. A
 //! reducer reads a partition's records, sorted, and prints the part. All of them run
 //! in a [sandbox].
+//!
+//! A command has failed if its status says so, and bash is told to stop at the first one that fails.
+//! What a command writes to standard error is passed on to the user, and is never interpreted.
 
-mod allocations;
 mod limits;
 mod machine;
 mod memory;
-mod refusals;
 mod sandbox;
 mod script;
 mod shipped;
 mod watch;
 
 use limits::Shares;
-use refusals::Quotable;
 use script::Launcher;
 use serde::{Deserialize, Serialize};
 use shipped::Shipped;
@@ -46,7 +46,7 @@ pub struct Stream {
     /// output]
     #[arg(long, value_name = "COMMAND")]
     reducer: Option<String>,
-    /// A file to put in the commands' working folder on every worker. May be repeated, up to 1 MiB
+    /// A file to put in the commands' working folder on every worker. May be repeated, up to 8 MiB
     /// in all
     #[arg(long = "file", value_name = "FILE")]
     #[serde(skip)]
@@ -55,6 +55,14 @@ pub struct Stream {
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     hang_timeout: u32,
+    /// Let bash go on after a command has failed: run it without errexit and pipefail. RISK: an error
+    /// in a script can then give a short answer, with status 0
+    // Lets a script run that expects some of its commands to fail; nothing else is gained. It is off
+    // since a missing program would pass for an empty answer. Turn it on for a script that checks
+    // every status itself, and that you cannot change. See journal/strict-shell.md.
+    #[arg(long)]
+    #[serde(default)]
+    lenient_shell: bool,
     #[arg(skip)]
     shipped: Shipped,
 }
@@ -62,6 +70,7 @@ pub struct Stream {
 impl JobFactory for Stream {
     const NAME: &'static str = "stream";
     const ABOUT: &'static str = "Run any programs as mapper and reducer, over tab-separated lines";
+    const REVISION: u32 = 2;
     const RUNS_PROGRAMS: bool = true;
 
     fn prepare(&mut self) -> Result<()> {
@@ -77,11 +86,11 @@ impl JobFactory for Stream {
                     .into(),
             ));
         }
-        let mut quotable = Quotable::default();
-        self.shipped.texts().for_each(|text| quotable.add(&text));
+        let is_strict = !self.lenient_shell;
         let launcher = Launcher {
-            shipped: self.shipped.unpack(&host.folder)?,
-            quotable,
+            shipped: self.shipped.unpack(&host.folder, is_strict)?,
+            is_strict,
+            warnings: Default::default(),
             // A root may lie among the system's programs, such as in /opt.
             secrets: (host.private.iter())
                 .chain(host.roots.iter().filter(|root| root.parent().is_some()))
@@ -140,6 +149,10 @@ impl Job for Streaming {
         out: &mut dyn Write,
     ) -> Result<()> {
         self.step("reducer", self.reducer.as_deref()).reduce(partition, records, out)
+    }
+
+    fn take_warnings(&self) -> Vec<String> {
+        self.launcher.take_warnings()
     }
 }
 

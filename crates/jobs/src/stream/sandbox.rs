@@ -7,7 +7,6 @@
 //!
 //! Where the sandbox cannot be made, the command is not run. There is no weaker fallback.
 
-use super::allocations::Allocations;
 use super::limits::{self, Room, Shares};
 use super::machine::Machine;
 use super::memory::Scale;
@@ -26,7 +25,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 /// Where a command finds the files that were shipped with its job.
@@ -81,17 +80,16 @@ pub struct Sandbox {
     guard: Guard,
     /// Where process 1 says why it has ended the command.
     verdict_of_init: PipeReader,
-    watcher: Option<Observer>,
-    judge: Option<Observer>,
+    /// It ends with the sandbox, and says why the command's answer cannot be trusted.
+    watcher: Option<JoinHandle<Option<Verdict>>>,
 }
 
-/// A thread that ends with the sandbox, and says why the command's answer cannot be trusted.
-type Observer = JoinHandle<Option<Verdict>>;
-
 impl Sandbox {
-    /// Starts `command` under bash. Of the environment, it gets only `variable` and a few basics.
+    /// Starts `command` under bash, with `errexit` and `pipefail` if it `is_strict`. Of the
+    /// environment, it gets only `variable` and a few basics. It is killed if this thread ends.
     pub fn start(
         command: &str,
+        is_strict: bool,
         variable: (&str, &str),
         mounts: &Mounts<'_>,
         shares: Shares,
@@ -109,7 +107,8 @@ impl Sandbox {
         let shell = format!("/{WATCH_THREAD}");
         bwrap.args(["--symlink", "/bin/bash", &shell, "--remount-ro", "/"]);
         bwrap.args(["--", &shell, "-c", INIT, "bash", command]).args(shares.for_init());
-        bwrap.arg(verdict_writer.as_raw_fd().to_string()).envs([variable]);
+        bwrap.arg(verdict_writer.as_raw_fd().to_string());
+        bwrap.args(is_strict.then_some("strict")).envs([variable]);
         bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         bwrap.process_group(guard.group().as_raw_pid());
         let open = open_descriptors();
@@ -133,7 +132,7 @@ impl Sandbox {
         // SAFETY: between fork and exec, the closure only makes system calls, the last three of
         // which let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
-        let (mut child, watch, judge) = spawn(bwrap, shares, room.clone())?;
+        let (mut child, watch) = spawn(bwrap, shares)?;
         let mut sandbox = Sandbox {
             stdin: child.stdin.take(),
             stdout: child.stdout.take(),
@@ -143,7 +142,6 @@ impl Sandbox {
             guard,
             verdict_of_init,
             watcher: None,
-            judge: Some(judge),
         };
         sandbox.handshake(info, room)?;
         Ok(sandbox)
@@ -152,10 +150,8 @@ impl Sandbox {
     /// Waits for the command's end, and returns its status as a shell would. Only then is it certain
     /// that the watch has no verdict.
     pub fn wait(&mut self) -> io::Result<i32> {
-        if let (Some(watcher), Some(judge)) = (self.watcher.take(), self.judge.take()) {
-            let join =
-                |it: Observer| it.join().map_err(|_| io::Error::other("its watch has failed"));
-            let trouble = join(judge)?.or(join(watcher)?);
+        if let Some(watcher) = self.watcher.take() {
+            let trouble = watcher.join().map_err(|_| io::Error::other("its watch has failed"))?;
             match io::read_to_string(&self.verdict_of_init)?.trim_end() {
                 "" => trouble.into_iter().for_each(|it| self.watch.stop(it)),
                 "excess" => self.watch.stop_for_processes(),
@@ -228,37 +224,15 @@ fn heed_all_signals() {
     }
 }
 
-/// Starts bubblewrap from a thread of its own, which passes on the filter for [`Allocations`] and then
-/// judges them. The end of that thread would kill bubblewrap, so it stays for as long.
-fn spawn(
-    mut bwrap: Command,
-    shares: Shares,
-    room: Room,
-) -> io::Result<(Child, Arc<Watch>, Observer)> {
-    let start = move || {
-        let mut child =
-            bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
-        drop(bwrap);
-        let pid = Pid::from_child(&child);
-        let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
-            let _ = child.kill().and_then(|()| child.wait());
-        })?;
-        io::Result::Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
-    };
-    let (report, started) = mpsc::channel();
-    let judge = thread::Builder::new().spawn(move || {
-        let allocations = Allocations::of_this_thread(&room);
-        let outcome = start();
-        let watch = outcome.as_ref().ok().map(|(_, watch)| watch.clone());
-        let release = || drop(report.send(outcome));
-        let Some(watch) = watch else {
-            release();
-            return None;
-        };
-        allocations.judge(&watch, &room, release)
+/// Starts bubblewrap, and closes this process's ends of the pipes that it inherits.
+fn spawn(mut bwrap: Command, shares: Shares) -> io::Result<(Child, Arc<Watch>)> {
+    let mut child = bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
+    drop(bwrap);
+    let pid = Pid::from_child(&child);
+    let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+        let _ = child.kill().and_then(|()| child.wait());
     })?;
-    let (child, watch) = started.recv().map_err(io::Error::other)??;
-    Ok((child, watch, judge))
+    Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
 }
 
 /// A process that kills the sandbox if this one dies, at whatever moment. Bubblewrap's parent-death signals

@@ -2,7 +2,6 @@
 //! hang. Afterwards the command is killed with everything that it started.
 
 use super::limits::{Room, Shares};
-use super::refusals::Quotable;
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
 use super::watch::Verdict;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -10,17 +9,22 @@ use sluice_mapreduce::{AFTER_A_PAUSE, Failure, Result, TempFolder, Workspace, di
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// How much of the end of standard error goes into a failure.
 const STDERR_TAIL_BYTES: usize = 2 << 10;
+/// And how much into a warning.
+const WARNED_BYTES: usize = 300;
 
 /// What all of a job's commands share.
 pub struct Launcher {
     pub shipped: TempFolder,
-    /// From the shipped scripts.
-    pub quotable: Quotable,
+    /// Whether bash stops at the first command that fails.
+    pub is_strict: bool,
+    /// The standard error of the commands that have succeeded, until it is taken.
+    pub warnings: Arc<Mutex<Vec<String>>>,
     pub secrets: Vec<PathBuf>,
     pub shares: Shares,
     pub timeout: Duration,
@@ -51,25 +55,27 @@ impl Launcher {
         let room = Room::of(&workspace.folder);
         let mounts = Mounts { home, shared_memory, shipped, hidden: &self.secrets };
         // Another try may find a worker that can make a sandbox, or this one may recover.
-        let sandbox = Sandbox::start(command, variable, &mounts, self.shares, room.clone());
+        let sandbox =
+            Sandbox::start(command, self.is_strict, variable, &mounts, self.shares, room.clone());
         let sandbox = sandbox.map_err(|error| {
             Failure::Retryable(format!(
                 "{who} was not run, because this machine cannot make a sandbox for it ({error}); \
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
-        let mut quotable = self.quotable.clone();
-        quotable.add(command.as_bytes());
         Ok(Script {
             who,
             sandbox,
             timeout: self.timeout,
             stderr_tail: Vec::new(),
-            has_told_of_refusal: false,
-            quotable,
+            warnings: self.warnings.clone(),
             room,
             folder,
         })
+    }
+
+    pub fn take_warnings(&self) -> Vec<String> {
+        std::mem::take(&mut self.warnings.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
@@ -79,10 +85,7 @@ pub struct Script {
     sandbox: Sandbox,
     timeout: Duration,
     stderr_tail: Vec<u8>,
-    /// The watch misses a disk that is full only between two looks, and a quota. But a script that goes
-    /// on after an error seldom keeps its programs from reporting it.
-    has_told_of_refusal: bool,
-    quotable: Quotable,
+    warnings: Arc<Mutex<Vec<String>>>,
     room: Room,
     folder: TempFolder,
 }
@@ -104,14 +107,13 @@ impl Script {
             (Some(Verdict::Doubt(why)), _) | (Some(Verdict::Trouble(why)), Ok(0)) => {
                 return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
-            (None, Ok(0)) if self.has_told_of_refusal => {
-                let why = "said on standard error that it had no room for a write, and went on";
-                return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
-            }
             (Some(Verdict::Trouble(why)), Ok(status)) => {
                 format!("failed with status {status}. It {why}")
             }
-            (None, Ok(0)) => return Ok(()),
+            (None, Ok(0)) => {
+                self.pass_on_stderr();
+                return Ok(());
+            }
             (None, Ok(status)) => format!("failed with status {status}"),
             (_, Err(Ok(failure))) => return Err(failure),
             (_, Err(Err(error))) if error.kind() == io::ErrorKind::TimedOut => {
@@ -127,6 +129,15 @@ impl Script {
             "" => format!("{} {what}, and wrote nothing to standard error", self.who),
             stderr => format!("{} {what}. Its standard error ended:\n{stderr}", self.who),
         }))
+    }
+
+    fn pass_on_stderr(&self) {
+        let end = &self.stderr_tail[self.stderr_tail.len().saturating_sub(WARNED_BYTES)..];
+        if let end @ [_, ..] = end.trim_ascii() {
+            let warning =
+                format!("{} wrote to standard error: {}", self.who, String::from_utf8_lossy(end));
+            self.warnings.lock().unwrap_or_else(PoisonError::into_inner).push(warning);
+        }
     }
 
     /// Ends a command on a disk that is nearly full. The room that this frees tells whose fault that was.
@@ -160,7 +171,6 @@ impl Script {
                 while more_input && input.len() < CHUNK_BYTES {
                     more_input = feed(&mut input).map_err(io::Error::other)?;
                 }
-                self.quotable.add(&input);
                 stdin.take_if(|_| input.is_empty());
             }
 
@@ -198,10 +208,7 @@ impl Script {
                 out.write_all(read_or_close(stdout, &mut chunk)?).map_err(failed)?;
             }
             if has_stderr {
-                let seen_bytes = self.stderr_tail.len();
                 self.stderr_tail.extend_from_slice(read_or_close(stderr, &mut chunk)?);
-                self.has_told_of_refusal |=
-                    self.quotable.is_reported_in(&self.stderr_tail, seen_bytes);
                 self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
             }
             if is_over {

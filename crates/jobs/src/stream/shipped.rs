@@ -43,15 +43,10 @@ impl Shipped {
         Ok(Shipped(files))
     }
 
-    /// The contents of those that are text. A compiled program may hold the words of every error.
-    pub fn texts(&self) -> impl Iterator<Item = Vec<u8>> {
-        let files = self.0.values().filter_map(|it| BASE64_STANDARD.decode(it).ok());
-        files.filter(|contents| !contents.contains(&0))
-    }
-
     /// Writes the files, all executable, to a new folder within `parent`. It does not trust their
-    /// names.
-    pub fn unpack(&self, parent: &Path) -> Result<TempFolder> {
+    /// names. Bash takes its options from the environment, but `sh` does not. So if the shell
+    /// `is_strict`, a script for `sh` gets `-e` in its first line.
+    pub fn unpack(&self, parent: &Path, is_strict: bool) -> Result<TempFolder> {
         let folder = TempFolder::create("shipped-", parent)?;
         for (name, contents) in &self.0 {
             let invalid = || Failure::Fatal(format!("the shipped file {name:?} is not valid"));
@@ -61,13 +56,23 @@ impl Shipped {
             {
                 return Err(invalid());
             }
-            let contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
+            let mut contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
+            if is_strict && let Some(script) = script_for_sh(&contents) {
+                contents = [b"#!/bin/sh -e\n", script].concat();
+            }
             let path = folder.path().join(name);
             let file = fs::File::options().write(true).create_new(true).mode(0o700).open(&path);
             file.and_then(|mut file| file.write_all(&contents)).map_err(disk(&path))?;
         }
         Ok(folder)
     }
+}
+
+/// What follows the first line, if that names `sh` and gives it no option.
+fn script_for_sh(contents: &[u8]) -> Option<&[u8]> {
+    let (first, rest) = contents.split_at(memchr::memchr(b'\n', contents)? + 1);
+    let program = first.strip_prefix(b"#!")?.trim_ascii();
+    matches!(program, b"/bin/sh" | b"/usr/bin/sh" | b"/usr/bin/env sh").then_some(rest)
 }
 
 #[cfg(test)]
@@ -82,7 +87,7 @@ mod tests {
             let path = folder.path().join(&name);
             assert_eq!(fs::write(&path, "").map_err(disk(&path)).unwrap_err().blame(), Blame::Job);
             let shipped = Shipped([(name, String::new())].into());
-            assert!(matches!(shipped.unpack(folder.path()), Err(Failure::Fatal(_))));
+            assert!(matches!(shipped.unpack(folder.path(), true), Err(Failure::Fatal(_))));
         }
     }
 }

@@ -73,57 +73,60 @@ fn lines_come_through_unchanged_whatever_their_length_and_bytes() {
 }
 
 #[test]
-fn a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer() {
+fn a_command_that_fails_anywhere_in_a_script_fails_the_job() {
     let fixture = with_one_line();
-    // The device refuses every write, while the disk has room at every look.
-    for careless in [
-        "echo whole >/dev/full",
-        "sort -o /dev/full; seq 100000 >&2",
-        "perl -MPOSIX -e '$! = EDQUOT; warn $!'",
-    ] {
-        let options = ["stream", "--mapper", &format!("{careless}; echo short")];
-        let outcome = fixture.run(&options, &["input"], WHOLE);
-        assert!(matches!(outcome, Err(Failure::Damaged(_))), "{careless}: {outcome:?}");
-    }
-}
-
-#[test]
-fn a_program_may_quote_a_lack_of_room_from_its_input_or_its_command() {
-    let fixture = with_one_line();
-    assert_eq!(printed(&fixture, "set -x; grep -cv 'No space left on device'"), "1\n");
+    // What the input says makes no difference.
     fixture.write("input", "cp: No space left on device\n");
-    assert_eq!(printed(&fixture, "cat >&2; echo whole"), "whole\n");
-}
-
-#[test]
-fn a_reported_lack_of_room_is_heeded_beside_words_that_could_be_quoted() {
-    let fixture = with_one_line();
-    let is_refused = |mapper: &str| {
-        let outcome = fixture.run(&["stream", "--mapper", mapper], &["input"], WHOLE);
-        matches!(outcome, Err(Failure::Damaged(_)))
-    };
-    assert!(is_refused("grep -cv 'No space left on device' >/dev/full; echo short"));
-    let line = |at| format!("{at}\tlog{}: No space left on device\n", at % 7);
-    fixture.write("input", String::from_iter((0..20_000).map(line)));
-    assert!(is_refused("cat >/dev/full; echo short"));
-    assert!(is_refused("perl -MPOSIX -e '$! = ENOSPC; warn qq([Errno 28] $!)'; echo short"));
-    for quote in ["cat", "sed 's/^/skipped: /'", "cut -f2 | tr A-Z a-z", "cut -d: -f2"] {
-        assert_eq!(printed(&fixture, &format!("{quote} >&2; echo whole")), "whole\n");
+    // The device refuses every write, while the disk has room at every look.
+    for (careless, said) in [
+        ("nosuchtool >file", "nosuchtool"),
+        ("cat | nosuchtool | sort", "nosuchtool"),
+        ("words=$(nosuchtool; echo some)", "nosuchtool"),
+        ("echo whole >/dev/full", "No space left"),
+        ("sort -o /dev/full", "No space left"),
+        ("grep -cv 'No space left on device' >/dev/full", "No space left"),
+        ("cat 2>/dev/null >/dev/full", "nothing to standard error"),
+    ] {
+        let careless = format!("{careless}; echo short");
+        let script = fixture.write("script", format!("#!/bin/bash\n{careless}"));
+        for mapper in [&careless, "script", "bash script"] {
+            let why = failure_message(&fixture, &["--file", &script, "--mapper", mapper]);
+            assert!(why.contains(said), "{mapper}: {why}");
+        }
     }
-    fixture.write("input", "No space left on device\n");
-    assert_eq!(printed(&fixture, "sed 's/^/skipped: /' >&2; echo whole"), "whole\n");
 }
 
 #[test]
-fn a_shipped_script_may_quote_a_lack_of_room_from_its_own_text() {
+fn a_shipped_script_for_sh_stops_at_its_first_error_too() {
     let fixture = with_one_line();
-    let run = |script: &str, mapper| {
-        let options = ["stream", "--file", &fixture.write("count", script), "--mapper", mapper];
-        fixture.run(&options, &["input"], WHOLE)
-    };
-    assert_eq!(run("grep -cv 'No space left on device'", "bash -x count").unwrap(), b"1\n");
-    let compiled = run("\0No space left on device", "echo whole >/dev/full; echo short");
-    assert!(matches!(compiled, Err(Failure::Damaged(_))), "{compiled:?}");
+    for program in ["/bin/sh", " /usr/bin/env sh"] {
+        let script = fixture.write("script", format!("#!{program}\nnosuchtool\necho short"));
+        let why = failure_message(&fixture, &["--file", &script, "--mapper", "script"]);
+        assert!(why.contains("nosuchtool"), "{why}");
+    }
+}
+
+#[test]
+fn a_lenient_shell_goes_on_after_an_error() {
+    let fixture = with_one_line();
+    let script = fixture.write("script", "#!/bin/sh\nfalse\necho script");
+    let mapper = "false; script; false | echo pipe";
+    let options = ["stream", "--lenient-shell", "--file", &script, "--mapper", mapper];
+    assert_eq!(fixture.run(&options, &["input"], WHOLE).unwrap(), b"pipe\nscript\n");
+}
+
+#[test]
+fn what_a_program_says_of_a_lack_of_room_does_not_fail_it() {
+    let fixture = with_one_line();
+    fixture.write("input", "cp: No space left on device\n");
+    for sound in [
+        "cat >&2",
+        "sed 's/^/skipped: /' >&2",
+        "echo 'cache: No space left on device' >&2",
+        "echo cached >/dev/full || echo 'doing without the cache' >&2",
+    ] {
+        assert_eq!(printed(&fixture, &format!("{sound}; echo whole")), "whole\n");
+    }
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub struct LocalOutput {
     pub accumulators: Accumulators,
     /// The size of the flushed map output.
     pub run_bytes: u64,
-    /// What came of its [cautions](Job::cautions).
+    /// What came of its [cautions](Job::cautions), and what its tasks had to say.
     pub warnings: Vec<String>,
     /// The inodes of the files that it has read.
     pub inodes: BTreeSet<u64>,
@@ -88,7 +88,7 @@ pub fn run_locally_as(
     let mut accumulators = Accumulators::default();
     mapped.iter().for_each(|output| accumulators.absorb(&output.accumulators));
     let names = files.iter().map(|file| file.name.as_str());
-    let warnings = job
+    let mut warnings = job
         .cautions()
         .judge(&accumulators.labels, &accumulators.marks, names)
         .map_err(Failure::Input)?;
@@ -99,6 +99,9 @@ pub fn run_locally_as(
         retrying(|| executor.reduce_one(index, &bounds, &flushed, &accumulators, &part))
             .map(|()| part)
     })?;
+    let mut of_tasks = crate::TaskWarnings::default();
+    job.take_warnings().iter().for_each(|warning| of_tasks.add(warning));
+    warnings.extend(of_tasks.lines());
     let run_bytes = flushed.iter().map(Run::bytes).sum();
     // Freeing a large file's pages takes long enough to be worth sharing out.
     executor.each(flushed, |run| Ok(run.bytes()))?;

@@ -10,7 +10,7 @@ const OWN_MOUNTS: &str = "unshare --user --map-root-user --mount";
 const STAGE: &str = r#"
 export HOME=$PWD TMPDIR=$PWD
 start() {
-    "$@" ./program run stream --cluster= --mapper 'mkfifo go; . ./go' -o out line >said 2>&1 &
+    "$@" ./program run stream --cluster= --lenient-shell --mapper 'mkfifo go; . ./go' -o out line >said 2>&1 &
     job=$!
 }
 await() { until eval "$1"; do kill -0 $job 2>/dev/null || return; sleep 0.02; done; }
@@ -164,9 +164,8 @@ fn pauses_use_up_no_tries_without_a_cluster() {
 }
 
 #[test]
-fn a_try_is_made_again_if_a_signal_interrupts_a_held_allocation() {
-    // The job is stopped, so that the call is held until the signal comes. Its file is read-only, so
-    // that in a pipeline it fails at once, and for that reason.
+fn a_signal_interrupts_no_allocation_even_while_sluice_is_paused() {
+    // The file is read-only, so that in a pipeline the call fails at once, and for that reason.
     let scene = r#"cat >ask <<'END'
 python3 -c 'import ctypes, errno, os, signal
 call, size, file = ctypes.CDLL(None).posix_fallocate, ctypes.c_long, os.open("/bin/sh", os.O_RDONLY)
@@ -182,7 +181,7 @@ END
 }
 
 #[test]
-fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more() {
+fn a_command_may_allocate_what_its_disk_has_and_fails_if_it_asks_for_more() {
     if !has_tool(&format!("{OWN_MOUNTS} true")) {
         return;
     }
@@ -190,14 +189,33 @@ fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more()
         cd disk; ln -s ../program ../line .; TMPDIR=$PWD
         run() {
             ./program run stream --cluster= --mapper "$1; wc -c <file" --overwrite \
-                -o out line >said 2>&1 && cat out/part-* || grep -o 'would have filled the disk' said
+                -o out line >said 2>&1 && cat out/part-* || grep -o 'failed with status 1' said
         }
         run 'for size in 30M 40M 40M; do fallocate -l $size file; done; fallocate -p -l 1T file'
         run 'fallocate -l 100M file'
         run 'fallocate -l 4G file'
         run 'fallocate -l 40M other; fallocate -l 40M file; rm other'"#;
-    let stopped = "would have filled the disk\n".repeat(3);
+    let stopped = "failed with status 1\n".repeat(3);
     assert_eq!(play(OWN_MOUNTS, scene), format!("{}\n{stopped}", 40 << 20));
+}
+
+#[test]
+fn standard_error_is_reported_although_the_job_commits() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1 --allow-stream");
+    sandbox.write("line", "word\n");
+    sandbox.write("mapper", "cat; echo an odd line >&2");
+    sandbox.write("reducer", "cat; echo an odd key >&2");
+    for (place, out) in [("", "there"), ("--cluster=", "here")] {
+        let commands = "--file mapper --file reducer --mapper mapper --reducer reducer";
+        let status = sandbox.ok(&format!("run stream {commands} -o {out} line {place}"));
+        let warnings = status["report"]["warnings"].to_string();
+        assert!(
+            warnings.contains("line, bytes 0..5, wrote to standard error: an odd line"),
+            "{warnings}"
+        );
+        assert!(warnings.contains("the reducer wrote to standard error: an odd key"), "{warnings}");
+        assert_eq!(sandbox.parts(out), b"word\n");
+    }
 }
 
 #[test]

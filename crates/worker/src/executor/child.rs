@@ -129,11 +129,11 @@ impl OpenJob {
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
         let keys = || code.reusable().map_or(&[][..], Reusable::keys);
         match call {
-            Call::Check(file) => worker.answer(|| {
+            Call::Check(file) => self.answer(worker, || {
                 let file = SplitFile::new(file, worker);
                 code.check_input(&file.split(0..file.bytes, None, workspace))
             }),
-            Call::Map { file, range, first, keep } => worker.answer(|| {
+            Call::Map { file, range, first, keep } => self.answer(worker, || {
                 let file = SplitFile::new(file, worker);
                 let (split, bounds) =
                     (&file.split(range, first, workspace), self.bounds.as_deref());
@@ -153,40 +153,42 @@ impl OpenJob {
                     kept,
                 ))
             }),
-            Call::Trial { run, labels } => worker.answer(|| trial(code, run, &labels, workspace)),
-            Call::Keys => worker.answer(|| Ok(keys())),
-            Call::Narrow { file, contents } => worker.answer(|| {
+            Call::Trial { run, labels } => {
+                self.answer(worker, || trial(code, run, &labels, workspace))
+            }
+            Call::Keys => self.answer(worker, || Ok(keys())),
+            Call::Narrow { file, contents } => self.answer(worker, || {
                 Ok(Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file))))
             }),
-            Call::Sample(rewrite) => worker.answer(|| {
+            Call::Sample(rewrite) => self.answer(worker, || {
                 let (run, sample, skew_sample) = rewrite.sample(code, workspace)?;
                 Ok((run.detach(), sample, skew_sample))
             }),
             Call::Rewrite(rewrite) => {
-                worker.answer(|| rewrite.run(code, bounds(), workspace).map(Run::detach))
+                self.answer(worker, || rewrite.run(code, bounds(), workspace).map(Run::detach))
             }
-            Call::Repartition(extents) => {
-                worker.answer(|| repartition(code, extents, bounds(), workspace).map(Run::detach))
-            }
+            Call::Repartition(extents) => self.answer(worker, || {
+                repartition(code, extents, bounds(), workspace).map(Run::detach)
+            }),
             Call::MergePartitions(inputs) => worker
                 .answer(|| merge_partitions(code, inputs, bounds(), workspace).map(Run::detach)),
             Call::MergeAhead(segments) => {
-                worker.answer(|| merge_ahead(code, &segments, workspace).map(detach))
+                self.answer(worker, || merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs, settled } => {
-                worker.answer(|| stage_map(code, stage, &inputs, &settled, workspace).map(detach))
-            }
+            Call::StageMap { stage, inputs, settled } => self.answer(worker, || {
+                stage_map(code, stage, &inputs, &settled, workspace).map(detach)
+            }),
             Call::StageForward(inputs) => {
-                worker.answer(|| stage_forward(code, &inputs, workspace).map(detach))
+                self.answer(worker, || stage_forward(code, &inputs, workspace).map(detach))
             }
             Call::SamplePartition(input) => {
-                worker.answer(|| sample(code, &input.segments, &input.keys, workspace))
+                self.answer(worker, || sample(code, &input.segments, &input.keys, workspace))
             }
-            Call::Divide { whole, cuts, first_piece } => worker.answer(|| {
+            Call::Divide { whole, cuts, first_piece } => self.answer(worker, || {
                 let pieces = (&whole.keys, &cuts[..]);
                 divide(code, &whole.segments, pieces, first_piece, workspace).map(detach)
             }),
-            Call::StageReduce { stage, ref input, base } => worker.answer(|| {
+            Call::StageReduce { stage, ref input, base } => self.answer(worker, || {
                 let base = OpenBase::new(base, worker);
                 let about = about(input.partition, &input.keys, &no_labels);
                 let about = PartitionContext { base: base.get(), ..about };
@@ -194,7 +196,7 @@ impl OpenJob {
             }),
             Call::Reduce { is_staged, ref input, ref labels, base, part } => {
                 let PartPaths { blob, draft: path, compressed } = part;
-                worker.answer(|| {
+                self.answer(worker, || {
                     let file = File::options().write(true).open(&path).map_err(disk(&path))?;
                     let writer = checked::Writer::new(file, blob.0);
                     let compressor = Compressor::new(compressed);
@@ -217,6 +219,16 @@ impl OpenJob {
                 })
             }
         }
+    }
+
+    /// Does some work, and passes on the job's warnings before its result.
+    fn answer<T: Serialize>(&self, worker: &Worker, work: impl FnOnce() -> Result<T>) {
+        worker.answer(|| {
+            let result = work();
+            let warnings = self.code.take_warnings();
+            warnings.iter().for_each(|warning| worker.tell(Request::Warn, warning.as_bytes()));
+            result
+        })
     }
 }
 

@@ -170,6 +170,8 @@ enum Request {
     Repay,
     /// The payload is the next piece of what a format writes. The answer is a `Result<(), Failure>`.
     Write,
+    /// The payload is a warning for the job's user. There is no answer.
+    Warn,
     /// The call has ended. The payload is its encoded `Result`.
     Return,
 }

@@ -48,6 +48,7 @@ pub struct Services<'a> {
     #[expect(clippy::type_complexity, reason = "it is `Write::write_all`")]
     pub write: Option<&'a dyn Fn(&[u8]) -> Result<()>>,
     pub store: Option<&'a Store>,
+    pub warn: Option<&'a dyn Fn(String)>,
     pub memory: Option<Arc<dyn MemoryPool>>,
 }
 
@@ -178,6 +179,11 @@ impl Executor {
                     _loan = None;
                     _loan = Some(MemoryLoan::take(pool.clone(), bytes));
                     self.channel.send(&(), &[])
+                }
+                (Request::Warn, Services { warn: Some(warn), .. }) => {
+                    let text = String::from_utf8_lossy(payload);
+                    warn(text.chars().take(sluice_protocol::TaskWarnings::MAX_LETTERS).collect());
+                    Ok(())
                 }
                 (Request::Repay, _) => {
                     _loan = None;

@@ -519,7 +519,10 @@ impl Runner<'_> {
         let bounds = self.worker.with_job(self.job, |job| job.bounds().cloned())?;
         let memory = Some(self.worker.memory_of(&self.context.user) as _);
         let context = self.context.clone();
-        self.executor()?.call(&context, bounds, call, Services { memory, ..services })
+        let (worker, job) = (self.worker, self.job);
+        let warn = |warning| worker.report(ToLeader::Warning(job, warning));
+        let services = Services { memory, warn: Some(&warn), ..services };
+        self.executor()?.call(&context, bounds, call, services)
     }
 
     /// Moves a run out of the executor's folder, so that it outlasts the executor.

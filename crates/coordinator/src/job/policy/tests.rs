@@ -162,6 +162,7 @@ fn running_job() -> JobCore {
         reconcile_at: None,
         waits: Default::default(),
         faults: Default::default(),
+        warnings: Default::default(),
         trace: Default::default(),
     }
 }
