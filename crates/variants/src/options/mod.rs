@@ -241,7 +241,6 @@ impl Variants {
             (None, None) => Ploidy::default(),
         };
         self.sexes.iter().try_for_each(|path| ploidy.read_sexes(path))?;
-        self.ploidy_file.iter().try_for_each(|path| ploidy.check_spelling(path))?;
         Ok(Style { genotypes: self.genotypes.then_some(ploidy), terse: self.terse })
     }
 }

@@ -6,6 +6,7 @@ mod region_strings;
 mod regions;
 mod sample_sheet;
 mod sites;
+mod table;
 
 pub use ploidy::{Ploidy, PloidyPreset};
 pub use region_strings::parse_regions;
@@ -66,39 +67,36 @@ pub fn checksum(selection: &impl Serialize) -> u64 {
 /// What spreadsheets put before the text of a file.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-/// Calls `visit` with each line of a text file, gzipped or not, that is neither blank nor a `#`
-/// comment.
+/// Opens a text file, gzipped or not.
+fn open_text(path: &Path) -> Result<Box<dyn BufRead>> {
+    let mut file = BufReader::new(File::open(path).map_err(unreadable(path))?);
+    match file.fill_buf().map_err(unreadable(path))? {
+        [] if is_named_as_gzip(&path.to_string_lossy()) => {
+            Err(unreadable(path)(lacks_end_marker()))
+        }
+        [0x1f, 0x8b, ..] => Ok(Box::new(BufReader::new(Unzipped::new(file)))),
+        _ => Ok(Box::new(file)),
+    }
+}
+
+fn unreadable(path: &Path) -> impl Fn(std::io::Error) -> Failure {
+    move |error| Failure::Input(format!("{}: {error}; check the file", path.display()))
+}
+
+/// Calls `visit` with each line of a text file that is neither blank nor a `#` comment.
 fn for_each_line(
     path: &Path,
     mut visit: impl FnMut(&str) -> std::result::Result<(), String>,
 ) -> Result<()> {
-    for_each_line_or_comment(path, |line| if line.starts_with('#') { Ok(()) } else { visit(line) })
-}
-
-fn for_each_line_or_comment(
-    path: &Path,
-    mut visit: impl FnMut(&str) -> std::result::Result<(), String>,
-) -> Result<()> {
-    let name = path.display();
-    let unreadable = |error| Failure::Input(format!("{name}: {error}; check the file"));
-    let mut file = BufReader::new(File::open(path).map_err(unreadable)?);
-    let text: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
-        [] if is_named_as_gzip(&path.to_string_lossy()) => {
-            return Err(unreadable(lacks_end_marker()));
-        }
-        [0x1f, 0x8b, ..] => Box::new(BufReader::new(Unzipped::new(file))),
-        _ => Box::new(file),
-    };
     let mut number = 0u64;
-    for lines in text.lines() {
+    for lines in open_text(path)?.lines() {
         // Some spreadsheets end a line with a carriage return alone.
-        for line in lines.map_err(unreadable)?.split('\r') {
+        for line in lines.map_err(unreadable(path))?.split('\r') {
             number += 1;
             let line = line.trim_start_matches(BYTE_ORDER_MARK);
-            if !line.trim().is_empty() {
-                let at = |problem| Failure::Input(format!("{name}: line {number}: {problem}"));
-                refuse_zeros(line.as_bytes())
-                    .map_err(|problem| at(format!("{problem}; check it")))?;
+            let at = |problem: String| table::at(path, number, &problem);
+            refuse_zeros(line.as_bytes()).map_err(|problem| at(format!("{problem}; check it")))?;
+            if !line.trim().is_empty() && !line.starts_with('#') {
                 visit(line).map_err(at)?;
             }
         }

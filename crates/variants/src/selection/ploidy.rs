@@ -1,6 +1,8 @@
 //! How many copies of each place a sample has, from files in the formats of `bcftools call`.
 
-use super::{for_each_line, for_each_line_or_comment, unknown_contig};
+use super::regions::{CONTIG, FIRST, LAST};
+use super::table::{Column, Row, at, read_table};
+use super::unknown_contig;
 use crate::reference::Reference;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
@@ -11,6 +13,11 @@ use std::path::Path;
 /// Stands for any contig or any sex.
 const ANY: &str = "*";
 const EVERYWHERE: RangeInclusive<u64> = 0..=u64::MAX;
+
+const RULE_COLUMNS: [Column; 5] = [CONTIG, FIRST, LAST, SEX, &["ploidy"]];
+const SAMPLE_COLUMNS: [Column; 3] =
+    [&["sample", "sampleid", "samplename", "name", "id"], SEX, &["ploidy"]];
+const SEX: Column = &["sex", "gender"];
 
 /// The length of X in some human assemblies, whose pseudoautosomal regions differ.
 const HUMAN_X: [(u64, &str); 4] = [
@@ -94,23 +101,26 @@ impl Ploidy {
 
     /// Reads lines of `CHROM FROM TO SEX PLOIDY`.
     pub fn read(path: &Path, reference: &Reference) -> Result<Ploidy> {
-        let mut table = Ploidy::default();
-        for_each_line(path, |line| {
+        let rules = read_table(path, &RULE_COLUMNS, |(Row::Plain(cells) | Row::Titled(cells))| {
             let malformed = "expected a contig, a first and a last position, a sex and a ploidy";
-            let [contig, from, to, sex, ploidy] = Vec::from_iter(line.split_whitespace())[..]
-            else {
-                return Err(malformed.into());
-            };
+            if cells[0].starts_with('#') {
+                return Ok(None);
+            }
+            let &[contig, from, to, sex, ploidy] = cells else { return Err(malformed.into()) };
             let positions = match contig {
                 ANY => EVERYWHERE,
                 _ => from.parse().or(Err(malformed))?..=to.parse().or(Err(malformed))?,
             };
-            if positions.is_empty() {
+            if positions.is_empty() || contig.is_empty() || sex.is_empty() {
                 return Err(malformed.into());
             }
-            table.add(contig, positions, sex, digit(ploidy).ok_or("a ploidy is 0, 1 or 2")?);
-            Ok(())
+            let ploidy = digit(ploidy).ok_or("a ploidy is 0, 1 or 2")?;
+            Ok(Some((contig.to_owned(), positions, spelt(sex), ploidy)))
         })?;
+        let mut table = Ploidy::default();
+        for (_, (contig, positions, sex, ploidy)) in rules.rows {
+            table.add(&contig, positions, &sex, ploidy);
+        }
         table.checked(&path.display().to_string(), reference)
     }
 
@@ -130,31 +140,42 @@ impl Ploidy {
     pub fn read_sexes(&mut self, path: &Path) -> Result<()> {
         let named = self.rules.values().flatten().map(|rule| rule.sex.as_str());
         let known = BTreeSet::from_iter(named.chain(["M", "F", "0", "1", "2"]));
-        let mut commented = BTreeMap::new();
-        for_each_line_or_comment(path, |line| {
-            let entry = |fields: Vec<&str>| match fields[..] {
-                [sample, sex] if known.contains(sex) => Some((sample.to_owned(), sex.to_owned())),
-                [_, sample, _, _, "1", ..] => Some((sample.into(), "M".into())),
-                [_, sample, _, _, "0" | "2", ..] => Some((sample.into(), "F".into())),
+        let entries = read_table(path, &SAMPLE_COLUMNS, |row| {
+            let (Row::Plain(cells) | Row::Titled(cells)) = row;
+            let entry = match row {
+                // Under this title a digit is hardly a ploidy.
+                Row::Titled([_, sex, _]) if digit(sex).is_some() => {
+                    return Err(
+                        "write M or F for a sex, or give the column the title \"ploidy\"".into()
+                    );
+                }
+                Row::Plain(&[sample, sex])
+                | Row::Titled(&([sample, sex, ""] | [sample, "", sex])) => {
+                    Some((sample, spelt(sex)))
+                }
+                Row::Plain(&[_, sample, _, _, "1", ..]) => Some((sample, "M".into())),
+                Row::Plain(&[_, sample, _, _, "0" | "2", ..]) => Some((sample, "F".into())),
                 _ => None,
             };
-            // Between tabs, a name may have spaces.
-            let by_tabs = entry(line.split('\t').map(str::trim).collect());
-            let entry = by_tabs.or_else(|| entry(line.split_whitespace().collect()));
-            if line.starts_with('#') {
-                // A sample's name may begin so too, and no other sample is affected.
-                commented.extend(entry.filter(|(sample, _)| sample.starts_with('#')));
-                return Ok(());
+            let entry = entry.filter(|(sample, sex)| !sample.is_empty() && known.contains(&**sex));
+            let entry = entry.map(|(sample, sex)| (sample.to_owned(), sex));
+            // A sample's name may begin as a comment does, and no other sample is affected.
+            if cells[0].starts_with('#') {
+                return Ok(entry.filter(|(sample, _)| sample.starts_with('#')));
             }
-            let (sample, sex) = entry.ok_or_else(|| {
-                let known = Vec::from_iter(known.iter().copied()).join(" ");
-                format!("expected a sample and one of {known}, or a PED line")
-            })?;
-            match self.sexes.insert(sample.clone(), sex.clone()) {
-                Some(earlier) if earlier != sex => Err(format!("{sample} was {earlier} before")),
-                _ => Ok(()),
-            }
+            let known = Vec::from_iter(known.iter().copied()).join(" ");
+            entry.map(Some).ok_or(format!("expected a sample and one of {known}, or a PED line"))
         })?;
+        let mut commented = BTreeMap::new();
+        for (line, (sample, sex)) in entries.rows {
+            if sample.starts_with('#') {
+                commented.insert(sample, sex);
+            } else if let Some(earlier) = self.sexes.insert(sample.clone(), sex.clone())
+                && earlier != sex
+            {
+                return Err(at(path, line, &format!("{sample} was {earlier} before")));
+            }
+        }
         let has_only_digits = self.sexes.values().all(|sex| digit(sex).is_some());
         let has_ones = self.sexes.values().any(|sex| sex == "1");
         if has_only_digits && has_ones && self.goes_by_sex() {
@@ -175,28 +196,6 @@ impl Ploidy {
             named.remove(used);
         }
         named
-    }
-
-    /// Refuses a sex in the table that differs only in case from one that samples have, unless the
-    /// table gives each of its lines in their spelling too.
-    pub fn check_spelling(&self, table: &Path) -> Result<()> {
-        for unused in self.unused_sexes() {
-            let misses_a_line = |sex: &String| {
-                self.rules.values().any(|rules| {
-                    let mut lines = rules.iter().filter(|it| it.sex == unused);
-                    lines.any(|it| !rules.contains(&Rule { sex: sex.clone(), ..it.clone() }))
-                })
-            };
-            let mut alike = self.sexes.values().filter(|it| it.eq_ignore_ascii_case(unused));
-            if let Some(sex) = alike.find(|it| misses_a_line(it)) {
-                return Err(Failure::Input(format!(
-                    "{}: its lines for {unused} apply to no sample, since --sexes has {sex}; \
-                     spell the sexes alike",
-                    table.display()
-                )));
-            }
-        }
-        Ok(())
     }
 
     /// Whether any rule is for one sex only.
@@ -232,6 +231,14 @@ impl Ploidy {
         };
         let by_rules = |contig| Some(self.rules.get(contig)?.iter().rfind(applies)?.ploidy);
         digit(sex).or_else(|| by_rules(contig)).or_else(|| by_rules(ANY)).unwrap_or(2)
+    }
+}
+
+/// A sex in capitals, and as one letter if it is "male" or "female".
+fn spelt(sex: &str) -> String {
+    match sex.to_uppercase() {
+        word if word == "MALE" || word == "FEMALE" => word[..1].into(),
+        other => other,
     }
 }
 

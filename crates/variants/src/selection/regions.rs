@@ -1,11 +1,16 @@
 //! The parts of the genome that a job is restricted to.
 
-use super::{for_each_line, parse_regions, unknown_contig};
+use super::table::{Column, Row, at, read_table};
+use super::{parse_regions, unknown_contig};
 use crate::reference::Reference;
 use crate::window::Window;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
 use std::path::{Path, PathBuf};
+
+pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
+pub const FIRST: Column = &["start", "chromstart", "from", "begin"];
+pub const LAST: Column = &["end", "chromend", "to", "stop"];
 
 /// Positions from `start` up to `end`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +74,12 @@ impl Regions {
         for_each_bed_region(path, |name, start, end| {
             let contig =
                 reference.contig_id(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
+            let length = reference.contigs()[contig as usize].length;
+            if u64::from(start) >= length {
+                return Err(format!(
+                    "{name} has only {length} bases; use regions of this reference"
+                ));
+            }
             regions.push(Region { contig, start, end });
             Ok(())
         })?;
@@ -131,7 +142,7 @@ pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<String>> {
             continue;
         }
         for_each_bed_region(argument.as_ref(), |name, start, end| {
-            regions.extend((start < end).then(|| format!("{{{name}}}:{}-{end}", start + 1)));
+            regions.push(format!("{{{name}}}:{}-{end}", start + 1));
             Ok(())
         })?;
     }
@@ -151,16 +162,26 @@ fn for_each_bed_region(
     path: &Path,
     mut visit: impl FnMut(&str, u32, u32) -> std::result::Result<(), String>,
 ) -> Result<()> {
-    for_each_line(path, |line| {
-        let mut fields = line.split_whitespace();
-        let name = fields.next().unwrap_or_default();
-        let mut number = || fields.next()?.parse::<u32>().ok();
-        let bounds = number().zip(number()).filter(|(start, end)| start <= end);
-        if bounds.is_none() && (name == "track" || name == "browser") {
-            return Ok(());
-        }
-        let (start, end) =
-            bounds.ok_or("this is not a region; BED has a contig, a start and an end")?;
-        visit(name, start, end)
+    let table =
+        read_table(path, &[CONTIG, FIRST, LAST], |(Row::Plain(cells) | Row::Titled(cells))| {
+            let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
+            let first_word = cells[0].split_whitespace().next().unwrap_or_default();
+            match number(1).zip(number(2)) {
+                _ if first_word.starts_with('#') => Ok(None),
+                None if first_word == "track" || first_word == "browser" => Ok(None),
+                Some((start, end)) if start < end => Ok(Some((cells[0].to_owned(), start, end))),
+                Some((start, end)) if start == end => Err(format!(
+                    "this region is empty; BED counts from 0 and leaves out the end, \
+                 so position {end} is {} to {end}",
+                    end.saturating_sub(1)
+                )),
+                _ => Err("this is not a region; BED has a contig, a start and an end, \
+                      and a comment begins with #"
+                    .into()),
+            }
+        })?;
+    let mut rows = table.rows.into_iter();
+    rows.try_for_each(|(line, (name, start, end))| {
+        visit(&name, start, end).map_err(|problem| at(path, line, &problem))
     })
 }

@@ -1,70 +1,46 @@
 //! A sample sheet assigns files and read groups to samples. It overrides the files' headers.
 
-use super::BYTE_ORDER_MARK;
+use super::table::{Column, Row, Table, at, letters, read_table};
 use crate::input::ReadGroup;
-use crate::zeros::refuse_zeros;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result, tails};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// Our columns, each with other titles that can hardly mean anything else, in lower case and without
-/// punctuation.
-const COLUMNS: [(&str, &[&str]); 3] = [
-    ("sample", &[]),
-    ("file", &["filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"]),
-    ("read_group", &["rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"]),
+/// Each has its own title first, and then others that can hardly mean anything else.
+const COLUMNS: [Column; 3] = [
+    &["sample"],
+    &["file", "filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"],
+    &["readgroup", "rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"],
 ];
+const ADVICE: &str =
+    "a sample sheet has the columns \"sample\", and \"file\" or \"read_group\" or both";
 
 /// Samples by file, and then by read group. An empty file or group stands for any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
 
-#[derive(Deserialize)]
-struct Line {
-    sample: String,
-    #[serde(default)]
-    file: String,
-    #[serde(default)]
-    read_group: String,
-}
-
 impl SampleSheet {
-    /// Reads a table whose first line names its columns. Other columns than ours are ignored.
+    /// Reads a table that has titles. Other columns than ours are ignored.
     pub fn read(path: &Path) -> Result<SampleSheet> {
-        let bad = |problem: String| {
-            let advice =
-                "a sample sheet has the columns \"sample\", and \"file\" or \"read_group\" or both";
-            Failure::Input(format!("{}: {problem}; {advice}", path.display()))
-        };
-        let text = std::fs::read_to_string(path).map_err(|error| bad(error.to_string()))?;
-        refuse_zeros(text.as_bytes()).map_err(|problem| bad(problem.into()))?;
-        let text = text.replace(BYTE_ORDER_MARK, "");
-        let delimiter = if text.lines().next().is_some_and(|titles| titles.contains('\t')) {
-            b'\t'
-        } else {
-            b','
-        };
-        check_quotes(&text, delimiter).map_err(bad)?;
-        let mut table = csv::ReaderBuilder::new()
-            .delimiter(delimiter)
-            .trim(csv::Trim::All)
-            .from_reader(text.as_bytes());
-        let titles = table.headers().map_err(|error| bad(error.to_string()))?;
-        let titles = our_titles(titles).map_err(bad)?;
-        table.set_headers(titles);
-        let mut sheet = SampleSheet(BTreeMap::new());
-        for (line, number) in table.deserialize().zip(2u64..) {
-            let Line { sample, file, read_group } = line.map_err(|error| bad(error.to_string()))?;
-            if sample.is_empty() || file.is_empty() && read_group.is_empty() {
-                return Err(bad(format!(
-                    "line {number} does not say which reads are which sample"
-                )));
+        let Table { titles, rows } = read_table(path, &COLUMNS, |row| match row {
+            Row::Titled(["", ..] | [_, "", ""]) => {
+                Err(format!("it does not say which reads are which sample; {ADVICE}"))
             }
-            let groups = sheet.0.entry(tidy_path(&file)).or_default();
-            if *groups.entry(read_group.into()).or_insert_with(|| sample.clone()) != sample {
-                return Err(bad(format!("line {number} gives the same reads a second sample")));
+            Row::Titled(&[sample, file, group]) => {
+                Ok(Some((sample.to_owned(), tidy_path(file), Vec::from(group))))
+            }
+            _ => Err(format!("these are not the titles of the columns; {ADVICE}")),
+        })?;
+        check_titles(&titles).map_err(|problem| {
+            Failure::Input(format!("{}: {problem}; {ADVICE}", path.display()))
+        })?;
+        let mut sheet = SampleSheet(BTreeMap::new());
+        for (line, (sample, file, group)) in rows {
+            let groups = sheet.0.entry(file).or_default();
+            if *groups.entry(group).or_insert_with(|| sample.clone()) != sample {
+                return Err(at(path, line, "it gives the same reads a second sample; remove one"));
             }
         }
         Ok(sheet)
@@ -165,24 +141,6 @@ impl SampleSheet {
     }
 }
 
-/// A stray quotation mark, such as one for "ditto", makes the lines after it part of one cell. A note
-/// may have several lines too, but hardly a further one with as many delimiters as a line of the table.
-fn check_quotes(text: &str, delimiter: u8) -> std::result::Result<(), String> {
-    let mut table = csv::ReaderBuilder::new();
-    table.delimiter(delimiter).has_headers(false).flexible(true);
-    for (line, number) in table.from_reader(text.as_bytes()).records().flatten().zip(1u64..) {
-        let has_all_columns = |text: &str| text.split(char::from(delimiter)).count() >= line.len();
-        let holds_a_line = |cell: &str| cell.contains(['\n', '\r']) && has_all_columns(cell);
-        let whole = Vec::from_iter(&line).join(&char::from(delimiter).to_string());
-        if line.iter().any(holds_a_line) && whole.split(['\n', '\r']).skip(1).any(has_all_columns) {
-            return Err(format!(
-                "a quotation mark in line {number} makes the next line part of a cell, so remove it"
-            ));
-        }
-    }
-    Ok(())
-}
-
 /// A path without `.` and doubled slashes.
 fn tidy_path(path: &str) -> String {
     if path.contains("://") {
@@ -198,29 +156,21 @@ fn folded(name: &[u8]) -> Vec<u8> {
     name.iter().map(|byte| if is_sign(byte) { b'_' } else { byte.to_ascii_lowercase() }).collect()
 }
 
-/// Spells our columns' titles as [`Line`] does. A column that only looks like one of ours is refused,
-/// since without it each line would take more reads than was meant.
-fn our_titles(given: &csv::StringRecord) -> std::result::Result<csv::StringRecord, String> {
-    let letters = |title: &str| title.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
-    let mut titles = Vec::from_iter(given);
-    for (ours, others) in COLUMNS {
-        if titles.contains(&ours) {
-            continue;
-        }
-        let is_like = |title: &&&str| {
+/// Refuses a column that only looks like one of ours which is missing. It may mean something else, but
+/// without it each line would take more reads than was meant.
+fn check_titles(titles: &[String]) -> std::result::Result<(), String> {
+    for (column, ours) in COLUMNS.into_iter().zip(["sample", "file", "read_group"]) {
+        let is_like = |title: &&String| {
             let title = letters(title);
-            others.contains(&title.as_str()) || is_one_slip_from(&title, &letters(ours))
+            column.contains(&title.as_str()) || is_one_slip_from(&title, column[0])
         };
-        match titles.iter().position(|title| letters(title) == letters(ours)) {
-            Some(column) => titles[column] = ours,
-            None => {
-                if let Some(title) = titles.iter().find(is_like) {
-                    return Err(format!("the column {title:?} may be meant for {ours:?}"));
-                }
-            }
+        if !titles.iter().any(|title| letters(title) == column[0])
+            && let Some(title) = titles.iter().find(is_like)
+        {
+            return Err(format!("the column {title:?} may be meant for {ours:?}"));
         }
     }
-    Ok(titles.into())
+    Ok(())
 }
 
 /// Whether one letter is added, missing or wrong, or two neighbours are exchanged.

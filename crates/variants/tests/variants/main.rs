@@ -21,3 +21,4 @@ mod reference;
 mod selection;
 mod splitting;
 mod staged;
+mod tables;

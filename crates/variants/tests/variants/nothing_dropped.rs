@@ -115,25 +115,6 @@ fn sexes_are_applied_or_refused() {
 }
 
 #[test]
-fn a_sex_that_the_table_spells_in_another_case_is_refused() {
-    let bench = bench!();
-    bench.write("s.sam", format!("{SMALL_HEADER}@RG\tID:g\tSM:man\n"));
-    bench.write("table", "one 1 5 m 1\ntwo 1 5 F 0\n");
-    let options = "--genotypes --ploidy-file @table --sexes @sexes";
-    bench.write("sexes", "man M");
-    bench.refuses(options, &["s.sam"], &["table", "lines for m", "has M"]);
-    bench.write("sexes", "man m");
-    bench.run(options, &["s.sam"]).unwrap();
-    // One table may serve for both spellings, if it has each line in both.
-    bench.write("table", "one 1 5 m 1\none 1 5 M 1\n");
-    bench.run(options, &["s.sam"]).unwrap();
-    bench.write("sexes", "man M");
-    bench.run(options, &["s.sam"]).unwrap();
-    bench.write("table", "one 1 5 m 1\none 1 5 M 1\ntwo 1 5 m 1\n");
-    bench.refuses(options, &["s.sam"], &["lines for m"]);
-}
-
-#[test]
 fn a_table_of_ploidy_must_fit_the_reference() {
     let bench = bench!();
     bench.write("s.sam", SMALL_HEADER);
