@@ -8,7 +8,7 @@
 //! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
 //! and a backup may know where they are, so they are then only set aside.
 
-use super::limits::MAX_REMEMBERED_EDITS;
+use super::limits::{MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -38,6 +38,9 @@ pub struct History {
     /// The hashes of the token and of the request of each of the latest.
     pub(super) made: VecDeque<(ContentHash, ContentHash)>,
     pub(super) undo: VecDeque<Undo>,
+    /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
+    /// themselves are not kept, since a file may be dropped for privacy.
+    pub(super) dropped: VecDeque<u64>,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -84,6 +87,11 @@ impl Entry {
     /// How many of its edits are remembered.
     pub fn edits(&self) -> usize {
         self.history.made.len() + self.history.undo.len()
+    }
+
+    /// The [`name_hash`] of each path that matches a file which its owner has dropped.
+    pub fn dropped(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.history.dropped.iter().copied()
     }
 
     /// Its files as they were when this unfinished job was accepted, or else as they are.
@@ -252,6 +260,7 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
+        let remembers_drops = !self.replays(5);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -270,11 +279,15 @@ impl MetaState {
         entry.absences.extend(edit.absences.clone());
         entry.absences.retain(|_, absent| !absent.is_empty());
 
-        let History { made, undo } = &mut entry.history;
+        let History { made, undo, dropped } = &mut entry.history;
         let last_job = JobId(self.last_job);
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));
         made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
+        let paths =
+            edit.edit.remove.iter().filter(|_| remembers_drops).flat_map(|file| tails(file));
+        dropped.extend(paths.map(name_hash));
+        dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
         self.forget_old_versions(name);
     }
 

@@ -26,6 +26,8 @@ const MAX_BLOCK_BYTES: u64 = 1 << 30;
 const MAX_NAMED_FILES_BYTES: u64 = 1 << 20;
 /// A repeat of an edit is recognized for as long as fewer than this many have followed it.
 pub const MAX_REMEMBERED_EDITS: usize = 1000;
+/// A data set remembers so many paths of files that were dropped from it.
+pub const MAX_REMEMBERED_DROPS: usize = 100_000;
 /// Each step of a lazy adoption goes over all of its files on the leader's thread.
 pub const MAX_LAZY_FILES: usize = 50_000;
 /// Of so many jobs that count a file before its copies are compared, it is known which copy they read.

@@ -20,6 +20,9 @@ pub struct Cautions {
     pub marks: BTreeMap<u64, String>,
     /// The warning for those that no mapper has marked.
     pub if_unmarked: String,
+    /// If present, those two warnings fail the job, and this says what to do. A path of a file that
+    /// was dropped from its data set is known to be meant, and fails nothing.
+    pub unless_meant: Option<String>,
 }
 
 /// A list of labels, and what to say if they are not the job's. An empty text says nothing.
@@ -48,19 +51,32 @@ impl Cautions {
             self.rosters.iter().flat_map(|it| [&it.if_none, &it.if_unlisted, &it.if_absent]);
         let all = labels.chain(texts).chain(&self.warnings).chain(&self.paths);
         let all = all.chain(self.marks.values()).chain([&self.if_unmatched, &self.if_unmarked]);
+        let all = all.chain(&self.unless_meant);
         self.warnings.len() + self.rosters.len() <= Cautions::MAX_TEXTS
             && all.map(|text| text.len() + 1).sum::<usize>() + 8 * self.marks.len()
                 <= Cautions::MAX_BYTES
     }
 
-    /// The warnings for a job that has these labels, marks and files, or why it must fail.
+    /// The warnings for a job that has these labels, marks and files, or why it must fail. `dropped`
+    /// has the [`name_hash`] of the paths of the files that its data sets have dropped.
     pub fn judge<'a>(
         &self,
         labels: &BTreeSet<String>,
         marks: &BTreeSet<u64>,
         files: impl Iterator<Item = &'a str> + Clone,
+        dropped: &HashSet<u64>,
     ) -> Result<Vec<String>, String> {
         let unmatched = self.check_paths(files)?;
+        let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
+        let unmarked = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
+        let unmarked = about(&self.if_unmarked, unmarked.into_iter());
+        if let Some(advice) = &self.unless_meant {
+            let missing = unmatched.iter().filter(|path| !dropped.contains(&name_hash(path)));
+            if let Some(problem) = about(&self.if_unmatched, missing.copied()).or(unmarked.clone())
+            {
+                return Err(format!("{problem}; {}", quoted(advice)));
+            }
+        }
         let mut warnings = Vec::new();
         for Roster { labels: listed, if_none, if_unlisted, if_absent } in &self.rosters {
             if let Some(reason) =
@@ -72,9 +88,7 @@ impl Cautions {
             warnings.extend(about(if_absent, listed.difference(labels)));
         }
         warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));
-        let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
-        let names = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
-        warnings.extend(about(&self.if_unmarked, names.into_iter()));
+        warnings.extend(unmarked);
         warnings.extend(self.warnings.iter().map(|it| quoted(it)));
         Ok(warnings)
     }
@@ -131,6 +145,12 @@ impl TaskWarnings {
     }
 }
 
+/// A hash by which a name can be recognized without being kept.
+pub fn name_hash(name: &str) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+}
+
 /// A path, and what follows each of its slashes.
 pub fn tails(path: &str) -> impl Iterator<Item = &str> {
     std::iter::once(path).chain(path.match_indices('/').map(|(at, _)| &path[at + 1..]))
@@ -161,7 +181,12 @@ mod tests {
     fn a_path_that_may_be_a_files_must_match_some_file() {
         let cautions = Cautions { paths: ["run7/a.bam".into()].into(), ..Cautions::default() };
         let judge = |files: &[&str]| {
-            cautions.judge(&BTreeSet::new(), &BTreeSet::new(), files.iter().copied())
+            cautions.judge(
+                &BTreeSet::new(),
+                &BTreeSet::new(),
+                files.iter().copied(),
+                &HashSet::new(),
+            )
         };
         assert!(judge(&["a.bam", "b.bam"]).unwrap_err().contains("run7/a.bam"));
         for files in [["a.bam", "run7/a.bam"], ["a.bam", "/x/run7/a.bam"], ["run8/a.bam", "b.bam"]]

@@ -136,6 +136,7 @@ impl ToLeader {
             ToLeader::BlobsRead((number, all)) => {
                 halves(all, |it| ToLeader::BlobsRead((number, it)))
             }
+            ToLeader::Warning(..) => Instead::Send(Vec::new()),
             // Copies for which no answer comes cease to count.
             ToLeader::Looked(_) => Instead::Send(Vec::new()),
             ToLeader::Request(number, _) => refuse(number),
@@ -149,7 +150,6 @@ impl ToLeader {
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
-            | ToLeader::Warning(..)
             | ToLeader::Hashed(..)
             | ToLeader::BorrowForStorage { .. }
             | ToLeader::SlowSync(_)

@@ -213,6 +213,7 @@ impl Migrate for Cautions {
             if_unmatched: self.if_unmatched,
             marks: self.marks,
             if_unmarked: self.if_unmarked,
+            unless_meant: None,
         }
     }
 }

@@ -173,7 +173,7 @@ impl Migrate for History {
     type Live = crate::edits::History;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { made: self.made, undo: self.undo.migrate() }
+        Self::Live { made: self.made, undo: self.undo.migrate(), dropped: VecDeque::new() }
     }
 }
 

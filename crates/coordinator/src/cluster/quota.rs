@@ -287,7 +287,8 @@ impl Footprint {
         for entry in meta.datasets.values().filter(|entry| entry.owner == user) {
             let bytes = entry.kept_files().map(weigh).sum::<u64>()
                 + size_of(&(&entry.adoption, &entry.making, &entry.input_paths))
-                + 2 * ITEM_BYTES * entry.edits() as u64;
+                + 2 * ITEM_BYTES * entry.edits() as u64
+                + 8 * entry.dropped().len() as u64;
             footprint.bytes += ENTRY_BYTES + bytes;
             if let Origin::Job { program, .. } = &entry.origin {
                 footprint.bytes += size_of(program);

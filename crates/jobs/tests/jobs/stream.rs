@@ -586,7 +586,7 @@ print(0 < os.write(to, data) < len(data))";
 #[test]
 fn signals_reach_a_command_as_they_would_anywhere() {
     let mapper = "trap 'echo caught' USR1; kill -USR1 $$; sleep 600 & kill -STOP $!
-        until grep -qi '^State:.t' /proc/$!/status; do :; done; kill $!; kill -CONT $!; wait $!; echo $?";
+        until grep -qi '^State:.t' /proc/$!/status; do :; done; kill $!; kill -CONT $!; wait $! || echo $?";
     assert_eq!(printed(&with_one_line(), mapper), "143\ncaught\n");
 }
 

@@ -90,7 +90,7 @@ pub fn run_locally_as(
     let names = files.iter().map(|file| file.name.as_str());
     let mut warnings = job
         .cautions()
-        .judge(&accumulators.labels, &accumulators.marks, names)
+        .judge(&accumulators.labels, &accumulators.marks, names, &Default::default())
         .map_err(Failure::Input)?;
     let bounds = catching_panics(|| Ok(executor.choose_bounds(&mapped)))?;
     let flushed = executor.flush_all(mapped, &bounds)?;

@@ -142,7 +142,7 @@ fn a_job_says_what_it_could_not_apply() {
         let job = "run variants --reference ref.fa --input-list list --overwrite -o out";
         for (options, words) in [
             ("--genotypes --sexes some", ["--sexes", ": two"]),
-            ("--sample-sheet sheet", ["--sample-sheet", ": absent"]),
+            ("--sample-sheet sheet --allow-unused-lines", ["--sample-sheet", ": absent"]),
             ("--sites sites", ["--sites", "left"]),
         ] {
             let said = sandbox.ok(&format!("{job} {options}"));
@@ -156,15 +156,41 @@ fn a_job_says_what_it_could_not_apply() {
     check();
 }
 
+/// The warnings of a job that is told that its sheet may have unused lines. If there are any, it fails
+/// unless it is told so.
+fn unused_lines(sandbox: &Sandbox, input: &str) -> String {
+    let job =
+        format!("run variants --reference ref.fa --sample-sheet sheet --overwrite -o out {input}");
+    let warnings =
+        sandbox.ok(&format!("{job} --allow-unused-lines"))["report"]["warnings"].to_string();
+    match warnings.as_str() {
+        "[]" => _ = sandbox.ok(&job),
+        _ => _ = sandbox.fails(&job, "--allow-unused-lines"),
+    }
+    warnings
+}
+
+#[test]
+fn a_sheet_may_go_on_listing_a_file_that_was_dropped_but_not_one_that_was_never_added() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_lane(&sandbox, "1.sam");
+    sandbox.shell("sed s/^r/other/ 1.sam | sed '$d' >2.sam");
+    sandbox.write("sheet", "sample,file\nann,1.sam\nbob,2.sam\n");
+    let job = "run variants --reference ref.fa --sample-sheet sheet data:lanes";
+    sandbox.ok("data put lanes 1.sam");
+    sandbox.fails(job, "2.sam");
+    sandbox.ok("data add lanes 2.sam");
+    sandbox.ok("data drop lanes 2.sam");
+    assert!(sandbox.ok(job)["report"]["warnings"][0].to_string().contains(": bob"));
+}
+
 #[test]
 fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
     let sandbox = Sandbox::new();
     write_lane(&sandbox, "lane1.sam");
     let warnings = |line: &str| {
         sandbox.write("sheet", format!("sample,file,read_group\none,,x\n{line}\n"));
-        let job =
-            "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out lane1.sam";
-        sandbox.ok(job)["report"]["warnings"].to_string()
+        unused_lines(&sandbox, "lane1.sam")
     };
     let check = || {
         assert!(warnings("one,,why").contains(": why"));
@@ -187,9 +213,7 @@ fn a_misspelt_line_of_a_sheet_is_named_however_many_read_groups_a_file_has() {
     );
     let warnings = |group: &str| {
         sandbox.write("sheet", format!("sample,read_group\none,x\none,{group}\n"));
-        let job =
-            "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out cells.sam";
-        sandbox.ok(job)["report"]["warnings"].to_string()
+        unused_lines(&sandbox, "cells.sam")
     };
     let check = || {
         assert!(warnings("cel7").contains(": cel7"));
@@ -296,14 +320,14 @@ fn options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed() 
     sandbox.write("ref.fa", ">X\nAAAA\n");
     sandbox.write("man.sam", "@SQ\tSN:X\tLN:4\nr\t0\tX\t1\t60\t1M\t*\t0\t0\tC\tI\n");
     sandbox.write("sexes", "man M\n");
-    sandbox.write("table", "X 1 4 male 1\n");
-    sandbox.write("mixed", "X 1 4 male 1\nX 1 4 F 2\n");
+    sandbox.write("table", "X 1 4 XY 1\n");
+    sandbox.write("mixed", "X 1 4 XY 1\nX 1 4 F 2\n");
     sandbox.write("places.vcf", "X\t1\t.\tA\t.\n");
     sandbox.write("empty.bed", "");
     for (options, warning) in [
         ("--genotypes --sexes sexes", "changes nothing"),
         ("--genotypes --sexes sexes --ploidy-file table", "changes nothing"),
-        ("--genotypes --sexes sexes --ploidy-file mixed", "lines for male"),
+        ("--genotypes --sexes sexes --ploidy-file mixed", "lines for XY"),
         ("--genotypes --ploidy X", "taken for F"),
         ("--sites places.vcf --only-sites", "--sites has no"),
         ("--regions empty.bed", "--regions holds no"),

@@ -204,7 +204,7 @@ fn samples_are_named_as_they_would_be_from_scratch() {
     }
     let with_sheet = |lines: &str| {
         sandbox.write("sheet.csv", format!("sample,read_group\n{lines}"));
-        is_reused("--sample-sheet sheet.csv", "grouped", "grouped")
+        is_reused("--sample-sheet sheet.csv --allow-unused-lines", "grouped", "grouped")
     };
     assert_eq!(["own,g\n", "new,g\n", "new,g\nmore,i\n"].map(with_sheet), [true, false, true]);
     sandbox.write("sheet.csv", "sample,read_group\nmore,i\n");

@@ -143,6 +143,8 @@ pub fn command_line(options: &Options, genome: &Genome, sandbox: &Sandbox) -> St
         };
         let rows = String::from_iter(options.sample_sheet.iter().map(row));
         add_file("sample-sheet", format!("sample,file,read_group\n{rows}"));
+        // Its line for a read group in any file may apply to none.
+        line += " --allow-unused-lines";
     }
     line
 }

@@ -39,6 +39,14 @@ pub struct Variants {
     #[arg(long, value_name = "FILE", conflicts_with = "pooled")]
     sample_sheet: Option<PathBuf>,
 
+    /// Let the sample sheet name files and read groups that the job does not have
+    // Lets one sheet serve for a part of its cohort; nothing else is gained. It is off since a file
+    // that is missing by mistake would leave its sample out. Turn it on if you leave some out on
+    // purpose. See journal/tables.md.
+    #[arg(long, requires = "sample_sheet")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_unused_lines: bool,
+
     /// Report only alleles whose POS lies in these regions: a BED file, or a list such as
     /// chr7:55000000-55300000,chrX. May be repeated. A BAM file's index saves reading the rest
     // Saves reading: one region of 295 MB of BAM took 2 s of CPU the first time, to prove the
@@ -171,6 +179,7 @@ impl Variants {
             format: _,
             style: _,
             warnings: _,
+            allow_unused_lines: _,
             // This can only fail a map.
             proved: _,
             // This only spares a refusal.
@@ -222,6 +231,9 @@ impl Variants {
             cautions.marks = sheet.groups_of("").map(named).collect();
             cautions.if_unmarked =
                 "--sample-sheet names these read groups, which no file of the job has".into();
+            let advice =
+                "correct those lines, or give --allow-unused-lines if they are left out on purpose";
+            cautions.unless_meant = (!self.allow_unused_lines).then(|| advice.into());
             cautions.rosters.push(Roster {
                 labels: sheet.samples().cloned().collect(),
                 if_absent: "no line of --sample-sheet for these samples matched any reads".into(),

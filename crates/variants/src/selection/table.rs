@@ -62,12 +62,14 @@ pub fn read_table<T>(
         }
         lines.push('\n');
     }
-    let mut problems = Vec::new();
+    let (mut problems, mut is_empty) = (Vec::new(), false);
     for separator in SEPARATORS {
         if separator == b' ' {
             lines = lines.replace('\t', " ");
         }
         match read_rows(&lines, separator, columns, &parse) {
+            // What is a comment with one separator may be a row with another.
+            Ok(table) if table.rows.is_empty() && table.titles.is_empty() => is_empty = true,
             Ok(table) => return Ok(table),
             // Titles show which separator is meant.
             Err(problem) if problem.is_titled => return Err(at(path, problem.line, &problem.text)),
@@ -75,8 +77,10 @@ pub fn read_table<T>(
         }
     }
     let furthest = problems.into_iter().rev().max_by_key(|problem| (problem.line, problem.cells));
-    let problem = furthest.expect("each separator has left one");
-    Err(at(path, problem.line, &problem.text))
+    match furthest.filter(|_| !is_empty) {
+        Some(problem) => Err(at(path, problem.line, &problem.text)),
+        None => Ok(Table { titles: Vec::new(), rows: Vec::new() }),
+    }
 }
 
 /// The failure for a line of a table.
@@ -110,7 +114,7 @@ fn read_rows<T>(
         }
         let (line, is_titled) = (line_of(&record, text), places.is_some());
         let problem = |text| Problem { line, cells: cells.len(), is_titled, text };
-        let has_lines = cells.iter().any(|cell| cell.contains('\n'));
+        let has_lines = record.iter().any(|cell| cell.contains('\n'));
         if has_lines && (!is_titled || swallows_a_line(&record, separator)) {
             return Err(problem(format!(
                 "a quotation mark in line {line} makes the next line part of a cell, so remove it"

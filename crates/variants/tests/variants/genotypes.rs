@@ -170,7 +170,7 @@ fn a_haploid_sample_has_the_likelihoods_of_the_two_homozygotes() {
     );
 
     for (option, text, words) in [
-        ("--sexes", "a male", ["line 1", "F M"]),
+        ("--sexes", "a mail", ["line 1", "F M"]),
         ("--sexes", "a M\na F", ["line 2", "was M"]),
         ("--ploidy-file", "chrY 1 5 M 3", ["line 1", "0, 1 or 2"]),
         ("--ploidy-file", "chrY 1 M 1", ["line 1", "a last position"]),

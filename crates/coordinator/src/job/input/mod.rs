@@ -171,10 +171,14 @@ impl MapStage {
     }
 
     /// Judges what needs all of the job's labels and files. The input must be complete.
-    pub fn judge(&self, cautions: &sluice_protocol::Cautions) -> Result<Vec<String>, String> {
+    pub fn judge(
+        &self,
+        cautions: &sluice_protocol::Cautions,
+        dropped: &std::collections::HashSet<u64>,
+    ) -> Result<Vec<String>, String> {
         let files = (0..self.input.file_count() as u32).map(|file| &*self.locality.file(file).name);
         let marks = self.outputs.values().flat_map(|output| &output.accumulators.marks);
-        cautions.judge(&self.labels.to_set(), &marks.copied().collect(), files)
+        cautions.judge(&self.labels.to_set(), &marks.copied().collect(), files, dropped)
     }
 
     /// For all of the input that is not on shared storage, the lists of workers that have a copy.

@@ -1,0 +1,31 @@
+# One reader for tables, and lines that bind
+
+## The problem
+
+Sample sheets, sexes, ploidy and regions had four parsers. Of seven ordinary forms of a sheet or a file of sexes (semicolons, a row of empty cells, a line of spaces,
+titles, commas, lower case, a last tab), none was read. And a sheet that named a file which the job lacked gave only a warning, so a night could
+lose a sample with status 0.
+
+## Choosing the separator
+
+| option | outcome |
+|---|---|
+| The first separator that the first line contains | Wrong for BED with spaces and a name such as `a;b`, which was read before. |
+| Try each separator on each line | It needs a new CSV reader for each line, and breaks notes of several lines. |
+| Try each on the whole table, and take the first that reads it | Chosen. A line of titles makes the choice final, so that an error further down is not hidden by a worse separator. |
+
+Skipping any first line that does not parse would accept every title, but it would also skip `chr1,1O,20` in silence. So titles are recognized by their names, and a caption
+is forgiven only above them.
+
+Two mistakes were caught by older tests. A separator under which every line looks like a comment "read" the table as empty, which lost a sample called `#1`. And cells were
+trimmed before they were searched for a swallowed line, which hid a stray quotation mark at the end of a line.
+
+Under the title `sex`, a digit is refused: it is likelier to be PLINK's code than bcftools' ploidy. Sexes are kept in capitals, which made the check for two spellings needless.
+
+## A line that matches nothing
+
+"This sample was left out on purpose" and "this file never arrived" look alike, so both are refused until the user gives `--allow-unused-lines`. That alone would make the flag a habit
+after a cohort's first withdrawal. So a data set remembers the files that its owner has dropped, and their lines are excused. It keeps hashes of the paths and not the names,
+since a file may be dropped for privacy. A line that names only a read group cannot be tied to a dropped file, and needs the flag.
+
+A sample that `--sexes` does not list is still taken for female with a warning. That is bcftools' rule and the documented one, and lists of only the males rely on it.
