@@ -57,7 +57,7 @@ fn until_there_is_a_worker_an_operator_may_only_look_at_the_nodes() {
 }
 
 #[test]
-fn a_new_worker_ends_the_wait_if_all_the_old_ones_are_lost() {
+fn a_new_worker_and_a_drain_end_the_wait_if_all_the_old_ones_are_lost() {
     let leader = &mut restored(0);
     let worker = hello("new", "new", Some(Inventory::default()));
     happen(leader, Time(0), Event::Opened(SessionId(0), worker, Role::Worker));
@@ -65,7 +65,8 @@ fn a_new_worker_ends_the_wait_if_all_the_old_ones_are_lost() {
     assert!(times.any(|now| {
         let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
         happen(leader, now, Event::Received(SessionId(0), heartbeat));
-        is_served(leader, now, Role::Operator, Request::Datasets)
+        is_served(leader, now, Role::Operator, Request::Configure(Setting::Drain("w".into(), true)))
+            && is_served(leader, now, Role::Operator, Request::Datasets)
     }));
 }
 
