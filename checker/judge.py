@@ -173,7 +173,8 @@ def p3_lost_copies_are_made_anew(record):
     for disks in record.all(Disks):
         copies = Counter(blob for blobs in disks.blobs.values() for blob in blobs)
         if disks.when == "repaired":
-            yield from (f"blob {blob} has one copy" for blob in copies if copies[blob] < 2)
+            wanted = 3 if len(disks.blobs) >= 3 else 2
+            yield from (f"blob {blob} lacks a copy" for blob in copies if copies[blob] < wanted)
 
 
 @promise

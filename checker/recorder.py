@@ -195,7 +195,7 @@ def audit(lab, jobs):
 
     def repaired():
         names = [name for names in lab.blobs().values() for name in names]
-        return all(names.count(name) >= 2 for name in names)
+        return all(names.count(name) >= min(3, len(lab.workers)) for name in names)
 
     # An unnoticed flipped bit would be a second loss, so have all of that disk copied anew.
     lab.fault("wipe", lab.workers[0])

@@ -137,7 +137,10 @@ FORGERIES = {
         [call(8, "fetch 1", FAILURE, 1)],
         [call(8, "data put reads", {}, subject="reads")],
     ],
-    judge.p3_lost_copies_are_made_anew: [[Disks("repaired", {"worker-0": ["7"]})]],
+    judge.p3_lost_copies_are_made_anew: [
+        [Disks("repaired", {"worker-0": ["7"]})],
+        [Disks("repaired", {"worker-0": ["7"], "worker-1": ["7"], "worker-2": []})],
+    ],
     judge.p4_transfers_never_outnumber_the_slots: [
         stream("c", "d", 1),
         stream("c", "d", -10, sizes=[400] * 12),

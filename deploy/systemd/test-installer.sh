@@ -55,6 +55,10 @@ while read -r address machine; do
     mount --bind data "$root/data"
     mount --rbind /dev "$root/dev"
     mount --rbind /proc "$root/proc"
+    # Workers that share a kernel would be one machine.
+    cat /proc/sys/kernel/random/uuid >"$machine/boot_id"
+    mount --make-rprivate "$root/proc"
+    mount --bind "$machine/boot_id" "$root/proc/sys/kernel/random/boot_id"
     install systemctl sync "$root/usr/local/bin/"
     # Debian gives a machine's own name an address on loopback.
     sed "s/.* $machine$/127.0.1.1 $machine/" hosts >"$root/etc/hosts"
@@ -67,7 +71,7 @@ ssh() {
 }
 trap '(($? == 0)) || tail data/*.log >&2' EXIT
 
-sluice cluster init secrets --schedulers a,b,c --root /data --memory 256MiB >/dev/null
+sluice cluster init secrets --schedulers a,b,c --rack r1=a,b --root /data --memory 256MiB >/dev/null
 sluice cluster installer secrets a >script
 head --bytes=-100 script | ssh root@a sh &>/dev/null || true
 [[ ! -e a/root/etc/sluice ]]
@@ -75,10 +79,11 @@ echo "ok: a script that is cut short does nothing"
 
 sluice cluster installer secrets a | ssh root@a sh
 sluice cluster installer secrets b | ssh root@b sh
-sluice cluster installer secrets c | ssh root@c bash
+sluice cluster installer secrets c --rack r2 | ssh root@c bash
 
 export SLUICE_CLUSTER=secrets
 until [[ $(sluice nodes | grep --count ':7401 *up') == 3 ]]; do ((SECONDS < 300)) || exit 1; sleep 0.5; done
+[[ $(sluice nodes | awk '/:7401/ { print $1, $3 }' | xargs) == "a r1 b r1 c r2" ]]
 seq 300000 >data/numbers
 sluice data put numbers data/numbers --copies 3 >/dev/null
 timeout 120 sluice run wordcount -o counts data:numbers &>said || { cat said >&2 && exit 1; }

@@ -96,10 +96,13 @@ class Cluster:
 
     # `token`, here and in `add`, `drop` and `remove`, makes it safe to repeat a call; there is no measured gain. It is off since
     # only the caller knows that two calls are one. Give it if you retry. See journal/identity-of-data.md.
-    def put(self, name: str, files: Place | Iterable[Place], *, token: str | None = None) -> str:
-        """Uploads files to two machines each, and returns the input that names them: `"data:NAME"`."""
+    def put(self, name: str, files: Place | Iterable[Place], *, copies: int | None = None, token: str | None = None) -> str:
+        """Uploads files, and returns the input that names them: `"data:NAME"`.
+
+        Each block is on two machines by then, and a third copy follows. With `copies` it is on that many, and stays so.
+        """
         listed = [files] if isinstance(files, (str, os.PathLike)) else files
-        self._ask(["data", "put"], [name, *listed], {"token": token})
+        self._ask(["data", "put"], [name, *listed], {"copies": copies, "token": token})
         return f"data:{name}"
 
     def add(

@@ -334,7 +334,7 @@ mod tests {
     /// The file `a` is `("old", 1)`, and each edit replaces or drops it. Returns the blobs that are then
     /// noted as removed, which must not depend on which edits had to wait for a job.
     fn removed_by(edits: &[Option<Upload>], start: &MetaState) -> Vec<u64> {
-        let dataset = |files| Dataset { name: "reads".into(), files, copies: 2 };
+        let dataset = |files| Dataset { name: "reads".into(), files, copies: Copies::Exactly(2) };
         let input = vec![Input::Dataset("reads".into())];
         let spec = Arc::new(JobSpec::new("reader", Program::new("sort", ""), input));
         let with_a_job_before = |first_beside: usize| {

@@ -211,7 +211,8 @@ impl MetaState {
 
     /// The data set that an adoption begins with.
     fn begun(&self, name: &str, owner: &str, token: &str, adoption: &LazyAdoption) -> Entry {
-        let dataset = Dataset { name: name.into(), files: vec![], copies: DEFAULT_COPIES };
+        let copies = if self.replays(5) { Copies::Exactly(2) } else { Copies::Default };
+        let dataset = Dataset { name: name.into(), files: vec![], copies };
         let entry = Entry::new(dataset.into(), owner, Origin::Client { token: token.into() });
         // Its content is not known, so no job of an earlier data set may pass for one of its.
         let LazyAdoption { folder, options, .. } = adoption;

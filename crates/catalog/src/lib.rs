@@ -84,6 +84,8 @@ pub struct MetaState {
     pub output_ages: BTreeMap<JobId, Duration>,
     pub memos: memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
+    /// The rack of each worker that has named one.
+    pub racks: BTreeMap<String, String>,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -262,6 +264,8 @@ pub enum Change {
     NumberSkipped,
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
+    /// Notes the rack that a worker has named, or that it names none.
+    Rack((String, Option<String>)),
 }
 
 impl Change {
@@ -509,6 +513,10 @@ impl MetaState {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
                 self.seen_draining.extend(draining.cloned());
             }
+            Change::Rack((worker, Some(rack))) => {
+                self.racks.insert(worker.clone(), rack.clone());
+            }
+            Change::Rack((worker, None)) => _ = self.racks.remove(worker),
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
@@ -536,7 +544,7 @@ impl MetaState {
             Change::Add { dataset, token, .. } => match self.added_by(&dataset.name, token)? {
                 Some(entry)
                     if entry.first_files() != dataset_identity(dataset)
-                        || entry.dataset.copies != dataset.copies
+                        || entry.dataset.copies.confirmed_at() != dataset.copies.confirmed_at()
                         || is_stored(&entry.dataset) != is_stored(dataset) =>
                 {
                     Err(entry.token_conflict())

@@ -9,7 +9,7 @@ use sluice_protocol::{
     Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
     Sharing, Unproved,
 };
-use sluice_protocol::{DEFAULT_COPIES, Legend, MAX_COPIES};
+use sluice_protocol::{Copies, Legend};
 pub use sluice_protocol::{encoded_size as size_of, shorten};
 use std::collections::BTreeSet;
 
@@ -97,10 +97,10 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
     }
 }
 
-fn check_copies(copies: u8) -> Result<(), Refusal> {
-    match copies {
-        DEFAULT_COPIES..=MAX_COPIES => Ok(()),
-        _ => Err(Refusal::invalid(format!("ask for {DEFAULT_COPIES} or {MAX_COPIES} copies"))),
+fn check_copies(copies: Copies) -> Result<(), Refusal> {
+    match copies.confirmed_at() {
+        Copies::MIN..=Copies::MAX => Ok(()),
+        _ => Err(Refusal::invalid(format!("ask for {} or {} copies", Copies::MIN, Copies::MAX))),
     }
 }
 

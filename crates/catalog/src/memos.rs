@@ -211,7 +211,12 @@ mod tests {
         let mut meta = MetaState::default();
         meta.apply(&Change::Found(1));
         for &owner in owners {
-            let dataset = Dataset { name: owner.into(), files: vec![], copies: 2 }.into();
+            let dataset = Dataset {
+                name: owner.into(),
+                files: vec![],
+                copies: sluice_protocol::Copies::Exactly(2),
+            }
+            .into();
             let (token, absences) = Default::default();
             meta.apply(&Change::Add { dataset, owner: owner.into(), token, absences });
             meta.apply(&Change::Share(with_bob(owner)));

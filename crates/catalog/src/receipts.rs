@@ -398,7 +398,11 @@ fn an_upload_of_version_4_is_known_by_its_first_files_after_edits() {
             let block = Block { blob: BlobId(1), hash, range: 0..9, holders: Vec::new() };
             DataFile::new(name.to_string(), 9, Some(hash), Location::Blocks(vec![block]))
         };
-        Dataset { name: "reads".into(), files: names.iter().map(file).collect(), copies: 2 }
+        Dataset {
+            name: "reads".into(),
+            files: names.iter().map(file).collect(),
+            copies: Copies::Exactly(2),
+        }
     };
     let (owner, absences) = (String::from("ada"), super::Absences::new());
     let upload = |names| Change::Add {

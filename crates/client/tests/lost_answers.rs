@@ -77,7 +77,7 @@ async fn only_a_change_that_was_sent_has_an_unknown_outcome() {
 
     let file = LocalFile::list(&["Cargo.toml"]).unwrap();
     assert!(matches!(
-        client.put("text", &file, Some(1 << 20), DEFAULT_COPIES, "token", None).await,
+        client.put("text", &file, Some(1 << 20), Copies::Default, "token", None).await,
         Err(Error::Unanswered(_))
     ));
 }
@@ -146,7 +146,7 @@ async fn nothing_is_published_on_the_leaders_word_alone() {
             holders: Vec::new(),
         }]);
         let dataset = Dataset {
-            copies: DEFAULT_COPIES,
+            copies: Copies::Default,
             name: "reads".into(),
             files: vec![DataFile::new(name.into(), 10, None, location)],
         };

@@ -409,6 +409,11 @@ pub const SPARE_COPIES: usize = 1;
 /// For each slot, how many copies repair has under way from or to one worker. In all it has four
 /// times as many, so that a worker whose copies are stuck holds up no others.
 pub const REPAIRS_PER_SLOT: usize = 4;
+/// How long third copies give way to everything in a cluster that is never idle. It is well over the
+/// 23 minutes of the simulated nightly job.
+pub const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(3600);
+/// Third copies leave free one part in so many of the room that a worker has for blobs.
+pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A copy that has failed is tried again after this long.
 pub const REPAIR_BACKOFF: Duration = Duration::from_millis(500);
 /// When a join ends, the next follows after this long for each damaged blob, since the leader goes over all

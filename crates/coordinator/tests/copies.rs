@@ -48,7 +48,8 @@ impl Rig {
         if let Some(blob) = options {
             let name = format!("{}options", Attachment::DATASET_PREFIX);
             spec.program.attachments.push(Attachment::new(Attachment::OPTIONS, &name));
-            let dataset = Dataset { name, files: vec![part(blob)], copies: 2 }.into();
+            let dataset =
+                Dataset { name, files: vec![part(blob)], copies: Copies::Exactly(2) }.into();
             let (owner, token, absences) = Default::default();
             meta.apply(&Change::Add { dataset, owner, token, absences });
         }
@@ -98,7 +99,7 @@ impl Rig {
         let hash = ContentHash::of(name.as_bytes());
         let block = Block { blob, hash, range: 0..9, holders: vec![] };
         let files = vec![DataFile::new(name.into(), 9, None, Location::Blocks(vec![block]))];
-        let dataset = Dataset { name: name.into(), files, copies: 2 }.into();
+        let dataset = Dataset { name: name.into(), files, copies: Copies::Exactly(2) }.into();
         let (owner, token, absences) = Default::default();
         let change = Change::Add { dataset, owner, token, absences };
         self.meta.apply(&change);
@@ -187,7 +188,14 @@ impl Rig {
         let (files, block_bytes) = (vec![file], 1 << 26);
         self.join(OTHER, self.blobs.clone());
         self.sent.clear();
-        self.ask_as_operator(Request::Put { name, token, files, block_bytes, copies: 2, edit });
+        self.ask_as_operator(Request::Put {
+            name,
+            token,
+            files,
+            block_bytes,
+            copies: Copies::Exactly(2),
+            edit,
+        });
         for _ in 0..1000 {
             for (session, message) in std::mem::take(&mut self.sent) {
                 let answers = match message {
@@ -463,7 +471,7 @@ fn a_removal_that_is_forgotten_keeps_no_other_removed_blob_from_being_deleted() 
         DataFile::new(number.to_string(), 9, None, Location::Blocks(vec![block]))
     };
     let files = (0..50_000).map(part).collect();
-    let dataset = Dataset { name: "many".into(), files, copies: 2 }.into();
+    let dataset = Dataset { name: "many".into(), files, copies: Copies::Exactly(2) }.into();
     let (owner, token, absences) = Default::default();
     rig.meta.apply(&Change::Add { dataset, owner, token, absences });
     for name in ["forgotten", "many", "job-1"].map(String::from) {
@@ -574,7 +582,7 @@ fn adding_again(before: &[Change]) -> (Rig, BlobId) {
         DataFile::new(name.into(), 9, Some(hash), Location::Blocks(vec![block]))
     };
     let files = [("a", a), ("b", b)].map(file).into();
-    let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+    let dataset = Dataset { name: "reads".into(), files, copies: Copies::Exactly(2) }.into();
     let (owner, token, absences) = Default::default();
     rig.meta.apply(&Change::Add { dataset, owner, token, absences });
     before.iter().for_each(|change| rig.meta.apply(change));
@@ -586,7 +594,14 @@ fn adding_again(before: &[Change]) -> (Rig, BlobId) {
         UploadFile { name: "a".into(), bytes: 9, hash, block_hashes: vec![hash], source: None };
     let (name, token, files) = ("reads".into(), "again".into(), vec![file]);
     let edit = Some(Edit::default());
-    rig.ask_as_operator(Request::Put { name, token, files, block_bytes: 9, copies: 2, edit });
+    rig.ask_as_operator(Request::Put {
+        name,
+        token,
+        files,
+        block_bytes: 9,
+        copies: Copies::Exactly(2),
+        edit,
+    });
     (rig, a)
 }
 

@@ -26,7 +26,7 @@ struct Site {
 impl Site {
     fn new(files: Vec<DataFile>) -> Site {
         let (mut log, (owner, token, absences)) = (MetaState::default(), Default::default());
-        let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+        let dataset = Dataset { name: "reads".into(), files, copies: Copies::Exactly(2) }.into();
         log.apply(&Change::Found(1));
         log.apply(&Change::Add { dataset, owner, token, absences });
         let leader = rig::leader(Default::default());
@@ -214,7 +214,9 @@ fn a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another() {
         let with = |hash| vec![DataFile { hash, ..adopted_on(&["old", "w"]).remove(0) }];
         let mut site = Site::new(with(Some(NOT_ON_DISK)));
         let (owner, token, absences) = Default::default();
-        let dataset = Dataset { name: "trial".into(), files: with(other_hash), copies: 2 }.into();
+        let dataset =
+            Dataset { name: "trial".into(), files: with(other_hash), copies: Copies::Exactly(2) }
+                .into();
         site.log.apply(&Change::Add { dataset, owner, token, absences });
         site.elect();
         site.join("old", "b", &[]);

@@ -171,7 +171,7 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
     let copies = ["old", "w"].map(|name| (name.into(), PlainFile::default()));
     let hash = Some(ContentHash::default());
     let files = vec![DataFile::new("a".into(), 9, hash, Location::Adopted(copies.into()))];
-    let dataset = Dataset { name: "reads".into(), files, copies: 2 }.into();
+    let dataset = Dataset { name: "reads".into(), files, copies: Copies::Exactly(2) }.into();
     let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
     meta.apply(&Change::Found(1));
     meta.apply(&Change::Add { dataset, owner, token, absences });

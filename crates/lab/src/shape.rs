@@ -4,6 +4,7 @@ use crate::{CONTROL_PORT, DATA_PORT, Node, WEB_PORT};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -49,6 +50,8 @@ impl Default for Machine {
 pub struct Shape {
     /// The workers, by number.
     pub workers: Vec<Machine>,
+    /// How many racks they are in, if they are told of any.
+    pub racks: Option<NonZeroUsize>,
     /// Whether they read their blobs at no cost, as a machine does that has just written them.
     pub caches_blobs: bool,
     /// How many schedulers there are.
@@ -99,6 +102,7 @@ impl Shape {
     pub fn new(workers: usize, slots: u32, port_rate: u64) -> Shape {
         Shape {
             workers: vec![Machine::default(); workers],
+            racks: None,
             caches_blobs: false,
             schedulers: 3,
             clients: 8,
@@ -147,6 +151,17 @@ impl Shape {
         (0..self.workers.len()).map(Node::Worker)
     }
 
+    /// The name of a worker's rack. Worker `i` of `N` is in rack `i * racks / N`.
+    pub fn rack_of(&self, node: Node) -> Option<String> {
+        let Node::Worker(number) = node else { return None };
+        Some(format!("rack-{}", number * self.racks?.get() / self.workers.len()))
+    }
+
+    /// The workers in the rack of this name.
+    pub fn workers_in(&self, rack: &str) -> Vec<Node> {
+        self.worker_nodes().filter(|node| self.rack_of(*node).as_deref() == Some(rack)).collect()
+    }
+
     /// What the core carries, in bytes a second.
     pub fn core_rate(&self) -> u64 {
         self.port_rate.saturating_mul(self.slots.into())
@@ -184,6 +199,8 @@ impl Shape {
         ensure!(most <= MAX_NODES, "a lab has at most {MAX_NODES} nodes of a kind");
         ensure!(self.clients > 0 && self.slots > 0, "a lab needs a client port and a slot");
         ensure!(self.nodes().count() >= 2, "a lab needs two nodes");
+        let racks = self.racks.map_or(0, usize::from);
+        ensure!(racks <= self.workers.len(), "a lab cannot have more racks than workers");
         ensure!(self.schedulers > 0 || !self.engine, "the engine needs a scheduler");
         ensure!(
             self.nodes().all(|node| self.port_rate_of(node) >= 1000),

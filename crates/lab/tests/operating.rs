@@ -147,7 +147,7 @@ fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
 fn old_outputs_are_removed_and_data_sets_are_not() {
     let (_host, site, records) = begin(Shape::new(3, 2, 20 * MBIT), &[]);
     let stored = || site.nodes().workers.iter().map(|worker| worker.stored_bytes).sum::<u64>();
-    site.ok("data put records records/*");
+    site.ok("data put --copies 2 records records/*");
     let uploaded = stored();
     site.ok("admin keep-outputs 1d");
     site.ok("run sort -o out data:records");

@@ -14,13 +14,41 @@ pub struct Dataset {
     /// Its files. An output has one for each partition, in key order.
     pub files: Vec<DataFile>,
     /// How many machines must hold each of its blocks.
-    pub copies: u8,
+    pub copies: Copies,
 }
 
-/// The copies that are kept unless more are asked for. They survive the loss of one machine.
-pub const DEFAULT_COPIES: u8 = 2;
-/// The most copies that can be asked for. They survive the loss of two machines at once.
-pub const MAX_COPIES: u8 = 3;
+/// How many machines hold each blob.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copies {
+    /// Two before it is confirmed, and a third afterwards if the cluster has a third machine.
+    #[default]
+    Default,
+    /// So many, before it is confirmed and from then on.
+    Exactly(u8),
+}
+
+impl Copies {
+    /// The fewest that can be asked for. They survive the loss of one machine.
+    pub const MIN: u8 = 2;
+    /// The most that can be asked for. They survive the loss of two machines at once.
+    pub const MAX: u8 = 3;
+
+    /// How many must be synced before an upload or a commit is confirmed.
+    pub fn confirmed_at(self) -> u8 {
+        match self {
+            Copies::Default => Copies::MIN,
+            Copies::Exactly(count) => count,
+        }
+    }
+
+    /// How many are kept in a cluster of so many machines.
+    pub fn kept_on(self, machines: u32) -> u8 {
+        match self {
+            Copies::Default if machines >= Copies::MAX.into() => Copies::MAX,
+            _ => self.confirmed_at(),
+        }
+    }
+}
 
 /// One file of input or output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -220,7 +220,7 @@ pub struct JobSpec {
     /// job may have one.
     pub waves: Option<u32>,
     /// How many machines must hold each part of the output.
-    pub copies: u8,
+    pub copies: crate::Copies,
     /// How to speak of its progress.
     #[serde(default)]
     pub legend: Box<crate::Legend>,
@@ -251,7 +251,7 @@ impl JobSpec {
             series: None,
             stages: None,
             waves: None,
-            copies: crate::DEFAULT_COPIES,
+            copies: crate::Copies::Default,
             legend: Box::default(),
             reuse: Reuse::default(),
             delivered_inputs: Arc::default(),

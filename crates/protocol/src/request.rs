@@ -30,14 +30,14 @@ pub enum Request {
     /// Answered by [`Reply::Dataset`].
     Dataset(String),
     /// Upload files. Transfers follow on this session, and [`Reply::Done`] once every block is
-    /// synced on `copies` machines. A repeat has the same `token`, and files of the same content.
+    /// synced [often enough](crate::Copies::confirmed_at). A repeat has the same `token`, and files of the same content.
     /// With an `edit`, they are added to a data set that exists, and get as many copies as it has.
     Put {
         name: String,
         token: String,
         files: Vec<UploadFile>,
         block_bytes: u64,
-        copies: u8,
+        copies: crate::Copies,
         edit: Option<Edit>,
     },
     /// Make a data set of what the workers have in `folder`, which is absolute or below one of
@@ -300,7 +300,8 @@ pub struct DatasetSummary {
     pub files: u64,
     /// Their size.
     pub bytes: u64,
-    /// The fewest machines, among those up, that hold any one block or adopted file.
+    /// The fewest machines, among those up, that hold any one block or adopted file. Where there are
+    /// several racks, copies that are all in one count as one.
     pub copies: u32,
     /// How many machines should.
     pub wanted_copies: u8,
@@ -320,6 +321,9 @@ pub struct DatasetSummary {
     /// The workers without which it was adopted.
     #[serde(default)]
     pub absent: crate::Absent,
+    /// Whether some of it is on several machines that are up, but only in one of several racks.
+    #[serde(default)]
+    pub lacks_second_rack: bool,
 }
 
 /// The cluster as its leader sees it.
@@ -379,6 +383,8 @@ pub struct WorkerStatus {
     pub name: String,
     /// Its machine.
     pub machine: String,
+    /// Its rack, if it has named one.
+    pub rack: Option<String>,
     /// Where it takes transfers.
     pub address: String,
     /// Whether it has a session.

@@ -62,6 +62,11 @@ pub struct Inventory {
     pub memos: Vec<Memo>,
     /// The latest commits that it has been told of.
     pub landmarks: Vec<Landmark>,
+    /// The rack that it is in, if it was told.
+    pub rack: Option<String>,
+    /// Its kernel's boot id, unless it was told its machine. Workers with the same are on one
+    /// machine, whatever their host names.
+    pub kernel: Option<String>,
 }
 
 /// From a node to the leader.

@@ -122,6 +122,8 @@ pub enum Purpose {
     Broadcast,
     /// A worker reads or writes shared storage that lies behind the switch.
     Storage,
+    /// A blob that has enough copies to be confirmed gets its third, in an idle slot.
+    ThirdCopy,
 }
 
 /// Which end of a transfer a node is.

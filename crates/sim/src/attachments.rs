@@ -4,8 +4,8 @@ use crate::world::World;
 use rand::Rng;
 use sluice_protocol::*;
 
-/// Repair keeps three copies of a blob, and leaves alone the one on a draining worker.
-const MAX_COPIES_AT_REST: usize = 4;
+/// Repair keeps three copies of a blob and a spare, and leaves alone the one on a draining worker.
+const MAX_COPIES_AT_REST: usize = 5;
 
 impl World {
     /// Gives each client's job one or two attachments. Like the real client, it first submits, and

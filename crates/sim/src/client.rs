@@ -70,7 +70,7 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
         token: String::new(),
         files,
         block_bytes,
-        copies: DEFAULT_COPIES,
+        copies: Copies::Default,
         edit: None,
     }
 }

@@ -93,6 +93,11 @@ fn every_promise_holds_when_the_variations_are_mixed() {
 }
 
 #[test]
+fn every_promise_holds_when_racks_fail() {
+    check_all_seeds(Variation::Racks, &["rack killed", "rack wiped", "a rack was named late"]);
+}
+
+#[test]
 fn every_job_ends_though_some_workers_never_reach_each_other() {
     check_all_seeds(Variation::LastingCuts, &["staged job committed", "remote read"]);
 }

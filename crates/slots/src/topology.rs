@@ -34,9 +34,50 @@ pub struct Endpoint {
     pub port: Port,
 }
 
-/// Machines that can be lost together. A blob's copies belong in different ones.
+/// Machines that can be lost together. No blob has all of its copies in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FailureDomain(Port);
+pub enum FailureDomain {
+    /// One of several racks.
+    Rack(usize),
+    /// A machine that has no rack, or is in the only one.
+    Machine(Port),
+}
+
+/// The machines that hold the copies of something.
+pub struct Spread<'t> {
+    topology: &'t Topology,
+    ports: Vec<Port>,
+}
+
+impl Spread<'_> {
+    /// How many they are.
+    pub fn machines(&self) -> u32 {
+        self.ports.len() as u32
+    }
+
+    /// How many copies they count for: one each, but only one in all if they can be lost together.
+    pub fn copies(&self) -> u32 {
+        match self.ports.first() {
+            Some(first) if self.is_all_lost_with(*first) => 1,
+            _ => self.machines(),
+        }
+    }
+
+    /// Whether the machine on this port is one of them.
+    pub fn contains(&self, port: Port) -> bool {
+        self.ports.contains(&port)
+    }
+
+    /// Whether a copy on that machine would raise the count.
+    pub fn would_gain_from(&self, port: Port) -> bool {
+        self.ports.is_empty() || !(self.contains(port) || self.is_all_lost_with(port))
+    }
+
+    fn is_all_lost_with(&self, port: Port) -> bool {
+        let domain = self.topology.failure_domain(port);
+        self.ports.iter().all(|own| self.topology.failure_domain(*own) == domain)
+    }
+}
 
 /// Something that a transfer crosses, and shares with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,12 +96,14 @@ pub struct Topology {
     slots: u32,
     port_rate: u64,
     ports: FxHashMap<String, Port>,
+    /// The number of each machine's rack, if there are several racks.
+    racks: Option<FxHashMap<Port, usize>>,
 }
 
 impl Topology {
     /// A switch that carries `slots` transfers of `port_rate` bytes a second, with no machine on it yet.
     pub fn new(slots: u32, port_rate: u64) -> Topology {
-        Topology { slots, port_rate, ports: FxHashMap::default() }
+        Topology { slots, port_rate, ports: FxHashMap::default(), racks: None }
     }
 
     /// How many transfers the core carries at once, each at the [full rate](Self::full_rate).
@@ -104,7 +147,31 @@ impl Topology {
 
     /// The failure domain of the machine on this port.
     pub fn failure_domain(&self, port: Port) -> FailureDomain {
-        FailureDomain(port)
+        let rack = self.racks.as_ref().and_then(|racks| racks.get(&port));
+        rack.map_or(FailureDomain::Machine(port), |rack| FailureDomain::Rack(*rack))
+    }
+
+    /// Says which rack each machine is in, and how many racks are in service, whether up or down.
+    pub fn set_racks<'n>(&mut self, racks: impl Iterator<Item = (Port, &'n str)>, count: usize) {
+        let mut numbers = FxHashMap::default();
+        let numbered = racks.map(|(port, name)| {
+            let next = numbers.len();
+            (port, *numbers.entry(name).or_insert(next))
+        });
+        self.racks = (count > 1).then(|| numbered.collect());
+    }
+
+    /// Whether copies must be in two racks.
+    pub fn has_several_racks(&self) -> bool {
+        self.racks.is_some()
+    }
+
+    /// The machines on these ports, as holders of copies.
+    pub fn spread(&self, ports: impl Iterator<Item = Port>) -> Spread<'_> {
+        let mut ports = Vec::from_iter(ports);
+        ports.sort_unstable();
+        ports.dedup();
+        Spread { topology: self, ports }
     }
 
     /// The port of a machine. One that is new gets the next.

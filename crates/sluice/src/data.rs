@@ -10,7 +10,7 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, DEFAULT_COPIES, DataFile, DatasetSummary, Edit, Request};
+use sluice_protocol::{AdoptOptions, Copies, DataFile, DatasetSummary, Edit, Request};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -31,11 +31,10 @@ pub enum Command {
         /// The size of the blocks that are spread over the workers [default: the cluster's choice]
         #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes)]
         block_size: Option<u64>,
-        /// How many machines hold each block. Three copies survive the loss of two machines at once
-        // A third copy is off by default: `JobArgs::copies` in job_args.rs says what it gains and
-        // when to ask for it. See journal/backup.md.
-        #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES, value_parser = copies())]
-        copies: u8,
+        /// How many machines hold each block when the upload ends, and from then on [default: two,
+        /// and later a third if there is a third machine]
+        #[arg(long, value_name = "N", value_parser = copies())]
+        copies: Option<Copies>,
         /// Uploads with one token are one upload, so a retry is safe [default: a new one]
         // Makes it safe to repeat the command, here and in the commands below; there is no measured
         // gain. It is off since only the caller knows that two commands are one. Give it in a
@@ -228,7 +227,10 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
     Ok(match command {
         Command::Put { name, files, block_size, copies, token } => {
             let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(own_token));
-            match client.put(&name, &files, block_size, copies, &token, None).await {
+            match client
+                .put(&name, &files, block_size, copies.unwrap_or_default(), &token, None)
+                .await
+            {
                 Ok(()) => {
                     made(&name, files.len() as u64, files.iter().map(|file| file.bytes).sum())
                 }
@@ -249,7 +251,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             let (files, token) =
                 (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(own_token));
             let edit = Some(Edit { remove, replace });
-            match client.put(&name, &files, block_size, DEFAULT_COPIES, &token, edit).await {
+            match client.put(&name, &files, block_size, Copies::Default, &token, edit).await {
                 Ok(()) => describe(&mut client, &name).await,
                 Err(error) => Outcome::of_request(error.into(), &token),
             }

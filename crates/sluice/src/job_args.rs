@@ -8,8 +8,8 @@ use sluice_client::Destination;
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, DEFAULT_COPIES, DataFile, FileKind, Input, JobSpec, Location, MAX_COPIES,
-    NewAdoption, OnDemand, Program, Reuse, Subfolders,
+    AdoptOptions, Copies, DataFile, FileKind, Input, JobSpec, Location, NewAdoption, OnDemand,
+    Program, Reuse, Subfolders,
 };
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -77,14 +77,12 @@ pub struct JobArgs {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "Scheduling")]
     waves: Option<u32>,
-    /// How many machines hold the output. Three copies survive the loss of two machines at once
-    // A third copy survives two machines that are lost before a repair; two lost 4 s apart once
-    // took data with them. Neither gain nor cost was measured. It is off since it takes more room
-    // and transfers, and the job waits for a third machine. Give 3 where two may be lost together.
-    // See journal/backup.md.
-    #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES)]
-    #[arg(value_parser = copies(), help_heading = "Scheduling")]
-    copies: u8,
+    /// How many machines hold the output when the job commits, and from then on [default: two, and
+    /// later a third if there is a third machine]
+    // 3 closes the time after the commit in which two lost machines can cost data, but the job waits
+    // for its third copies. 2 saves a third of the room. See journal/third-copies.md.
+    #[arg(long, value_name = "N", value_parser = copies(), help_heading = "Scheduling")]
+    copies: Option<Copies>,
     /// Among your own jobs, higher goes first
     // Moves a job ahead of its owner's others; the gain was not measured. It is 0 since only she
     // knows which is urgent. Raise it for such a job. journal/trying-the-operators-commands.md
@@ -372,7 +370,7 @@ impl Submission {
             series: job.staged().and_then(|staged| staged.series()),
             stages: self.args.stages,
             waves: self.args.waves,
-            copies: self.args.copies,
+            copies: self.args.copies.unwrap_or_default(),
             reuse: self.args.reuse,
         };
         Ok((spec, job.output_format()))
@@ -385,8 +383,8 @@ fn reuse() -> impl TypedValueParser<Value = Reuse> {
 }
 
 /// Reads a number of copies.
-pub fn copies() -> impl TypedValueParser<Value = u8> {
-    value_parser!(u8).range(i64::from(DEFAULT_COPIES)..=i64::from(MAX_COPIES))
+pub fn copies() -> impl TypedValueParser<Value = Copies> {
+    value_parser!(u8).range(i64::from(Copies::MIN)..=i64::from(Copies::MAX)).map(Copies::Exactly)
 }
 
 /// Reads a size other than zero.

@@ -24,6 +24,7 @@ mod local_run;
 mod outcome;
 mod probe;
 mod progress;
+mod racks_file;
 mod s3_options;
 mod s3_outage;
 mod setup;

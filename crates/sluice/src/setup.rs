@@ -1,6 +1,7 @@
 //! Sets up a cluster of real machines: a folder that describes it, and a script for each machine.
 
 use crate::outcome::Outcome;
+use crate::racks_file::Racks;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::{Compression, write::GzEncoder};
@@ -38,6 +39,10 @@ pub struct Init {
     // Off by default: see --root in crates/worker/src/config.rs, and journal/delivery.md.
     #[arg(long, value_name = "DIR")]
     root: Vec<String>,
+    /// A rack and its machines, such as r1=a,b,c; give it once for each. `installer` can add more
+    // Off by default: see --rack in crates/worker/src/config.rs, and journal/racks.md.
+    #[arg(long, value_name = "NAME=HOSTS")]
+    rack: Vec<String>,
     /// The memory that each worker stays within
     #[arg(long, value_name = "BYTES", default_value = "8GiB")]
     #[arg(value_parser = |text: &str| crate::job_args::nonzero_bytes(text).map(|_| text.to_owned()))]
@@ -59,6 +64,9 @@ pub struct Installer {
     /// The machine's name. If it is one of --schedulers, it becomes that scheduler too
     #[arg(value_parser = host)]
     machine: String,
+    /// The machine's rack, which the folder remembers [default: the one that it was given before]
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    rack: Option<String>,
     /// Make it only a scheduler
     // Keeps jobs and their data off a scheduler's machine; the gain was not measured. It is off
     // since schedulers carry no bulk data, and may share a machine with a worker. Give it for a
@@ -73,7 +81,8 @@ fn host(name: &str) -> Result<String, &'static str> {
 }
 
 pub fn init(options: Init) -> Result<Outcome> {
-    let Init { dir, schedulers, allow_one_scheduler, root, memory, slots, port_rate } = options;
+    let Init { dir, schedulers, allow_one_scheduler, root, rack, memory, slots, port_rate } =
+        options;
     let count = BTreeSet::from_iter(&schedulers).len();
     ensure!(
         count == schedulers.len() && [1, 3, 5].contains(&count),
@@ -88,7 +97,9 @@ pub fn init(options: Init) -> Result<Outcome> {
     if let Some(path) = root.iter().find(|it| !it.starts_with('/') && !it.starts_with("s3://")) {
         anyhow::bail!("--root {path}: give the whole path that the folder has on the workers");
     }
+    let racks = Racks::parse(&rack)?;
     Authority::create(&dir)?;
+    racks.save(&dir)?;
     let addresses = Vec::from_iter(schedulers.iter().map(|host| format!("{host}:7400")));
     let peers = Vec::from_iter((1..).zip(&addresses).map(|(id, it)| format!("{id}={it}")));
     // On Debian a machine's own name leads to loopback, so a scheduler cannot listen on that.
@@ -127,7 +138,7 @@ Then look at the cluster:
     Ok(Outcome::new(json!({ "dir": dir }), text))
 }
 
-pub fn installer(Installer { dir, machine, no_worker }: Installer) -> Result<Outcome> {
+pub fn installer(Installer { dir, machine, rack, no_worker }: Installer) -> Result<Outcome> {
     ensure!(
         !std::io::stdout().is_terminal(),
         "the script holds the whole program; add `| ssh root@{machine} sh`, or save it in a file"
@@ -145,6 +156,9 @@ pub fn installer(Installer { dir, machine, no_worker }: Installer) -> Result<Out
         worker = format!("advertise = \"{machine}:0\"\n{worker}");
     }
     if !no_worker {
+        if let Some(rack) = Racks::settle(&dir, &machine, rack)? {
+            worker = format!("{}{worker}", toml! { rack = rack });
+        }
         nodes.push((Role::Worker, "worker", worker));
     }
     ensure!(!nodes.is_empty(), "{machine} is no scheduler, so --no-worker leaves it nothing to be");

@@ -5,6 +5,7 @@ use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::*;
 use sluice_web::TimeRow;
+use std::collections::BTreeSet;
 use time::UtcDateTime;
 
 /// A job's state, and the reason for it.
@@ -287,7 +288,10 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
             format!("the copies of {files} differ; see `sluice data ls {name}`")
         });
         let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
-        let notes = [incomplete.clone(), differing, unproved].into_iter().flatten();
+        let one_rack = dataset
+            .lacks_second_rack
+            .then(|| "some of it has all its copies in one rack, so they count as one".into());
+        let notes = [incomplete.clone(), differing, unproved, one_rack].into_iter().flatten();
         let notes = notes.chain(dataset.absent.warnings());
         notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))
     });
@@ -330,8 +334,15 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
             (worker.name.clone(), worker.machine.clone(), worker.address.clone());
         let (stored, free) = (show_bytes(worker.stored_bytes), show_bytes(worker.free_bytes));
         let mapping = format!("{}/{}", worker.mapping, worker.threads);
-        [name, machine, address, state.into(), mapping, speed(worker.speed), stored, free]
+        let rack = worker.rack.clone().unwrap_or("-".into());
+        [name, machine, rack, address, state.into(), mapping, speed(worker.speed), stored, free]
     });
+    let heads =
+        ["WORKER", "MACHINE", "RACK", "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"];
+    let workers = match cluster.workers.iter().any(|worker| worker.rack.is_some()) {
+        true => headed(heads, rows),
+        false => headed(without_rack(heads), rows.map(without_rack)),
+    };
     let schedulers = cluster.schedulers.iter().map(|SchedulerStatus { id, address, leads, up }| {
         let state = if *leads {
             "leader"
@@ -357,16 +368,41 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
         missing_schedulers(&cluster.schedulers).unwrap_or_default(),
         cluster.slow_commit.as_ref().map_or(String::new(), |why| format!("{why}\n\n")),
-        headed(
-            ["WORKER", "MACHINE", "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"],
-            rows
-        ),
+        workers,
         cluster.busy_slots,
         count(cluster.slots, "slot"),
         speed(cluster.port_rate as f64),
         count(cluster.waiting_transfers, "transfer"),
-        String::from_iter(sick.chain(set_aside)),
+        String::from_iter(sick.chain(set_aside).chain(rack_warnings(&cluster.workers))),
     )
+}
+
+fn without_rack<T>(
+    [name, machine, _, address, state, mapping, speed, stored, free]: [T; 9],
+) -> [T; 8] {
+    [name, machine, address, state, mapping, speed, stored, free]
+}
+
+/// What keeps copies from being in two racks.
+fn rack_warnings(workers: &[WorkerStatus]) -> Vec<String> {
+    let in_service = || workers.iter().filter(|worker| !worker.draining);
+    let racks = BTreeSet::from_iter(in_service().filter_map(|worker| worker.rack.as_ref()));
+    let up =
+        BTreeSet::from_iter(in_service().filter(|worker| worker.up).map(|worker| &worker.rack));
+    let mut warnings = Vec::new();
+    if let [Some(only)] = Vec::from_iter(up)[..]
+        && racks.len() > 1
+    {
+        warnings.push(format!(
+            "\nonly the rack {only} is up, so uploads and commits wait; start the workers of \
+             another, or drain them if they are gone for good"
+        ));
+    }
+    let untold = in_service().filter(|worker| worker.rack.is_none() && !racks.is_empty());
+    warnings.extend(untold.map(|WorkerStatus { name, .. }| {
+        format!("\n{name} has no --rack, so a copy there may be in the same rack as the others")
+    }));
+    warnings
 }
 
 /// What to do about the schedulers that are down while the others still have a leader.

@@ -60,5 +60,5 @@ function showCluster(cluster, datasets) {
 
 function describeWorker(worker) {
   const state = worker.drained ? 'drained' : !worker.up ? 'down' : worker.draining ? 'draining' : worker.mapping ? `${worker.mapping} of ${worker.threads} mapping` : 'idle';
-  return `${worker.name}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
+  return `${worker.name}${worker.rack ? ` in ${worker.rack}` : ''}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
 }

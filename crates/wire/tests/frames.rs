@@ -260,6 +260,8 @@ fn fuzz<T: Serialize + DeserializeOwned + Debug>(seeds: &[T]) -> usize {
 fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
+        rack: None,
+        kernel: None,
         damaged: Vec::new(),
         memos: Vec::new(),
         landmarks: Vec::new(),

@@ -29,9 +29,17 @@ pub struct Config {
     /// credential, or with worker.pem MACHINE:PORT]
     #[arg(long)]
     pub name: Option<String>,
-    /// The machine that it is on; two copies never share one [default: the host name]
+    /// The machine that it is on; two copies never share one [default: the host name, but workers
+    /// that share a kernel are one machine]
     #[arg(long, env = "SLUICE_MACHINE")]
     pub machine: Option<String>,
+    /// The rack that it is in. Where there are several, no blob has all its copies in one
+    // Lets stored data survive the loss of a whole rack. There is none by default, since only the
+    // operator knows which machines fail together. Give it to every worker wherever some share a
+    // switch or a power supply. See journal/racks.md.
+    #[arg(long, env = "SLUICE_RACK", value_name = "NAME")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub rack: Option<String>,
     /// Where to take transfers [default: 0.0.0.0:7401, or 127.0.0.1:7401 without --credential or
     /// --plaintext]
     #[arg(long, value_name = "IP:PORT")]
@@ -105,6 +113,12 @@ impl Config {
     pub(crate) fn machine(&self) -> String {
         let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         self.machine.clone().unwrap_or_else(host)
+    }
+
+    /// The kernel's boot id, unless the machine is given. Containers on one host have the same.
+    pub(crate) fn kernel(&self) -> Option<String> {
+        let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        self.machine.is_none().then(|| id.trim().to_owned())
     }
 
     pub(crate) fn listen(&self, security: &Security) -> SocketAddr {

@@ -17,7 +17,11 @@ impl Migrate for Dataset {
     type Live = protocol::Dataset;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { name: self.name, files: self.files.migrate(), copies: self.copies }
+        Self::Live {
+            name: self.name,
+            files: self.files.migrate(),
+            copies: protocol::Copies::Exactly(self.copies),
+        }
     }
 }
 

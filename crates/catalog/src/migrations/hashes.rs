@@ -38,7 +38,7 @@ pub fn of_job(JobSpec { program, inputs, copies, .. }: &JobSpec) -> ContentHash 
     let code = (&program.kind, program.revision, &program.options);
     let no_folders = None::<()>;
     let program = (code, &program.attachments, no_folders, &program.on_demand);
-    hash_of(&(program, Vec::from_iter(inputs), copies))
+    hash_of(&(program, Vec::from_iter(inputs), copies.confirmed_at()))
 }
 
 /// What a hash takes of an adoption's options.

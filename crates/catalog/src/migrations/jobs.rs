@@ -84,7 +84,7 @@ impl Migrate for JobSpec {
             series: self.series,
             stages: self.stages,
             waves: self.waves,
-            copies: self.copies,
+            copies: protocol::Copies::Exactly(self.copies),
             legend: self.legend.migrate(),
             reuse: self.reuse,
             delivered_inputs: self.delivered_inputs,

@@ -85,6 +85,7 @@ impl Migrate for MetaState {
             output_ages: self.output_ages,
             memos: self.withdrawals.migrate(self.id_offset),
             seen_draining: self.seen_draining.migrate(),
+            racks: BTreeMap::new(),
             replayed: None,
         }
     }

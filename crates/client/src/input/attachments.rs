@@ -7,7 +7,7 @@ use crate::error::{Error, Result, at};
 use crate::{Client, LocalFile};
 use sluice_mapreduce::{Cache, disk};
 use sluice_protocol::{
-    Attachment, ContentHash, DEFAULT_COPIES, JobSpec, OnDemand, Program, units::show_bytes,
+    Attachment, ContentHash, Copies, JobSpec, OnDemand, Program, units::show_bytes,
 };
 use std::fs;
 use std::io::{self, Seek};
@@ -41,7 +41,7 @@ impl Client {
         &mut self,
         dataset: &str,
         content: &[u8],
-        copies: u8,
+        copies: Copies,
     ) -> Result<()> {
         let folder = crate::private_folder()?;
         let path = folder.path().join("attachment");
@@ -70,7 +70,8 @@ impl Client {
         let cache = cache.filter(|cache| cache.get(file.hash).is_some());
         let cache = cache.ok_or_else(|| Error::Local("this machine does not have it".into()))?;
         let files = LocalFile::list(&[cache.path(file.hash)])?;
-        self.put(&file.dataset, &files, Some(ON_DEMAND_BLOCK_BYTES), DEFAULT_COPIES, "", None).await
+        self.put(&file.dataset, &files, Some(ON_DEMAND_BLOCK_BYTES), Copies::Default, "", None)
+            .await
     }
 
     /// Downloads a program's options, if they are attached, by way of a file in `scratch`.

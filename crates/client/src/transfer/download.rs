@@ -247,7 +247,11 @@ mod tests {
             unproved: Default::default(),
             ids: Default::default(),
         };
-        let dataset = Dataset { name: "cohort".into(), files: vec![file], copies: 2 };
+        let dataset = Dataset {
+            name: "cohort".into(),
+            files: vec![file],
+            copies: sluice_protocol::Copies::Exactly(2),
+        };
         let download = Download::new(&dataset, &[path.into()], Arc::new(drop))?;
         Ok((DownloadItems(Arc::new(download)), blocks))
     }

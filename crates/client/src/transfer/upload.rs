@@ -24,7 +24,7 @@ const CHANGED: &str = "the file changed while it was being uploaded";
 const READ_BYTES: usize = 256 << 10;
 
 impl Client {
-    /// Uploads files as the data set `name`, and returns once every block is synced on `copies`
+    /// Uploads files as the data set `name`, and returns once every block is synced on enough
     /// machines. The files keep their names, without their folders. A repeat must have the same
     /// token, and files of the same names and content.
     ///
@@ -34,7 +34,7 @@ impl Client {
         name: &str,
         files: &[LocalFile],
         block_bytes: Option<u64>,
-        copies: u8,
+        copies: Copies,
         token: &str,
         edit: Option<Edit>,
     ) -> Result<()> {

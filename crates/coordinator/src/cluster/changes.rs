@@ -226,6 +226,7 @@ impl Cluster {
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;
+            self.survey_places();
             self.proofs.drain_began(worker, self.now);
             self.look_at_all_copies();
             self.repair.review_soon(self.now);

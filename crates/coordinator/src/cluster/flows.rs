@@ -24,7 +24,7 @@ impl Cluster {
 
     /// Starts a job's flow, with the priority and the number of copies that the job asked for.
     pub fn open_flow_of(&mut self, job: JobId, spec: &JobSpec) {
-        self.replicas.set_copies(Flow::Job(job), spec.copies);
+        self.set_copies(Flow::Job(job), spec.copies);
         self.table.open(Flow::Job(job), &spec.user, spec.priority);
     }
 

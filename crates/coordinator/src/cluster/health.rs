@@ -170,28 +170,6 @@ impl WorkerRegistry {
         true
     }
 
-    /// Whether cuts keep what a worker holds from being copied to so many machines in all.
-    pub fn is_marooned(&self, now: Time, id: NodeId, copies: u8) -> bool {
-        let (mut reached, mut next, mut has_met_cut) = (vec![id], 0, false);
-        while let Some(&from) = reached.get(next) {
-            if self.cut_off_from(now, from).next().is_none() {
-                return false;
-            }
-            for (to, _) in self.schedulable(now) {
-                if self.are_cut_off(now, from, to) {
-                    has_met_cut = true;
-                } else if !reached.contains(&to) {
-                    reached.push(to);
-                    if self.machines(reached.iter().copied()) >= copies.into() {
-                        return false;
-                    }
-                }
-            }
-            next += 1;
-        }
-        has_met_cut
-    }
-
     pub fn are_cut_off(&self, now: Time, a: NodeId, b: NodeId) -> bool {
         let WorkerHealth { cut_off, cannot_call, not_called_by, .. } = &self[a].health;
         cut_off.get(&b).is_some_and(|until| *until > now)
@@ -209,6 +187,29 @@ impl WorkerRegistry {
 }
 
 impl Cluster {
+    /// Whether cuts keep what a worker holds from being copied until it has so many copies.
+    pub fn is_marooned(&self, id: NodeId, copies: u8) -> bool {
+        let (workers, now) = (&self.workers, self.now);
+        let (mut reached, mut next, mut has_met_cut) = (vec![id], 0, false);
+        while let Some(&from) = reached.get(next) {
+            if workers.cut_off_from(now, from).next().is_none() {
+                return false;
+            }
+            for (to, _) in workers.schedulable(now) {
+                if workers.are_cut_off(now, from, to) {
+                    has_met_cut = true;
+                } else if !reached.contains(&to) {
+                    reached.push(to);
+                    if self.spread(reached.iter().copied()).copies() >= copies.into() {
+                        return false;
+                    }
+                }
+            }
+            next += 1;
+        }
+        has_met_cut
+    }
+
     /// Gives a worker no new work for a while.
     pub fn quarantine(&mut self, worker: NodeId, why: &str) {
         let (now, WorkerInfo { name, health, .. }) = (self.now, &mut self.workers[worker]);

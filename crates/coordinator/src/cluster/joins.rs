@@ -60,8 +60,8 @@ impl Cluster {
         let (from, step) = (turn % count, turn / count + 1);
         let to = if step < count {
             Some(holders[(from + step) % count])
-        } else if self.replicas.damaged_copies(blob) <= self.replicas.wanted_copies(blob).into() {
-            self.choose_target(flow, purpose, bytes, holders)
+        } else if self.replicas.damaged_copies(blob) <= self.wanted_copies(blob).into() {
+            self.choose_target(flow, purpose, (blob, bytes), holders)
         } else {
             None
         };

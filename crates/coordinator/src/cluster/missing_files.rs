@@ -34,10 +34,9 @@ impl Cluster {
     /// Whether a job's attachments are on as many machines as its output needs. It cannot be fetched
     /// without them.
     pub fn are_attachments_durable(&self, spec: &JobSpec) -> bool {
-        let (replicas, workers) = (self.replicas(), self.workers());
         let mut blocks = spec.program.attachments.iter().flat_map(|it| &it.block);
         blocks.all(|it| {
-            replicas.is_safe(it.blob, workers) || replicas.has_copies(it.blob, spec.copies, workers)
+            self.is_confirmable(it.blob) || self.has_copies(it.blob, spec.copies.confirmed_at())
         })
     }
 

@@ -12,8 +12,10 @@
 //! | `proposals`, `changes` | what is proposed to the log, and what it does when it is committed |
 //! | `flows` | what is asked of the slot table, and what comes of it |
 //! | [`workers`] | which workers are up, and how fast they are |
+//! | `places` | which machine and rack each is in |
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
+//! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
 //! | `landmarks` | whether another log has committed blobs that this one lacks |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
@@ -24,6 +26,7 @@
 
 mod adopted;
 mod changes;
+mod copies;
 mod drains;
 mod expiry;
 mod flows;
@@ -34,6 +37,7 @@ mod landmarks;
 mod links;
 mod missing_files;
 mod pending_uploads;
+mod places;
 mod proofs;
 mod proposals;
 pub(crate) mod quota;
@@ -44,6 +48,7 @@ pub(crate) mod replicas;
 mod session_table;
 mod sessions;
 mod term;
+mod third_copies;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;
@@ -122,12 +127,15 @@ pub(crate) struct Cluster {
     meta: MetaState,
     log: Proposals,
     workers: WorkerRegistry,
+    /// How many machines have a worker that is up and not draining.
+    staying_machines: u32,
     sessions: SessionTable,
     reachability: ReachabilityChecks,
     links: links::Links,
     replicas: Replicas,
     landmarks: landmarks::Landmarks,
     repair: Repair,
+    third_copies: third_copies::ThirdCopies,
     joins: joins::Joins,
     adopted: adopted::AdoptedCopies,
     proofs: proofs::Proofs,
@@ -182,6 +190,7 @@ impl Cluster {
             uploads: PendingUploads::inherit(&meta.uploads, now),
             meta,
             workers,
+            staying_machines: 0,
             log: Proposals::default(),
             sessions: SessionTable::default(),
             reachability: ReachabilityChecks::default(),
@@ -189,6 +198,7 @@ impl Cluster {
             replicas,
             landmarks: Default::default(),
             repair: Repair::default(),
+            third_copies: Default::default(),
             joins: Default::default(),
             adopted: Default::default(),
             proofs: Default::default(),
@@ -201,6 +211,7 @@ impl Cluster {
             effort: Effort::default(),
             commands: VecDeque::new(),
         };
+        cluster.recall_racks();
         cluster.expect_workers();
         cluster.repair.review_soon(now);
         cluster

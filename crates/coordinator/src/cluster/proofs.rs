@@ -46,12 +46,12 @@ impl Cluster {
 
     /// Whether as many copies as are wanted of a blob have been read since then.
     pub fn is_proved(&self, blob: BlobId, since: Time) -> bool {
-        self.has_proved_copies(blob, self.replicas.wanted_copies(blob), since)
+        self.has_proved_copies(blob, self.wanted_copies(blob), since)
     }
 
     pub fn has_proved_copies(&self, blob: BlobId, copies: u8, since: Time) -> bool {
         let proved = self.readers_of(blob, since).filter(|it| it.1).map(|it| it.0);
-        self.workers.machines(proved) >= copies.into()
+        self.spread(proved).copies() >= copies.into()
     }
 
     /// Whether a blob of a data set has copies that could be proved, and none has been since then.
@@ -69,7 +69,7 @@ impl Cluster {
     pub fn needs_spare(&self, blob: BlobId, copies: u8, since: Time) -> bool {
         let readers = self.readers_of(blob, since);
         let timely = readers.filter(|&(id, is_proved)| is_proved || !self.is_slow_to_prove(id));
-        self.workers.machines(timely.map(|it| it.0)) < copies.into()
+        self.spread(timely.map(|(id, _)| id)).copies() < copies.into()
             && self.readers_of(blob, since).count() < usize::from(copies) + SPARE_COPIES
             && !self.replicas.is_copying(blob)
     }

@@ -6,9 +6,8 @@
 //! times to one blob: where every disk is slow, the work still ends.
 
 use super::Cluster;
-use super::workers::WorkerRegistry;
 use crate::tuning::*;
-use sluice_protocol::{Item, Purpose};
+use sluice_protocol::Purpose;
 use sluice_slots::{NodeId, Route};
 
 impl Cluster {
@@ -29,6 +28,7 @@ impl Cluster {
         }
         let Cluster { table, workers, replicas, now, .. } = self;
         let (now, workers, stalled) = (*now, &*workers, table.stalled().clone());
+        let topology = table.topology().clone();
         let is_stalled = |node: NodeId| stalled.contains_key(&node);
         let sound = workers.schedulable(now).filter(|(id, it)| !it.is_sick() && !is_stalled(*id));
         let sound: Vec<_> = sound.map(|(id, _)| id).collect();
@@ -42,13 +42,19 @@ impl Cluster {
                         && !workers.are_cut_off(now, it, to.node)
                 })
             };
-            let other_receiver = || sound.iter().any(|it| could_take(workers, *it, item, holders));
+            let other_receiver = || {
+                let up = holders.iter().map(|id| &workers[*id]).filter(|holder| holder.up);
+                let spread = topology.spread(up.map(|holder| holder.port));
+                sound.iter().map(|id| &workers[*id]).any(|other| {
+                    other.free_bytes > item.bytes() && spread.would_gain_from(other.port)
+                })
+            };
             let (from, to) = (is_stalled(from.node), is_stalled(to.node));
             let is_replaceable = match purpose {
                 Purpose::Download | Purpose::RemoteRead => from && other_sender(),
                 // The client can send a block again.
                 Purpose::Upload => (from && other_sender()) || ((from || to) && other_receiver()),
-                Purpose::Repair | Purpose::OutputCopy => {
+                Purpose::Repair | Purpose::OutputCopy | Purpose::ThirdCopy => {
                     (from && other_sender()) || (to && other_receiver())
                 }
                 Purpose::Broadcast => from && has_begun && other_sender(),
@@ -57,10 +63,4 @@ impl Cluster {
             is_replaceable && (!has_begun || replicas.count_recall(flow, blob) <= MAX_RECALLS)
         });
     }
-}
-
-/// Whether a worker has room for a blob, and is on none of its holders' machines.
-fn could_take(workers: &WorkerRegistry, id: NodeId, item: &Item, holders: &[NodeId]) -> bool {
-    workers[id].free_bytes > item.bytes()
-        && holders.iter().all(|it| !workers[*it].up || workers[*it].port != workers[id].port)
 }

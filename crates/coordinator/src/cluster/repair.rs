@@ -1,5 +1,6 @@
 //! Re-replication: every blob of a data set is brought back to the number of copies that was asked
-//! for. The new copies use slots like any other transfer.
+//! for, in two racks if there are several. The new copies use slots like any other transfer, except
+//! for the [third copies](super::third_copies) of blobs that are confirmed at two.
 //!
 //! Nothing that goes wrong for one blob or one worker holds up the others. Blobs take turns, and no
 //! worker has more than a part of the copies that are under way.
@@ -8,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_catalog::Change;
-use sluice_protocol::{BlobId, FromLeader, Time};
+use sluice_protocol::{BlobId, FromLeader, Purpose, Time};
 use sluice_slots::NodeId;
 use std::collections::VecDeque;
 
@@ -29,18 +30,27 @@ impl Repair {
     pub fn review_soon(&mut self, now: Time) {
         self.review_at.get_or_insert(now + REPAIR_GRACE);
     }
+
+    pub fn began(&mut self, blob: BlobId, ends: [NodeId; 2]) {
+        self.under_way.push((blob, ends));
+    }
+
+    /// The sender and the receiver of each copy that is being made.
+    pub fn ends_under_way(&self) -> impl Iterator<Item = [NodeId; 2]> {
+        self.under_way.iter().map(|(_, ends)| *ends)
+    }
 }
 
 impl Cluster {
     pub fn advance_repair(&mut self) {
         let ended = self.repair.under_way.extract_if(.., |it| !self.replicas.is_copying(it.0));
         for (blob, [_, to]) in ended.collect::<Vec<_>>() {
-            if self.replicas.is_safe(blob, &self.workers) {
+            if self.is_complete(blob) {
                 self.drop_damaged(blob);
             } else if self.replicas.is_held_by(blob, to) {
-                self.repair.waiting.push_back((blob, self.now));
+                self.queue_copy(blob, self.now);
             } else {
-                self.repair.waiting.push_back((blob, self.now + REPAIR_BACKOFF));
+                self.queue_copy(blob, self.now + REPAIR_BACKOFF);
             }
         }
         if self.repair.review_at.is_some_and(|time| time <= self.now) {
@@ -48,6 +58,7 @@ impl Cluster {
         }
         self.start_repairs();
         self.start_joins();
+        self.start_third_copies();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY
         {
             self.repair.recorded = self.now;
@@ -60,22 +71,38 @@ impl Cluster {
         }
     }
 
+    /// Whether a blob's next copy can wait for an idle slot. A drain waits for it, so then it cannot.
+    fn can_wait(&self, blob: BlobId) -> bool {
+        self.is_confirmable(blob)
+            && !self.replicas.holders(blob).iter().any(|holder| self.workers[*holder].draining)
+    }
+
+    fn queue_copy(&mut self, blob: BlobId, from: Time) {
+        match self.can_wait(blob) {
+            true => self.third_copies.push(blob, from),
+            false => self.repair.waiting.push_back((blob, from)),
+        }
+    }
+
     fn start_repairs(&mut self) {
         if self.repair.waiting.is_empty() {
             return;
         }
         let (now, most) = (self.now, REPAIRS_PER_SLOT * self.topology().slots() as usize);
         let mut loads = FxHashMap::<NodeId, usize>::default();
-        let ends = self.repair.under_way.iter().flat_map(|(_, ends)| *ends);
+        let ends = self.repair.ends_under_way().flatten();
         ends.for_each(|end| *loads.entry(end).or_default() += 1);
         // Blobs that have to wait go to the back, and only so many are looked at each time.
         let mut postponed = Vec::new();
         while self.repair.under_way.len() < 4 * most && postponed.len() < most {
             let Some((blob, from)) = self.repair.waiting.pop_front() else { break };
             if self.replicas.catalog_item(blob).is_none()
-                || self.replicas.is_safe(blob, &self.workers)
+                || self.is_complete(blob)
                 || self.replicas.is_copying(blob)
             {
+                continue;
+            } else if self.can_wait(blob) {
+                self.third_copies.push(blob, from);
                 continue;
             }
             self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
@@ -86,10 +113,9 @@ impl Cluster {
             senders.retain(|it| !is_busy(*it));
             if from <= now
                 && !senders.is_empty()
-                && let Some(ends) = self.start_repair(blob, &senders, is_busy)
+                && let Some(ends) = self.start_repair(blob, Purpose::Repair, &senders, is_busy)
             {
                 ends.into_iter().for_each(|end| *loads.entry(end).or_default() += 1);
-                self.repair.under_way.push((blob, ends));
             } else if from > now || has_sender && loads.values().any(|load| *load >= most) {
                 postponed.push((blob, from));
             } else {
@@ -102,15 +128,13 @@ impl Cluster {
     /// Copies a data set's blob once more, if its proof [waits for a slow disk](Cluster::needs_spare).
     pub fn make_spare(&mut self, blob: BlobId, since: Time) {
         if self.repair.under_way.len() >= REPAIRS_PER_SLOT * self.topology().slots() as usize
-            || !self.needs_spare(blob, self.replicas.wanted_copies(blob), since)
+            || !self.needs_spare(blob, self.needed_copies(blob), since)
         {
             return;
         }
         let mut senders = self.replicas.holders(blob).to_vec();
         senders.retain(|it| !self.is_slow_to_prove(*it));
-        if let Some(ends) = self.start_repair(blob, &senders, |_| false) {
-            self.repair.under_way.push((blob, ends));
-        }
+        self.start_repair(blob, Purpose::Repair, &senders, |_| false);
     }
 
     /// Notes a worker that is about to join. If it has been away for long, more may be starting.
@@ -131,8 +155,11 @@ impl Cluster {
     fn review_copies(&mut self) {
         self.repair.review_at = None;
         self.repair.waiting.clear();
+        self.reset_third_copies();
         let up = self.workers.iter().filter(|(_, worker)| worker.up).count();
         let arriving = self.first_arrival().filter(|_| up < self.settings.expect_workers as usize);
+        let has_one_domain =
+            self.spread_of_staying(&Vec::from_iter(self.workers.ids())).copies() < 2;
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {
             let workers = &self.workers;
             let (holders, now) = (self.replicas.holders(blob), self.now);
@@ -144,20 +171,26 @@ impl Cluster {
                         || worker.since.is_some_and(|left| now - left < REPAIR_GRACE)
                         || arriving.is_some_and(|first| worker.since < Some(first)))
             };
-            if self.replicas.is_relayed(blob) && self.replicas.is_safe(blob, workers) {
+            let wanted = self.wanted_copies(blob);
+            let expected = || self.spread(holders.iter().copied().filter(is_expected)).copies();
+            if self.replicas.is_relayed(blob) && self.is_confirmable(blob) {
                 self.repair.review_soon(now);
-            } else if self.replicas.is_safe(blob, workers) {
-                let wanted = self.replicas.wanted_copies(blob);
+            } else if self.is_complete(blob) {
                 let most = usize::from(wanted) + SPARE_COPIES;
-                let staying: Vec<_> =
+                let mut staying: Vec<_> =
                     holders.iter().copied().filter(|h| workers[*h].is_schedulable(now)).collect();
+                // The first copy that is in another failure domain is among those that are kept.
+                let is_apart = |id: &NodeId| self.spread([staying[0], *id]).copies() > 1;
+                if let Some(apart) = staying.iter().position(is_apart) {
+                    staying[1..=apart].rotate_right(1);
+                }
                 // A copy on a worker that is being avoided is not counted yet, and may be surplus.
-                let is_staying = |h: &&_| workers[**h].up && !workers[**h].draining;
+                let is_staying = |id: &&_| workers[**id].is_staying();
                 if holders.iter().filter(is_staying).count() > staying.len().max(most) {
                     self.repair.review_soon(now);
                 }
                 let (kept, surplus) = staying.split_at(staying.len().min(most));
-                if workers.machines(kept.iter().copied()) >= wanted.into()
+                if self.spread(kept.iter().copied()).copies() >= wanted.into()
                     && !self.replicas.pinned.contains(&blob)
                     && !self.landmarks.is_ambiguous(blob)
                 {
@@ -173,12 +206,16 @@ impl Cluster {
                     }
                 }
                 self.drop_damaged(blob);
-            } else if workers.machines(holders.iter().copied().filter(is_expected))
-                >= self.replicas.wanted_copies(blob).into()
+            } else if expected() >= wanted.into()
+                || !self.is_confirmable(blob) && expected() >= self.needed_copies(blob).into()
             {
                 self.repair.review_soon(now);
-            } else if !self.replicas.is_copying(blob) {
-                self.repair.waiting.push_back((blob, now));
+            } else if has_one_domain
+                && self.spread_of_staying(holders).machines() >= self.needed_copies(blob).into()
+            {
+                // Only another rack can help, and its return begins a review.
+            } else if self.can_wait(blob) || !self.replicas.is_copying(blob) {
+                self.queue_copy(blob, now);
             }
         }
     }

@@ -26,6 +26,10 @@ impl Cluster {
         match (role, &hello.worker) {
             (Role::Client | Role::Operator, None) => Ok(()),
             (Role::Worker, Some(inventory)) => {
+                for name in inventory.rack.iter().chain(&inventory.kernel) {
+                    check_name("a name", name).map_err(|refusal| refusal.reason)?;
+                }
+                self.check_rack(hello, inventory.rack.as_ref())?;
                 // Two workers of one name would replace each other for ever. A worker that has only
                 // moved gets in when its old session ends.
                 let place = (hello.machine.clone(), inventory.address.clone());
@@ -207,6 +211,7 @@ impl Cluster {
         if let Some(name) = to_note {
             self.propose(Change::NoteOnRoster(name), None);
         }
+        self.note_rack(node, &inventory.rack);
         let memos = self.meta.memos.missing_from(&inventory.memos);
         if !memos.is_empty() {
             self.send(node, FromLeader::Memos(memos));
@@ -237,6 +242,7 @@ impl Cluster {
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
+            self.survey_places();
             self.repair.review_soon(self.now);
         }
         Some(node)

@@ -23,6 +23,9 @@ pub(crate) struct WorkerInfo {
     pub name: String,
     pub machine: String,
     pub port: Port,
+    pub rack: Option<String>,
+    /// Its kernel's boot id, unless it was told its machine.
+    pub(super) kernel: Option<String>,
     pub address: String,
     pub up: bool,
     /// When it last came or went.
@@ -91,6 +94,16 @@ impl WorkerInfo {
         self.has_code_of(program) && !self.does_without.iter().any(lacks)
     }
 
+    /// Whether its copies count.
+    pub fn is_staying(&self) -> bool {
+        self.up && !self.draining
+    }
+
+    /// Whether it maps a split or has a partition of any job.
+    pub fn is_at_work(&self) -> bool {
+        self.mapping > 0 || self.partitions > 0
+    }
+
     pub fn has_idle_thread(&self) -> bool {
         self.mapping < self.threads
     }
@@ -139,6 +152,8 @@ impl WorkerRegistry {
             machine: String::new(),
             // Until it is seen, it is taken to be a machine of its own.
             port: Port(u32::MAX - id.0),
+            rack: None,
+            kernel: None,
             address: String::new(),
             up: false,
             since: None,
@@ -177,6 +192,7 @@ impl WorkerRegistry {
             if inventory.speed.is_finite() { inventory.speed.max(1.0) } else { 1.0 };
         // It may have come back as other hardware, or mended.
         worker.throughputs.clear();
+        worker.kernel.clone_from(&inventory.kernel);
         worker.revisions.clone_from(&inventory.revisions);
         self.last_join = now;
     }

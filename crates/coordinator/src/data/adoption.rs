@@ -476,8 +476,7 @@ impl Adoption {
                 )));
             }
             // A copy on a worker that is down or draining has not been read.
-            let is_lost =
-                |it: &Block| !cluster.replicas().has_copies(it.blob, 1, cluster.workers());
+            let is_lost = |it: &Block| !cluster.has_copies(it.blob, 1);
             // The edit would leave that one as it is, and so bring nothing back.
             if let Some(DataFile { hash, location: Location::Blocks(blocks), .. }) =
                 present.get(name)

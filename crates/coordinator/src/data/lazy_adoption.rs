@@ -363,7 +363,7 @@ pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
         0 => {
             let workers = cluster.meta().workers.len().max(cluster.settings().expect_workers as _);
             let silent = 1.0 - adoption.answered.len() as f64 / workers.max(1) as f64;
-            1.0 - silent.max(0.0).powi(DEFAULT_COPIES.into())
+            1.0 - silent.max(0.0).powi(Copies::MIN.into())
         }
         named => files.len() as f64 / named as f64,
     };

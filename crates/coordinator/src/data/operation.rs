@@ -142,7 +142,7 @@ pub(crate) struct Target {
     pub name: String,
     pub owner: String,
     pub token: String,
-    pub copies: u8,
+    pub copies: Copies,
     /// If the data set is not a new one: what else happens to it, and the hash of the request.
     pub edit: Option<(Edit, ContentHash)>,
 }

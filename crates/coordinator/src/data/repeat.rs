@@ -25,13 +25,15 @@ impl Repeat {
         cluster: &mut Cluster,
         request_id: RequestId,
     ) -> Option<OperationResult> {
-        while self.blobs.get(self.proved).is_some_and(|it| cluster.is_proved(*it, self.began)) {
+        let is_proved = |blob: &BlobId| {
+            cluster.has_proved_copies(*blob, cluster.needed_copies(*blob), self.began)
+        };
+        while self.blobs.get(self.proved).is_some_and(is_proved) {
             (self.proved, self.last_progress) = (self.proved + 1, cluster.now());
         }
         let next = &self.blobs[self.proved..self.blobs.len().min(self.proved + PROOF_WINDOW)];
         let is_there = |blob: &BlobId| {
-            cluster.replicas().catalog_item(*blob).is_some()
-                && cluster.replicas().is_safe(*blob, cluster.workers())
+            cluster.replicas().catalog_item(*blob).is_some() && cluster.is_confirmable(*blob)
         };
         // At the end all are looked at, since a holder of an early block may have been lost since.
         let reason = if !(if next.is_empty() { &self.blobs } else { next }).iter().all(is_there) {

@@ -1,4 +1,4 @@
-//! Uploads. A data set is proposed only when all of its blocks have all their copies at once.
+//! Uploads. A data set is proposed only when all of its blocks have the copies that they need, at once.
 //!
 //! A file that its data set has stored already keeps those blocks, since backups know it by their blobs.
 //! Their copies are [proved](Cluster::prove), and the client sends only those that are lacking.
@@ -76,6 +76,7 @@ impl Upload {
         }
         let stored = first_blobs(stored);
         let Target { name, token, copies, edit, .. } = &dataset;
+        let copies = copies.confirmed_at();
         // An upload may be resumed from another copy of its files.
         let contents = files.iter().map(|it| (&it.name, it.bytes, it.hash, &it.block_hashes));
         let request = hash_of(&(name, token, Vec::from_iter(contents), block_bytes, copies, edit));
@@ -121,10 +122,10 @@ impl Upload {
     }
 
     fn is_safe(&self, cluster: &Cluster, index: usize) -> bool {
-        let (blob, copies) = (self.blocks[index].1.blob, self.dataset.copies);
+        let (blob, copies) = (self.blocks[index].1.blob, self.dataset.copies.confirmed_at());
         match self.needs_proof(index) {
             true => cluster.has_proved_copies(blob, copies, self.since),
-            false => cluster.replicas().has_copies(blob, copies, cluster.workers()),
+            false => cluster.has_copies(blob, copies),
         }
     }
 
@@ -180,10 +181,14 @@ impl Upload {
         if cluster.now() - self.last_progress <= SPACE_TIMEOUT {
             return None;
         }
+        let racks = match cluster.topology().has_several_racks() {
+            true => " in two racks (drain the workers of a rack that is gone for good)",
+            false => "",
+        };
         let reason = format!(
-            "this upload needs workers with room on {} machines, and those that have room may be \
-             avoided because their disks or links have failed; `sluice nodes` shows them",
-            self.dataset.copies
+            "this upload needs workers with room on {} machines{racks}, and those that have room may \
+             be avoided because their disks or links have failed; `sluice nodes` shows them",
+            self.dataset.copies.confirmed_at()
         );
         Some(Err(Refusal::unavailable(reason, SPACE_TIMEOUT)))
     }
@@ -224,9 +229,10 @@ impl Upload {
             blob: block.blob,
             hash: block.hash,
         };
+        cluster.set_copies(request_id.flow(), self.dataset.copies);
         cluster.keep_blob(block.blob, item.bytes(), block.hash, request_id.flow());
-        let copies = self.dataset.copies;
-        let has_copies = cluster.replicas().has_copies(block.blob, copies, cluster.workers());
+        let copies = self.dataset.copies.confirmed_at();
+        let has_copies = cluster.has_copies(block.blob, copies);
         let needs_spare =
             || self.needs_proof(index) && cluster.needs_spare(block.blob, copies, self.since);
         if self.sending.contains(&block.blob) || (has_copies && !needs_spare()) {
@@ -244,9 +250,12 @@ impl Upload {
         if can_copy && !has_copies && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
-        let Some(target) =
-            cluster.choose_target(request_id.flow(), Purpose::Upload, item.bytes(), &holders)
-        else {
+        let Some(target) = cluster.choose_target(
+            request_id.flow(),
+            Purpose::Upload,
+            (block.blob, item.bytes()),
+            &holders,
+        ) else {
             return has_copies;
         };
         cluster.want(request_id.flow(), Purpose::Upload, request_id.0, target, item);

@@ -16,7 +16,7 @@ use sluice_protocol::{Block, DataFile, Location, Part, Partition};
 ///   they had when it was sealed;
 /// - the records that its reducer read have the count and checksum of those that the mappers wrote;
 /// - it took from the job's base only the labels that are settled, now that all labels are known;
-/// - and it is synced on two machines.
+/// - and it is synced on two machines, which are in different racks if there are several.
 pub(super) struct VerifiedOutput(Vec<Part>);
 
 pub(super) enum Verdict {

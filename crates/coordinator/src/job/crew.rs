@@ -13,7 +13,7 @@ use super::context::{Context, JobCore};
 use super::input::MapStage;
 use crate::cluster::Cluster;
 use crate::tuning::*;
-use sluice_protocol::{DEFAULT_COPIES, Time};
+use sluice_protocol::Time;
 use sluice_slots::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,8 +144,8 @@ fn choose(cluster: &Cluster, job: &JobCore, map: &MapStage) -> Choice {
         .insert(workers.ids().filter(|id| cluster.has_attachments(*id, &job.program)).collect());
     net.needs.retain(|holders| holders.iter().any(|id| workers[*id].can_send()));
     net.readers = map.reader_sets(&usable);
-    net.machines = workers.machines(usable.iter().copied());
-    net.machines = net.machines.min(job.spec.copies.max(DEFAULT_COPIES).into());
+    net.copies = cluster.spread(usable.iter().copied()).copies();
+    net.copies = net.copies.min(job.spec.copies.confirmed_at().into());
     let mut anchors = usable.clone();
     anchors.sort_by_cached_key(|&anchor| {
         // Those that have been at work count double, so that the job does not go back and forth.
@@ -188,7 +188,7 @@ struct Network<'a> {
     usable: Vec<bool>,
     /// The job needs something from one worker of each of these lists, and so many machines.
     needs: BTreeSet<Vec<NodeId>>,
-    machines: u32,
+    copies: u32,
     /// One of each of these has to be in the crew itself, since shared input is not passed on.
     readers: BTreeSet<Vec<NodeId>>,
 }
@@ -198,8 +198,8 @@ impl<'a> Network<'a> {
         let workers = cluster.workers();
         let cuts = workers.ids().map(|id| mask(cluster, workers.cut_off_from(cluster.now(), id)));
         let usable = workers.ids().map(|id| is_usable(cluster, job, id)).collect();
-        let (needs, machines, readers) = Default::default();
-        Network { cluster, cuts: cuts.collect(), usable, needs, machines, readers }
+        let (needs, copies, readers) = Default::default();
+        Network { cluster, cuts: cuts.collect(), usable, needs, copies, readers }
     }
 
     fn is_cut(&self, a: NodeId, b: NodeId) -> bool {
@@ -227,7 +227,7 @@ impl<'a> Network<'a> {
         };
         let serving = mask(self.cluster, workers.ids().filter(serves));
         let members = mask(self.cluster, self.usable_of(crew));
-        workers.machines(self.usable_of(crew)) >= self.machines
+        self.cluster.spread(self.usable_of(crew)).copies() >= self.copies
             && self.readers.iter().all(|readers| has_any(&members, readers))
             && self.needs.iter().all(|holders| has_any(&serving, holders))
     }

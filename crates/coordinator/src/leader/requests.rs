@@ -163,7 +163,7 @@ impl Leader {
                     in_place_of(lost)
                 } else if let Some(earlier) = meta.added_by(&name, &token)? {
                     if identity(contents()) != earlier.first_files()
-                        || copies != earlier.dataset.copies
+                        || copies.confirmed_at() != earlier.dataset.copies.confirmed_at()
                     {
                         return Err(earlier.token_conflict());
                     }
@@ -495,16 +495,18 @@ impl Leader {
 
     fn summary(&self, entry @ Entry { dataset, owner, .. }: &Entry) -> DatasetSummary {
         let (workers, replicas) = (self.cluster.workers(), self.cluster.replicas());
-        let machines = |holders: &mut dyn Iterator<Item = _>| {
-            workers.machines(holders.filter(|id| workers[*id].up))
+        // The fewest copies of any piece of a file, and whether it is on more machines than that.
+        let count = |holders: &mut dyn Iterator<Item = _>| {
+            let spread = self.cluster.spread(holders.filter(|id| workers[*id].up));
+            (spread.copies(), spread.machines() > spread.copies())
         };
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(_) => Some(machines(&mut file.adopted_copies().filter_map(|copy| {
+            Location::Adopted(_) => Some(count(&mut file.adopted_copies().filter_map(|copy| {
                 workers.find(&copy.0).filter(|id| self.cluster.counts_copy(*id, file, copy))
             }))),
             Location::Blocks(blocks) => {
-                blocks.iter().map(|b| machines(&mut replicas.holders(b.blob).iter().copied())).min()
+                blocks.iter().map(|b| count(&mut replicas.holders(b.blob).iter().copied())).min()
             }
         };
         // An output cannot be fetched without its options.
@@ -515,13 +517,22 @@ impl Leader {
         let options = options.and_then(|it| self.cluster.meta().datasets.get(&it.dataset));
         let needed = dataset.files.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
         let unproved = || dataset.files.iter().map(|file| &file.unproved);
+        let (copies, lacks_second_rack) = needed.filter_map(fewest).min().unwrap_or_default();
+        // A machine that is down is missed, and adopted files get no third copy.
+        let in_service = workers.ids().filter(|id| !workers[*id].draining);
+        let is_adopted = |file: &DataFile| matches!(file.location, Location::Adopted(_));
+        let wanted_copies = match dataset.files.iter().any(is_adopted) {
+            true => dataset.copies.confirmed_at(),
+            false => dataset.copies.kept_on(workers.machines(in_service)),
+        };
         DatasetSummary {
             name: dataset.name.clone(),
             owner: owner.clone(),
             files: dataset.files.len() as u64,
             bytes: dataset.files.iter().map(|file| file.bytes).sum(),
-            copies: needed.filter_map(fewest).min().unwrap_or(0),
-            wanted_copies: dataset.copies,
+            copies,
+            wanted_copies,
+            lacks_second_rack,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),
                 None => {
@@ -550,6 +561,7 @@ impl Leader {
         let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
             name: worker.name.clone(),
             machine: worker.machine.clone(),
+            rack: worker.rack.clone(),
             address: worker.address.clone(),
             up: worker.up,
             draining: worker.draining,
@@ -592,7 +604,7 @@ fn new_dataset(name: String, owner: &str, token: String) -> Result<Target, Refus
     {
         return Err(bad_name(&name));
     }
-    Ok(Target { name, owner: owner.to_owned(), token, copies: DEFAULT_COPIES, edit: None })
+    Ok(Target { name, owner: owner.to_owned(), token, copies: Copies::Default, edit: None })
 }
 
 fn bad_name(name: &str) -> Refusal {

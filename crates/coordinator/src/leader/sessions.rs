@@ -11,7 +11,8 @@ use sluice_protocol::*;
 use sluice_slots::NodeId;
 
 impl Leader {
-    pub(super) fn open(&mut self, session: SessionId, hello: Hello, role: Role) {
+    pub(super) fn open(&mut self, session: SessionId, mut hello: Hello, role: Role) {
+        self.cluster.settle_machine(&mut hello);
         if let Err(reason) = self.cluster.check_hello(&hello, role) {
             return self.close_session(session, Some(reason));
         }

@@ -136,7 +136,7 @@ impl Leader {
         if cluster.is_settled() {
             self.check_held(name, files)?;
         }
-        let is_short = |block: &Block| !cluster.replicas().is_safe(block.blob, cluster.workers());
+        let is_short = |block: &Block| !cluster.is_confirmable(block.blob);
         if let Some((DataFile { name: file, .. }, _)) =
             blocks(present.clone()).find(|(_, block)| is_short(block))
         {

@@ -106,7 +106,7 @@ fn put(name: &str, sizes: &[u64], block_bytes: u64) -> Request {
         token: String::new(),
         files,
         block_bytes,
-        copies: DEFAULT_COPIES,
+        copies: Copies::Default,
         edit: None,
     }
 }

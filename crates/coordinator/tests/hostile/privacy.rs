@@ -19,7 +19,11 @@ fn file(blob: BlobId) -> DataFile {
 }
 
 fn add(name: &str, owner: &str, blob: BlobId) -> Change {
-    let dataset = Arc::new(Dataset { name: name.into(), files: vec![file(blob)], copies: 2 });
+    let dataset = Arc::new(Dataset {
+        name: name.into(),
+        files: vec![file(blob)],
+        copies: Copies::Exactly(2),
+    });
     Change::Add { dataset, owner: owner.into(), token: String::new(), absences: [].into() }
 }
 
@@ -460,7 +464,11 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
     let mut scenario = scenario();
     scenario.ok(ADA, Request::Submit(JobSpec { token: "again".into(), ..reading("genome") }));
     let edit = |owner: &str| {
-        let added = Dataset { name: "genome".into(), files: vec![file(BlobId(503))], copies: 2 };
+        let added = Dataset {
+            name: "genome".into(),
+            files: vec![file(BlobId(503))],
+            copies: Copies::Exactly(2),
+        };
         let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
         let edit = DatasetEdit {
             added,

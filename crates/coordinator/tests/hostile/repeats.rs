@@ -51,7 +51,7 @@ impl Scenario {
             (Resource::Folder("/reads".into()), vec![Principal::User("ada".into())]);
         self.happen(Event::Applied(Change::Share(Sharing { resource, with })));
         let files = names.iter().map(file).collect();
-        let dataset = Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }.into();
+        let dataset = Dataset { name: "reads".into(), files, copies: Copies::Default }.into();
         let (owner, token) = ("ada".into(), token.into());
         self.happen(Event::Applied(Change::Add { dataset, owner, token, absences: [].into() }));
     }
@@ -217,7 +217,7 @@ fn an_upload_is_not_called_lost_while_a_worker_that_may_have_it_is_yet_to_come()
     let hash = ContentHash::default();
     let block = Block { blob: BlobId(500), hash, range: 0..1, holders: Vec::new() };
     let files = vec![DataFile::new("0".into(), 1, Some(hash), Location::Blocks(vec![block]))];
-    let dataset = Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }.into();
+    let dataset = Dataset { name: "reads".into(), files, copies: Copies::Default }.into();
     let add = Change::Add { dataset, owner: "ada".into(), token: "".into(), absences: [].into() };
     let requested = Requested { asker: Some(("ada".into(), 1)), changes: vec![add] };
     scenario.commit(vec![Change::Requested(requested.into()), Change::RegisterWorker("w".into())]);
@@ -251,7 +251,11 @@ fn a_token_is_known_however_much_its_user_has_asked_since() {
     let file = DataFile::new("a".into(), 1, None, Location::Adopted((0..8000).map(copy).collect()));
     for token in 0..200 {
         let edit = DatasetEdit {
-            added: Dataset { name: "reads".into(), files: vec![file.clone()], copies: 2 },
+            added: Dataset {
+                name: "reads".into(),
+                files: vec![file.clone()],
+                copies: Copies::Default,
+            },
             owner: "ada".into(),
             edit: Edit { remove: Vec::new(), replace: true },
             token: token.to_string(),

@@ -132,6 +132,25 @@ impl Client<'_> {
         }
     }
 
+    /// Waits until a job's output has all of its copies.
+    pub fn await_copies(self, job: JobId) -> Result<()> {
+        let (began, name) = (Instant::now(), format!("job-{job}"));
+        loop {
+            let catalog: Catalog = self.ask(self.lab.sluice()?.args(["data", "ls"]))?;
+            let mut outputs = catalog.datasets.iter().filter(|dataset| dataset.name == name);
+            if outputs.all(|output| output.copies >= output.wanted_copies.into()) {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < self.timeout, "the third copies are never made");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// The bytes of the third copies that the present leader has had made.
+    pub fn third_copy_bytes(self) -> Result<u64> {
+        Ok(self.cluster()?.bytes.get("third_copy").copied().unwrap_or(0))
+    }
+
     /// Takes the files of these names out of a data set.
     pub fn drop_files(self, name: &str, files: &[PathBuf]) -> Result<()> {
         let names = files.iter().filter_map(|file| file.file_name());

@@ -9,6 +9,7 @@ use super::{Figures, Options, is_right};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::path::Path;
+use std::time::Instant;
 
 /// The figures that are also given for the first night, each with `first_` before its name.
 const OF_BOTH_NIGHTS: [&str; 9] = [
@@ -30,6 +31,10 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let trial = nightly.prepare("timed")?;
     let job = nightly.job(&trial)?;
     let (first, ()) = trial.time(job.clone(), &nightly.order, |_| Ok(()))?;
+    // A day lies between two nights, so the first one's third copies are not metered with the second.
+    let delivered = Instant::now();
+    trial.client().await_copies(first.job.status.job)?;
+    let third_copies = (delivered.elapsed().as_secs_f64(), trial.client().third_copy_bytes()?);
     let second = trial.time_next_night(&first, job, &next, &output)?;
 
     let before = nightly.judge(&trial, &first)?;
@@ -40,6 +45,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         "correct": is_right(check(&next.truth, &output)),
         "input_bytes": report.input_bytes, "new_bytes": new_bytes,
         "files": nightly.cohort.files.len() - next.dropped.len() + next.added.len(),
+        "first_third_copies_s": third_copies.0, "first_third_copy_bytes": third_copies.1,
         "base": report.base,
         "reused_share": report.reused_bytes as f64 / report.input_bytes as f64,
         "delivered_over_first": second.time_s() / first.time_s(),

@@ -61,6 +61,7 @@ pub struct Catalog {
 
 #[derive(Deserialize)]
 pub struct ClusterStatus {
+    pub bytes: BTreeMap<String, u64>,
     pub waiting_transfers: u64,
     pub workers: Vec<WorkerStatus>,
 }

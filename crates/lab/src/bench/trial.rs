@@ -425,6 +425,8 @@ impl<'a> Trial<'a> {
             "partitions": report.partitions, "installments": report.map_outputs,
             "remapped_bytes": report.remapped_bytes, "crashes": crashes.len(),
             "reused_bytes": report.reused_bytes,
+            // They follow the commit, so they are in none of the times and metered bytes above.
+            "third_copy_bytes_due": if shape.workers.len() > 2 { report.output_bytes } else { 0 },
             "workers_dropped": self.client().departures(job.status.job)?,
             "leader_cpu_s": leader.cpu_s, "leader_cores": leader.cpu_s / job.wall_s,
             "leader_peak_bytes": leader.peak_resident_bytes,

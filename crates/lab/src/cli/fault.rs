@@ -1,7 +1,7 @@
 //! `sluice-lab fault`: faults as people type them.
 
 use crate::{Fault, Lab, Node};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use sluice_protocol::units::{parse_duration, parse_rate};
 use std::time::Duration;
 
@@ -89,38 +89,49 @@ pub enum Request {
 }
 
 impl Request {
-    /// The fault that is meant, with `leader` standing for whoever leads now.
-    pub fn resolve(self, lab: &Lab) -> Result<Fault> {
-        let one = |name: &str| match name {
-            "leader" => lab.leader(),
-            _ => name.parse::<Node>().map_err(|error| anyhow!(error)),
+    /// The faults that are meant, with `leader` standing for whoever leads now, and a rack for each of
+    /// its workers.
+    pub fn resolve(self, lab: &Lab) -> Result<Vec<Fault>> {
+        let named = |name: &str| match name {
+            "leader" => Ok(vec![lab.leader()?]),
+            _ if name.starts_with("rack") => {
+                let workers = lab.shape().workers_in(name);
+                ensure!(!workers.is_empty(), "the lab has no {name}; see `sluice-lab up --racks`");
+                Ok(workers)
+            }
+            _ => Ok(vec![name.parse::<Node>().map_err(|error| anyhow!(error))?]),
         };
-        let many = |names: &str| names.split_terminator(',').map(one).collect::<Result<_>>();
-        Ok(match self {
-            Request::Kill { node } => Fault::Kill(one(&node)?),
-            Request::Restart { node } => Fault::Restart(one(&node)?),
-            Request::Pause { node } => Fault::Pause(one(&node)?),
-            Request::Resume { node } => Fault::Resume(one(&node)?),
-            Request::Partition { side, other, one_way } => Fault::Partition {
+        let many = |names: &str| {
+            anyhow::Ok(names.split_terminator(',').map(named).collect::<Result<Vec<_>>>()?.concat())
+        };
+        let each = |name: String, fault: &dyn Fn(Node) -> Fault| {
+            Ok(named(&name)?.into_iter().map(fault).collect())
+        };
+        match self {
+            Request::Kill { node } => each(node, &Fault::Kill),
+            Request::Restart { node } => each(node, &Fault::Restart),
+            Request::Pause { node } => each(node, &Fault::Pause),
+            Request::Resume { node } => each(node, &Fault::Resume),
+            Request::Partition { side, other, one_way } => Ok(vec![Fault::Partition {
                 side: many(&side)?,
                 other: many(&other.unwrap_or_default())?,
                 one_way,
-            },
-            Request::Loss { node, share } => Fault::Loss(one(&node)?, share),
-            Request::SlowLink { node, rate } => Fault::SlowLink(one(&node)?, rate),
-            Request::Heal => Fault::Heal,
-            Request::Wipe { node } => Fault::Wipe(one(&node)?),
-            Request::Destroy { node } => Fault::Destroy(one(&node)?),
-            Request::Snapshot { node } => Fault::Snapshot(one(&node)?),
-            Request::Rollback { node } => Fault::RollBack(one(&node)?),
-            Request::DiskFull { node, off } => Fault::DiskFull(one(&node)?, !off),
+            }]),
+            Request::Loss { node, share } => each(node, &|node| Fault::Loss(node, share)),
+            Request::SlowLink { node, rate } => each(node, &|node| Fault::SlowLink(node, rate)),
+            Request::Heal => Ok(vec![Fault::Heal]),
+            Request::Wipe { node } => each(node, &Fault::Wipe),
+            Request::Destroy { node } => each(node, &Fault::Destroy),
+            Request::Snapshot { node } => each(node, &Fault::Snapshot),
+            Request::Rollback { node } => each(node, &Fault::RollBack),
+            Request::DiskFull { node, off } => each(node, &|node| Fault::DiskFull(node, !off)),
             Request::Corrupt { node, under, seed } => {
-                Fault::Corrupt { node: one(&node)?, under, seed }
+                each(node, &|node| Fault::Corrupt { node, under: under.clone(), seed })
             }
-            Request::SlowSync { node, delay } => Fault::SlowSync(one(&node)?, delay),
-            Request::ReadRate { node, rate } => Fault::ReadRate(one(&node)?, rate),
-            Request::Clock { node, offset } => Fault::Clock(one(&node)?, offset),
-        })
+            Request::SlowSync { node, delay } => each(node, &|node| Fault::SlowSync(node, delay)),
+            Request::ReadRate { node, rate } => each(node, &|node| Fault::ReadRate(node, rate)),
+            Request::Clock { node, offset } => each(node, &|node| Fault::Clock(node, offset)),
+        }
     }
 }
 

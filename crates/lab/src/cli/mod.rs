@@ -40,7 +40,8 @@ pub enum Command {
     },
     /// Break something, or mend it
     #[command(
-        after_help = "A NODE is worker-N, scheduler-N or client-N, counted from 0, or `leader`."
+        after_help = "A NODE is worker-N, scheduler-N or client-N, counted from 0, or `leader`. \
+                      In a lab with --racks, rack-N stands for each of its workers."
     )]
     Fault {
         /// The lab's folder
@@ -111,7 +112,9 @@ impl Command {
             }
             Command::Fault { dir, json, fault } => {
                 let lab = Lab::attach(&dir)?;
-                let done = lab.fault(fault.resolve(&lab)?)?;
+                let faults = fault.resolve(&lab)?.into_iter();
+                let done = faults.map(|fault| lab.fault(fault)).collect::<Result<Vec<_>>>()?;
+                let done = done.join("\n");
                 println!("{}", if json { json!({ "done": done }).to_string() } else { done });
             }
             Command::Meter { dir, pcap, reset, json } => {

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate};
 use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -75,6 +76,10 @@ pub struct Up {
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     #[arg(value_parser = parse_rate)]
     port_rates: Vec<u64>,
+    /// Put the workers in so many racks, rack-0 and on: worker i of N is in rack i*R/N
+    // Off by default: see --rack in crates/worker/src/config.rs, and journal/racks.md.
+    #[arg(long, help_heading = "Workers", value_name = "R")]
+    racks: Option<NonZeroUsize>,
     /// Each worker's --threads
     #[arg(long, help_heading = "Workers", value_name = "N", default_value_t = 1)]
     threads: usize,
@@ -233,6 +238,7 @@ impl Up {
         let usual = Shape::new(0, self.slots, self.port_rate);
         Shape {
             workers: (0..self.workers).map(machine).collect(),
+            racks: self.racks,
             caches_blobs: self.cache_blobs,
             schedulers: self.schedulers,
             clients: self.clients,

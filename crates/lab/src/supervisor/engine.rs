@@ -76,6 +76,7 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
         Node::Worker(_) => {
             let machine = shape.machine(node);
             flags.extend([("--name", node.to_string()), ("--machine", node.to_string())]);
+            flags.extend(shape.rack_of(node).map(|rack| ("--rack", rack)));
             flags.extend([("--listen", at(DATA_PORT)), ("--advertise", at(DATA_PORT))]);
             flags.extend([
                 ("--cluster", shape.scheduler_addresses().join(",")),
@@ -111,7 +112,9 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
         command.arg(name).args(Some(value).filter(|value| !value.is_empty()));
     }
     // Whoever started the lab may be set up for some other cluster.
-    for name in ["SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_PLAINTEXT", "SLUICE_MACHINE"] {
+    for name in
+        ["SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_PLAINTEXT", "SLUICE_MACHINE", "SLUICE_RACK"]
+    {
         command.env_remove(name);
     }
     command.args(extra_flags);

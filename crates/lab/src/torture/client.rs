@@ -158,6 +158,9 @@ fn nodes(status: ClusterStatus) -> Nodes {
         up: schedulers.iter().filter(|it| it.up).count()
             + workers.iter().filter(|it| it.up).count(),
         transfers: u64::from(status.busy_slots) + status.waiting_transfers,
-        repaired_bytes: status.bytes.get(&Purpose::Repair).copied().unwrap_or(0),
+        repaired_bytes: [Purpose::Repair, Purpose::ThirdCopy]
+            .iter()
+            .flat_map(|purpose| status.bytes.get(purpose))
+            .sum(),
     }
 }

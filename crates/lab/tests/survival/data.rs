@@ -4,6 +4,7 @@ use crate::scenario::{PORT_RATE, Scenario, until};
 use sluice_lab::{Fault, Node, Shape};
 use sluice_protocol::{JobState, Purpose};
 use std::fs;
+use std::num::NonZeroUsize;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
@@ -31,7 +32,7 @@ fn a_machine_of_many_workers_is_lost_just_after_the_commit() {
     let duplicates: Vec<_> = (0..6).map(duplicate).collect();
     scenario.lab.await_workers(10).unwrap();
     let records = scenario.records(2_000_000);
-    scenario.ok("run sort --reducers 10 records/*");
+    scenario.ok("run sort --copies 2 --reducers 10 records/*");
     scenario.inflict([Fault::Destroy(FIRST)]);
     duplicates.into_iter().for_each(|mut duplicate| drop(duplicate.wait()));
 
@@ -64,7 +65,7 @@ fn a_disk_that_fills_under_a_job_and_stays_full_is_worked_around() {
 fn flipped_bits_are_noticed_and_the_copies_made_anew() {
     let scenario = Scenario::begin(4, 2);
     let records = scenario.records(2_000_000);
-    scenario.ok("data put records --block-size 100kB records/*");
+    scenario.ok("data put --copies 2 records --block-size 100kB records/*");
     for blob in scenario.files(FIRST, "blobs") {
         let (file, mut byte) =
             (fs::File::options().read(true).write(true).open(blob).unwrap(), [0]);
@@ -149,4 +150,29 @@ fn input_that_changes_under_a_job_fails_it() {
     scenario.fails("wait 1 -o out", "has changed");
     assert!(!scenario.path("out").exists());
     scenario.await_tidiness();
+}
+
+#[test]
+fn a_rack_is_destroyed_just_after_the_commit() {
+    let scenario =
+        Scenario::of(Shape { racks: NonZeroUsize::new(2), ..Shape::new(6, 2, PORT_RATE) });
+    let records = scenario.records(2_000_000);
+    scenario.ok("data put records --block-size 50kB records/*");
+    scenario.ok("run sort --reducers 6 --partition-size 100kB data:records");
+    scenario.inflict(scenario.lab.shape().workers_in("rack-0").into_iter().map(Fault::Destroy));
+
+    scenario.ends_well(&records);
+    scenario.ok("data get records -o copy");
+    let copy = |file: &std::path::PathBuf| scenario.path("copy").join(file.file_name().unwrap());
+    assert!(
+        records.files.iter().all(|file| fs::read(file).unwrap() == fs::read(copy(file)).unwrap())
+    );
+    let all = |field: &str, value: serde_json::Value| {
+        scenario.ok("data ls")["datasets"].as_array().unwrap().iter().all(|set| set[field] == value)
+    };
+    until("all is copied within the rack that is left", || all("lacks_second_rack", true.into()));
+    assert!(all("copies", 1.into()));
+    scenario.inflict([Fault::Restart(FIRST)]);
+    until("all has three copies again", || all("copies", 3.into()));
+    scenario.kept_to_the_slots();
 }

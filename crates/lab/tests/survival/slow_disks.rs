@@ -75,7 +75,7 @@ fn an_upload_of_large_blocks_goes_round_a_disk_that_cannot_sync() {
 
 #[test]
 fn an_upload_that_relies_on_earlier_copies_goes_round_a_disk_that_cannot_read_them() {
-    let put = "data put --token once --block-size 500kB d file";
+    let put = "data put --copies 2 --token once --block-size 500kB d file";
     let goes_round_after = |is_cut_short: bool, command: &str| {
         let scenario = Scenario::begin(3, 1);
         let content = file_of(&scenario, 4_000_000);

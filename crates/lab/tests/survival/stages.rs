@@ -150,7 +150,7 @@ fn a_lost_worker_does_not_undo_the_waves_that_are_finished() {
 #[test]
 fn a_new_leader_redoes_nothing_of_the_waves_that_are_finished() {
     let (scenario, cohort) = begin();
-    submit(&scenario, &cohort, "");
+    submit(&scenario, &cohort, "--copies 2");
     let (leader, term) = (scenario.lab.leader().unwrap(), scenario.nodes().term);
     await_a_finished_wave(&scenario);
     let files = |folder| {

@@ -29,7 +29,7 @@ impl World {
             DataFile::new(format!("f{index}"), *bytes, None, location)
         };
         let files = self.checker.input.iter().enumerate().map(file).collect();
-        self.add_public(Arc::new(Dataset { name: "reads".into(), files, copies: DEFAULT_COPIES }));
+        self.add_public(Arc::new(Dataset { name: "reads".into(), files, copies: Copies::Default }));
         // Only a new leader reads the log.
         self.depose(LeaderFault::Killed, ms(0));
         let client = self.submit("ada", 0);

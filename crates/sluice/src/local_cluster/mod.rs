@@ -229,9 +229,13 @@ impl LocalCluster {
             .args([node.command(), "--config"])
             .arg(self.dir.join(format!("{name}.toml")));
         // These are about whichever cluster the user was a client of before.
-        for variable in
-            ["SLUICE_CLUSTER", "SLUICE_CREDENTIAL", "SLUICE_PLAINTEXT", "SLUICE_MACHINE"]
-        {
+        for variable in [
+            "SLUICE_CLUSTER",
+            "SLUICE_CREDENTIAL",
+            "SLUICE_PLAINTEXT",
+            "SLUICE_MACHINE",
+            "SLUICE_RACK",
+        ] {
             command.env_remove(variable);
         }
         let log =

@@ -46,16 +46,16 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     let term = sandbox.nodes().term;
     let [old, new] = ["old", "new"].map(|name| write_words(&sandbox, name, 50_000));
     let text = |name| fs::read(sandbox.path(name)).unwrap();
-    sandbox.ok("data put old --block-size 100kB old");
-    sandbox.ok("run wordcount --token first data:old");
+    sandbox.ok("data put --copies 2 old --block-size 100kB old");
+    sandbox.ok("run wordcount --copies 2 --token first data:old");
     let known_blobs = sandbox.blobs().len();
     sandbox.signal("worker", Signal::STOP);
-    sandbox.ok("submit wordcount data:old");
+    sandbox.ok("submit wordcount --copies 2 data:old");
     sandbox.ok("admin backup older");
     sandbox.signal("worker", Signal::CONT);
     sandbox.ok("wait 2");
-    sandbox.ok("data put new --block-size 100kB new");
-    sandbox.ok("run wordcount data:new");
+    sandbox.ok("data put --copies 2 new --block-size 100kB new");
+    sandbox.ok("run wordcount --copies 2 data:new");
     sandbox.ok("admin backup newer");
     sandbox.ok("credentials issue cluster/credentials --user ada");
     sandbox.fails("admin backup hers --credential cluster/credentials/client-ada.pem", "operator");
@@ -65,10 +65,10 @@ fn a_backup_brings_back_all_that_it_knew_and_destroys_nothing_newer() {
     assert!(sandbox.nodes().term < term, "the test did not make the term go back");
     reads_back(&sandbox, "old", &text("old"));
     reads_back(&sandbox, "job-1", &old);
-    assert_eq!(sandbox.ok("run wordcount --token first data:old")["job"], 1);
+    assert_eq!(sandbox.ok("run wordcount --copies 2 --token first data:old")["job"], 1);
     sandbox.fails("wait 2", "backup");
     sandbox.fails("data get new -o lost", "no data set");
-    let job = sandbox.ok("run wordcount -o out new")["job"].as_u64().unwrap();
+    let job = sandbox.ok("run wordcount --copies 2 -o out new")["job"].as_u64().unwrap();
     assert!(job > 3 && sandbox.parts("out") == new);
     // Once this output is gone, the leader has had its chance to delete the newer blobs too.
     sandbox.ok(&format!("data rm job-{job}"));
@@ -98,7 +98,7 @@ fn copies(sandbox: &Sandbox, name: &str) -> Value {
 fn three_copies_survive_two_machines_that_are_lost_four_seconds_apart() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 5 --schedulers 1");
     let counts = write_words(&sandbox, "text", 200_000);
-    sandbox.ok("data put two --block-size 10kB text");
+    sandbox.ok("data put two --copies 2 --block-size 10kB text");
     sandbox.ok("data put three --copies 3 --block-size 10kB --token t text");
     sandbox.fails("data put three --block-size 10kB --token t text", "copies");
     sandbox.ok("run wordcount --copies 3 --reducers 5 data:three");
@@ -130,9 +130,9 @@ fn three_copies_survive_two_machines_that_are_lost_four_seconds_apart() {
 fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     let [_, kept, _] = ["dropped", "kept", "newer"].map(|name| write_words(&sandbox, name, 100));
-    sandbox.ok("data put text dropped kept");
+    sandbox.ok("data put --copies 2 text dropped kept");
     sandbox.signal("worker", Signal::KILL);
-    sandbox.ok("submit wordcount data:text");
+    sandbox.ok("submit wordcount --copies 2 data:text");
     // The backup still has this file, for the job that the restore will fail.
     sandbox.ok("data drop text dropped --token first");
     sandbox.ok("admin backup older");
@@ -141,7 +141,7 @@ fn a_backup_has_a_data_set_as_it_was_between_two_edits() {
     wipe_and_restore(&sandbox, "older");
 
     sandbox.ok("data drop text dropped --token first");
-    sandbox.ok("run wordcount -o out data:text");
+    sandbox.ok("run wordcount --copies 2 -o out data:text");
     assert!(sandbox.parts("out") == kept);
     until("the newer file is set aside", || sandbox.set_aside() >= 2);
 }
@@ -171,7 +171,7 @@ fn files_that_are_added_again_stay_in_an_earlier_backup() {
 fn a_file_that_is_added_again_is_mended_for_an_earlier_backup_too() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     write_words(&sandbox, "a", 3000);
-    sandbox.ok("data put text --block-size 10kB a");
+    sandbox.ok("data put --copies 2 text --block-size 10kB a");
     sandbox.ok("admin backup older");
     // Nothing tells the workers of either.
     for harm in ["-delete", "-exec truncate -s 100 {} +"] {

@@ -65,7 +65,7 @@ fn a_later_night_sends_little_and_computes_its_copies() {
 #[test]
 fn a_base_outlasts_the_leader_and_one_holder_and_a_job_outlasts_the_base() {
     let (sandbox, files) = cluster_and_cohort();
-    count(&sandbox, "--reducers 6", &files[1..]);
+    count(&sandbox, "--reducers 6 --copies 2", &files[1..]);
     let leader = sandbox.leader();
     sandbox.signal(&leader, Signal::KILL);
     sandbox.signal("worker-1", Signal::KILL);

@@ -12,7 +12,7 @@ fn copies(sandbox: &Sandbox) -> u64 {
 fn a_last_copy_that_fails_a_read_is_kept_and_counts_again_when_the_fault_has_passed() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("text", "word ".repeat(1000));
-    sandbox.ok("data put text text");
+    sandbox.ok("data put --copies 2 text text");
     let (last, other) = match &sandbox.blobs()[..] {
         [last, other] => (last.clone(), other.clone()),
         blobs => panic!("{blobs:?}"),
@@ -32,6 +32,20 @@ fn a_last_copy_that_fails_a_read_is_kept_and_counts_again_when_the_fault_has_pas
     until("the damaged copy is gone", || {
         sandbox.shell("find cluster -path '*/damaged/*'").is_empty()
     });
+}
+
+#[test]
+fn by_default_data_survives_a_lost_machine_although_another_copy_has_rotted_unread() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("text", "word ".repeat(1000));
+    sandbox.ok("data put text text");
+    assert_eq!(sandbox.ok("data ls")["datasets"][0]["wanted_copies"], 3);
+    until("it has its third copy", || copies(&sandbox) == 3);
+    damage(&sandbox.blobs()[0], &[0]);
+    sandbox.signal("worker-2", Signal::KILL);
+    fs::remove_dir_all(sandbox.path("cluster/worker-2")).unwrap();
+    sandbox.ok("data get text -o copy");
+    assert!(sandbox.parts("copy") == fs::read(sandbox.path("text")).unwrap());
 }
 
 /// Flips a bit in each of these chunks of a copy.
@@ -72,7 +86,7 @@ fn three_copies_of_an_upload_that_are_all_damaged_are_joined_for_a_job() {
 fn two_copies_of_an_output_that_are_damaged_in_different_chunks_are_joined() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
-    sandbox.ok("run sort --reducers 1 text");
+    sandbox.ok("run sort --copies 2 --reducers 1 text");
     let blobs = large_blobs(&sandbox);
     assert_eq!(blobs.len(), 2);
     blobs.iter().zip([1, 5]).for_each(|(copy, chunk)| damage(copy, &[chunk]));
@@ -120,7 +134,7 @@ fn a_survivor_that_had_missed_an_upload_sets_its_blobs_aside() {
     // What is sent to it now waits in its sockets, until its leader stops sending.
     sandbox.ok("admin slots 3");
     std::thread::sleep(std::time::Duration::from_secs(3));
-    sandbox.ok("data put text text");
+    sandbox.ok("data put --copies 2 text text");
     for id in (1..=3).filter(|id| *id != late) {
         sandbox.signal(&format!("scheduler-{id}"), Signal::KILL);
         fs::remove_dir_all(sandbox.path(&format!("cluster/scheduler-{id}"))).unwrap();
@@ -130,7 +144,7 @@ fn a_survivor_that_had_missed_an_upload_sets_its_blobs_aside() {
     sandbox.restart();
 
     // Once these blobs are gone, the leader has had its chance to delete the others too.
-    sandbox.ok("data put later text");
+    sandbox.ok("data put --copies 2 later text");
     sandbox.ok("data rm later");
     until("the removed blobs are gone", || sandbox.blobs().len() <= 2);
     assert_eq!(sandbox.blobs().len(), 2);
@@ -176,9 +190,9 @@ fn a_worker_whose_folder_is_emptied_while_it_runs_takes_copies_again_and_can_res
     until("it has joined", is_marked);
     empty();
     until("it is noticed, though no blob comes", is_marked);
-    sandbox.ok("data put first text");
+    sandbox.ok("data put --copies 2 first text");
     empty();
-    sandbox.ok("data put second text");
+    sandbox.ok("data put --copies 2 second text");
     until("both have two copies", || {
         sandbox.ok("data ls")["datasets"][0]["copies"] == 2
             && sandbox.names("cluster/worker-1/blobs").len() == 2
@@ -213,7 +227,7 @@ fn a_worker_whose_disk_is_unmounted_stores_nothing_in_the_bare_mount_point() {
     ));
     sandbox.restart();
     sandbox.write("text", "word");
-    sandbox.ok("data put old text");
+    sandbox.ok("data put --copies 2 old text");
     sandbox.shell("umount --lazy cluster/worker-1");
     let is_taken = || sandbox.path("cluster/worker-1/format-1").exists();
     until("it is noticed", || is_taken() || copies(&sandbox) == 1);
@@ -274,7 +288,7 @@ fn a_worker_takes_no_other_workers_disk_for_its_own() {
 fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
-    sandbox.ok("data put text text");
+    sandbox.ok("data put --copies 2 text text");
     // The worker without a copy gets a spare one while a holder is drained.
     let holder = sandbox.nodes().workers.iter().position(|it| it.stored_bytes > 0).unwrap();
     let name = format!("worker-{}", holder + 1);
@@ -301,7 +315,7 @@ fn a_worker_is_not_drained_on_the_strength_of_copies_that_have_rotted_unseen() {
 fn a_worker_that_is_down_is_not_drained_while_it_has_the_only_sound_copy() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
-    sandbox.ok("data put text text");
+    sandbox.ok("data put --copies 2 text text");
     let holder = sandbox.nodes().workers.iter().position(|it| it.stored_bytes > 0).unwrap();
     let name = format!("worker-{}", holder + 1);
     let is_drained = || sandbox.nodes().workers[holder].drained;
@@ -334,7 +348,7 @@ fn a_worker_that_is_down_is_not_drained_while_it_has_the_only_sound_copy() {
 fn a_repeated_upload_is_not_confirmed_by_copies_that_were_lost_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("text", numbers());
-    let put = "data put text text --token nightly";
+    let put = "data put --copies 2 text text --token nightly";
     sandbox.ok(put);
     let copies = large_blobs(&sandbox);
     let sound = fs::read(&copies[0]).unwrap();
@@ -353,7 +367,7 @@ fn a_resumed_upload_sends_again_the_blocks_whose_copies_were_lost_unseen() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     sandbox.write("first", &numbers()[..200_000]);
     sandbox.write("last", "listed");
-    let put = "data put cohort first last --block-size 4KiB --token nightly";
+    let put = "data put --copies 2 cohort first last --block-size 4KiB --token nightly";
     // Without a second machine the upload stays at its first blocks, while its last file is spoiled.
     ["worker-2", "worker-3"].iter().for_each(|it| sandbox.signal(it, Signal::KILL));
     let upload = sandbox.start(put);

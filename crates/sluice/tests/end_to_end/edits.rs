@@ -41,11 +41,11 @@ fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
     for name in ["a", "b"] {
         sandbox.write(name, name);
     }
-    sandbox.ok("data put text a");
+    sandbox.ok("data put --copies 2 text a");
     let old_blobs = sandbox.blobs();
     sandbox.ok("data add text b");
     sandbox.signal("worker", Signal::KILL);
-    sandbox.ok("submit wordcount data:text");
+    sandbox.ok("submit wordcount --copies 2 data:text");
     sandbox.ok("data drop text a");
     sandbox.signal(&sandbox.leader(), Signal::KILL);
     sandbox.restart();
@@ -111,7 +111,7 @@ fn an_adoption_leaves_an_equal_uploaded_file_as_it_is() {
 fn an_adoption_does_not_claim_to_bring_back_an_uploaded_file_that_is_lost() {
     let sandbox = cluster_with_own_disks();
     ["a", "b"].iter().for_each(|name| sandbox.write(&format!("root-1/reads/{name}"), name));
-    sandbox.ok("data put text root-1/reads/a");
+    sandbox.ok("data put --copies 2 text root-1/reads/a");
     sandbox.ok("data add text --adopt reads");
     sandbox.signal("worker", Signal::KILL);
     until("they have left", || sandbox.workers_up() == 0);
@@ -128,7 +128,7 @@ fn an_adoption_does_not_claim_to_bring_back_an_uploaded_file_that_is_lost() {
 fn an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost() {
     let sandbox = cluster_with_own_disks();
     sandbox.write("root-1/reads/a", "a");
-    sandbox.ok("data put text root-1/reads/a");
+    sandbox.ok("data put --copies 2 text root-1/reads/a");
     sandbox.shell("find cluster/worker-*/blobs -type f -delete");
     sandbox.fails("data add text --adopt reads", "no worker has all of that");
     sandbox.ok("data add text root-1/reads/a");
@@ -140,7 +140,7 @@ fn an_adoption_finds_out_that_the_uploaded_file_which_it_would_leave_is_lost() {
 fn an_adoption_does_not_rely_on_an_uploaded_copy_that_it_cannot_have_read() {
     let sandbox = cluster_with_own_disks();
     sandbox.write("root-1/reads/a", "a");
-    sandbox.ok("data put text root-1/reads/a");
+    sandbox.ok("data put --copies 2 text root-1/reads/a");
     sandbox.signal("worker-2", Signal::KILL);
     until("it has left", || sandbox.workers_up() == 1);
     sandbox.ok("data add text --adopt reads a");

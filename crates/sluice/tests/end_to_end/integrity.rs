@@ -93,8 +93,8 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     sandbox.signal("scheduler", Signal::KILL);
     copy_schedulers(&sandbox, "cluster", "older");
     sandbox.restart();
-    sandbox.ok("data put first --block-size 100kB first");
-    let lost_job = sandbox.ok("run wordcount data:first")["job"].clone();
+    sandbox.ok("data put --copies 2 first --block-size 100kB first");
+    let lost_job = sandbox.ok("run wordcount --copies 2 data:first")["job"].clone();
     let newer_blobs = sandbox.blobs();
 
     let roll = |to: &str| {
@@ -107,11 +107,11 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     };
     roll("older");
     sandbox.signal("worker-1", Signal::KILL);
-    sandbox.ok("data put second --block-size 100kB second");
+    sandbox.ok("data put --copies 2 second --block-size 100kB second");
     sandbox.restart();
     sandbox.ok("data get second -o copy");
     assert!(sandbox.parts("copy") == second.as_bytes(), "it is a mixture of two data sets");
-    let job = sandbox.ok("run wordcount -o out data:second")["job"].clone();
+    let job = sandbox.ok("run wordcount --copies 2 -o out data:second")["job"].clone();
     assert_eq!(sandbox.parts("out"), b"bbb\t300000\n");
     assert_ne!(job, lost_job);
     sandbox.fails(&format!("fetch {lost_job} -o lost"), "no job");
@@ -136,7 +136,7 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
 fn a_worker_that_has_heard_of_a_commit_which_the_log_lacks_keeps_its_blob() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("text", "word");
-    sandbox.ok("data put text text");
+    sandbox.ok("data put --copies 2 text text");
     let path = sandbox.path("cluster/worker-1/sluice-landmarks");
     until("the worker has stored the commit", || path.exists());
     sandbox.signal("worker-1", Signal::KILL);
@@ -173,9 +173,11 @@ fn an_intact_blob_with_other_content_is_never_read() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let text = "aaa ".repeat(300_000);
     sandbox.write("text", &text);
-    sandbox.ok("data put text --block-size 100kB text");
+    sandbox.ok("data put --copies 2 text --block-size 100kB text");
     // Each time, one worker's blobs are replaced by well-formed ones of the same ids and lengths.
-    for line in ["data get text -o copy", "run wordcount --split-size 30kB -o out data:text"] {
+    for line in
+        ["data get text -o copy", "run wordcount --copies 2 --split-size 30kB -o out data:text"]
+    {
         until("all is on two machines", || sandbox.ok("data ls")["datasets"][0]["copies"] == 2);
         for name in sandbox.names("cluster/worker-1/blobs") {
             let (path, id) =

@@ -27,6 +27,7 @@ mod old_disks;
 mod old_disks_4;
 mod output_folder;
 mod own_copies;
+mod places;
 mod privacy;
 mod progress;
 mod reference;

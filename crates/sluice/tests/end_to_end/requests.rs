@@ -54,7 +54,7 @@ fn an_upload_is_not_confirmed_by_the_token_of_an_adoption() {
 fn a_repeated_upload_is_confirmed_only_while_its_blocks_are_there() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     ["a", "b"].iter().for_each(|name| sandbox.write(name, name));
-    let uploads = ["data put set a --token put", "data add set b --token add"];
+    let uploads = ["data put --copies 2 set a --token put", "data add set b --token add"];
     uploads.iter().chain(&uploads).for_each(|line| _ = sandbox.ok(line));
     sandbox.signal("worker", Signal::KILL);
     until("they have left", || sandbox.workers_up() == 0);

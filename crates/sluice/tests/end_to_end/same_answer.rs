@@ -75,7 +75,7 @@ fn from_an_upload_in_small_blocks() {
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(8_000_000);
     sandbox.up("--workers 4 --threads 2");
-    sandbox.ok("data put cohort --block-size 100kB cohort/*.bam");
+    sandbox.ok("data put --copies 2 cohort --block-size 100kB cohort/*.bam");
     assert_eq!(sandbox.ok("data ls")["datasets"][0]["copies"], 2);
 
     sandbox.ok("data get cohort -o copy");

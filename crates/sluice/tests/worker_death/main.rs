@@ -57,7 +57,7 @@ impl Scenario {
         let sandbox = Sandbox::of(std::env::current_exe().unwrap());
         let expected = sandbox.cohort(24_000_000);
         sandbox.up("--workers 4 --threads 1");
-        sandbox.ok("data put cohort --block-size 200kB cohort/*.bam");
+        sandbox.ok("data put --copies 2 cohort --block-size 200kB cohort/*.bam");
         Scenario { sandbox, expected }
     }
 
@@ -212,7 +212,7 @@ fn while_a_part_is_copied(scenario: Scenario) {
 
 fn just_after_the_commit(scenario: Scenario) {
     let sandbox = &scenario.sandbox;
-    sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    sandbox.ok(&format!("run {VARIANTS} --copies 2 --reducers 4 cohort/*.bam"));
     let two_copies = || {
         let sets = sandbox.ok("data ls")["datasets"].as_array().unwrap().clone();
         !sets.is_empty() && sets.iter().all(|set| set["copies"] == 2)

@@ -232,6 +232,8 @@ impl Node {
                 clock: sluice_wire::now(),
                 worker: Some(Inventory {
                     address,
+                    rack: self.config.rack.clone(),
+                    kernel: self.config.kernel(),
                     threads,
                     speed,
                     free_bytes,

@@ -56,6 +56,8 @@ impl Fixture {
     fn add_worker(&mut self, speed: u64) {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
+            rack: None,
+            kernel: None,
             damaged: Vec::new(),
             memos: Vec::new(),
             landmarks: Vec::new(),

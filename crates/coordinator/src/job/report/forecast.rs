@@ -88,7 +88,7 @@ fn bytes_of(view: &MapView, files: &[u32]) -> u64 {
 /// The options themselves may list the job's files, so its series stands for them if it has one.
 pub(in crate::job) fn options(spec: &JobSpec) -> ContentHash {
     let options = spec.series.ok_or(&spec.program.options);
-    sluice_catalog::hash_of(&(options, spec.stages, spec.copies))
+    sluice_catalog::hash_of(&(options, spec.stages, spec.copies.confirmed_at()))
 }
 
 /// The workers by their ids, and then those that are expected but not known by name. Those that are

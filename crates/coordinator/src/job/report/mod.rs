@@ -33,15 +33,26 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
     let schedulable = cluster.workers().schedulable(cluster.now()).map(|(id, _)| id);
     let waits = Some(&job.core.waits).filter(|it| !it.is_empty());
     let reason = waits.and_then(|it| it.reason(cluster.now(), &job.stages.busy_workers()));
-    match (reason, cluster.workers().machines(schedulable)) {
+    let spread = cluster.spread(schedulable);
+    match (reason, spread.machines()) {
         (Some(reason), _) => Some(reason.clone()),
         (_, 0) => Some("waiting for a worker".into()),
+        _ if job.stages.map.is_complete()
+            && spread.copies() == 1
+            && cluster.topology().has_several_racks() =>
+        {
+            Some(
+                "waiting for a second rack, to hold a copy of the output; start its workers, or \
+                 drain them if they are gone for good"
+                    .into(),
+            )
+        }
         (_, 1) if job.stages.map.is_complete() => {
             Some("waiting for a second machine, to hold a copy of the output".into())
         }
         (_, 2)
             if job.stages.map.is_complete()
-                && cluster.meta().jobs[&job.core.id].spec.copies > 2 =>
+                && cluster.meta().jobs[&job.core.id].spec.copies.confirmed_at() > 2 =>
         {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }

@@ -56,12 +56,13 @@ impl Stage {
         let has_inputs = |id: &NodeId| entry.undelivered == 0 && broadcast.spread.has_all(*id);
         let from = entry.reducer.filter(has_inputs).filter(|_| self.is_exact(part))?;
         let (workers, holders) = (cluster.workers(), cluster.replicas().holders(part.blob));
+        let spread = cluster.spread(holders.iter().copied());
         let earlier = self.computed_copies.get(&partition).map_or(&[][..], Vec::as_slice);
         let is_suited = |id: &NodeId| {
             !workers[*id].is_sick()
                 && !workers.are_cut_off(cluster.now(), from, *id)
                 && cluster.has_attachments(*id, &cx.job.program)
-                && holders.iter().all(|holder| workers[*holder].port != workers[*id].port)
+                && spread.would_gain_from(workers[*id].port)
                 && earlier.iter().all(|copy| (copy.worker, copy.blob) != (*id, part.blob))
         };
         let to = readers(cluster, &cx.job.program, &base_part).find(is_suited)?;

@@ -352,19 +352,18 @@ fn is_stranded(cluster: &Cluster, part: &Part) -> bool {
 
 /// Whether a worker sends slowly, or reaches too few machines for a part's copies.
 fn strands(cluster: &Cluster, worker: NodeId, part: &Part) -> bool {
-    let (workers, copies) = (cluster.workers(), cluster.replicas().wanted_copies(part.blob));
-    workers[worker].sends_slowly() || workers.is_marooned(cluster.now(), worker, copies)
+    cluster.workers()[worker].sends_slowly()
+        || cluster.is_marooned(worker, cluster.needed_copies(part.blob))
 }
 
 /// Whether there are other machines for a further copy of a part, and all of them are too full.
 fn lacks_room(cluster: &Cluster, part: &Part) -> bool {
-    let (workers, holders) = (cluster.workers(), cluster.replicas().holders(part.blob));
-    let is_staying = |id: &NodeId| workers[*id].up && !workers[*id].draining;
-    let has_it = |port| holders.iter().any(|it| is_staying(it) && workers[*it].port == port);
-    let others = workers.ids().filter(|id| is_staying(id) && !has_it(workers[*id].port));
-    others.map(|id| workers[id].free_bytes).max().is_some_and(|room| room <= part.bytes)
+    let spread = cluster.spread_of_staying(cluster.replicas().holders(part.blob));
+    let staying = cluster.workers().iter().filter(|(_, worker)| worker.is_staying());
+    let others = staying.filter(|(_, worker)| spread.would_gain_from(worker.port));
+    others.map(|(_, worker)| worker.free_bytes).max().is_some_and(|room| room <= part.bytes)
 }
 
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {
-    cluster.replicas().is_safe(part.blob, cluster.workers())
+    cluster.is_confirmable(part.blob)
 }

@@ -1,0 +1,107 @@
+//! The third copies of blobs that were confirmed at two. They are made in idle slots.
+//!
+//! One is begun only while nothing else uses the switch, no client is being served, and neither end
+//! has any part in a job. They take half of the slots at most, and each worker sends one and receives
+//! one at a time. So work that arrives waits for no more than the blob that is on its port.
+//!
+//! A cluster that is never idle would never get them. After [`THIRD_COPY_PATIENCE`] of that, a slot
+//! that nothing waits for is enough. See `journal/third-copies.md`.
+
+use super::Cluster;
+use crate::tuning::{REPAIR_GRACE, THIRD_COPY_PATIENCE, THIRD_COPY_RESERVE_DIVISOR};
+use rustc_hash::FxHashSet;
+use sluice_protocol::{BlobId, Purpose, Time};
+use sluice_slots::{Flow, NodeId};
+use std::collections::VecDeque;
+
+/// How many blobs may be passed over each time, which bounds the leader's work.
+const MAX_PASSED_OVER: usize = 64;
+
+#[derive(Default)]
+pub(super) struct ThirdCopies {
+    /// The blobs that lack one, and from when each may be tried.
+    waiting: VecDeque<(BlobId, Time)>,
+    /// The room that each worker keeps for jobs and for copies that are needed.
+    reserves: Vec<u64>,
+    /// When the cluster was last idle, or none waited.
+    unhindered: Time,
+}
+
+impl ThirdCopies {
+    pub fn push(&mut self, blob: BlobId, from: Time) {
+        self.waiting.push_back((blob, from));
+    }
+}
+
+impl Cluster {
+    /// Forgets which blobs wait, before all are looked at anew.
+    pub(super) fn reset_third_copies(&mut self) {
+        let reserves = self.workers.iter().map(|(id, worker)| {
+            let stored = self.replicas.held_by(id).map(|(_, bytes)| bytes);
+            stored.fold(worker.free_bytes, u64::saturating_add) / THIRD_COPY_RESERVE_DIVISOR
+        });
+        self.third_copies.reserves = reserves.collect();
+        self.third_copies.waiting.clear();
+    }
+
+    pub(super) fn start_third_copies(&mut self) {
+        let (now, table) = (self.now, &self.table);
+        let serves_client = table.flows().any(|flow| matches!(flow, Flow::Request(..)));
+        let is_idle = !serves_client && !table.flows().any(|flow| matches!(flow, Flow::Job(_)));
+        if is_idle || self.third_copies.waiting.is_empty() {
+            self.third_copies.unhindered = now;
+        }
+        let is_overdue = now - self.third_copies.unhindered > THIRD_COPY_PATIENCE;
+        if self.third_copies.waiting.is_empty()
+            || table.waiting_pairs() > 0
+            || !table.has_idle_slot()
+            || !is_overdue && (serves_client || table.serves_other_than(Flow::Repair))
+        {
+            return;
+        }
+        let at_work = self.workers.iter().filter(|(_, worker)| worker.is_at_work() && !is_overdue);
+        let mut sending = FxHashSet::from_iter(at_work.map(|(id, _)| id));
+        let mut receiving = sending.clone();
+        let mut free_slots = self.topology().slots().div_ceil(2);
+        for [from, to] in self.repair.ends_under_way() {
+            sending.insert(from);
+            receiving.insert(to);
+            // One that is stuck on a bad disk has given its slot up.
+            let has_slot = !self.is_stalled(from) && !self.is_stalled(to);
+            free_slots = free_slots.saturating_sub(has_slot.into());
+        }
+        let mut passed_over = Vec::new();
+        while free_slots > 0 && passed_over.len() < MAX_PASSED_OVER {
+            let Some((blob, due)) = self.third_copies.waiting.pop_front() else { break };
+            let Some(item) = self.replicas.catalog_item(blob) else { continue };
+            let mut senders = self.replicas.holders(blob).to_vec();
+            senders.retain(|id| !sending.contains(id) && !self.workers.is_out_of_reach(now, *id));
+            if due > now || senders.is_empty() || self.replicas.is_copying(blob) {
+                passed_over.push((blob, due));
+                continue;
+            } else if self.is_complete(blob) {
+                self.drop_damaged(blob);
+                continue;
+            }
+            let reserves = self.workers.iter().zip(&self.third_copies.reserves);
+            let roomy = reserves
+                .filter(|((_, worker), reserve)| {
+                    worker.free_bytes.saturating_sub(item.bytes()) > **reserve
+                })
+                .map(|((id, _), _)| id);
+            let roomy = FxHashSet::<NodeId>::from_iter(roomy);
+            let is_busy = |id| receiving.contains(&id) || !roomy.contains(&id);
+            match self.start_repair(blob, Purpose::ThirdCopy, &senders, is_busy) {
+                Some([from, to]) => {
+                    sending.insert(from);
+                    receiving.insert(to);
+                    free_slots -= 1;
+                }
+                // No worker is busy, so none will do for some time.
+                None if receiving.is_empty() => passed_over.push((blob, now + REPAIR_GRACE)),
+                None => passed_over.push((blob, due)),
+            }
+        }
+        self.third_copies.waiting.extend(passed_over);
+    }
+}
