@@ -51,7 +51,9 @@ impl MetaState {
         };
         (self.cluster, self.id_offset) == (earlier.cluster, earlier.id_offset)
             && self.last_job >= earlier.last_job
-            && blobs(earlier).difference(&blobs(self)).all(|blob| self.was_removed(*blob))
+            && blobs(earlier)
+                .difference(&blobs(self))
+                .all(|blob| self.was_removed(*blob) || self.has_expired(*blob))
     }
 
     /// Whether a file that begins so is a backup, or was one before it was damaged.

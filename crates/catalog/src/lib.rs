@@ -11,6 +11,7 @@ pub mod attachments;
 mod audit;
 pub mod backup;
 pub mod bases;
+mod blob_ranges;
 pub mod duplicates;
 mod edits;
 mod input_paths;
@@ -35,6 +36,7 @@ pub use rereads::FilesReread;
 
 use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
+use crate::blob_ranges::BlobRanges;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -47,8 +49,6 @@ use std::time::Duration;
 
 /// So many ended jobs are remembered besides those whose outputs are still kept.
 const REMEMBERED_JOBS: usize = 10_000;
-/// How many ranges of removed blobs are remembered. One that is forgotten is at worst set aside.
-const REMEMBERED_REMOVALS: usize = 50_000;
 
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,8 +58,11 @@ pub struct MetaState {
     /// The term and the offset of the latest [`Change::ColdStart`].
     cold_start_term: Option<Term>,
     pub id_offset: u64,
-    /// The blobs of removed data sets, as ranges of ids from the key up to but excluding the value.
-    removed_blobs: BTreeMap<u64, u64>,
+    /// The offsets that it had before.
+    earlier_epochs: BTreeSet<u64>,
+    /// The blobs that users have removed, and those that have left the catalog by no user's wish.
+    removed_blobs: BlobRanges,
+    expired_blobs: BlobRanges,
     pub jobs: BTreeMap<JobId, JobRecord>,
     pub datasets: BTreeMap<String, Entry>,
     pub slots: Option<u32>,
@@ -247,8 +250,8 @@ pub enum Change {
     /// Retires what other jobs have made of some files so far.
     Reread(Arc<FilesReread>),
     /// Takes a data set out of the catalog like [`Change::Remove`], but by no user's wish. A history
-    /// that was lost may still want its blobs, so they are not noted as removed.
-    SetAside(String),
+    /// that was lost may still want its blobs, so they only go to the trash.
+    Expire(String),
     /// At least this much time has passed since the last such change, by a monotonic clock.
     Elapsed(Duration),
     /// Does again what these say, as far as the log has lost it.
@@ -413,7 +416,7 @@ impl MetaState {
             self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
         // Another history may have had these blobs added again. What is left of them is set aside.
-        self.removed_blobs.clear();
+        (self.removed_blobs, self.expired_blobs) = Default::default();
     }
 
     /// Makes a change, if it is allowed.
@@ -481,7 +484,7 @@ impl MetaState {
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Remove(name) => self.remove(name),
-            Change::SetAside(name) => _ = self.take_out(name),
+            Change::Expire(name) => self.expire(name),
             Change::Elapsed(span) => {
                 let age = |job| self.output_ages.get(&job).map(|age| age.saturating_add(*span));
                 let ages = self.outputs().map(|(job, _)| (job, age(job).unwrap_or_default()));
@@ -497,6 +500,7 @@ impl MetaState {
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
             Change::ColdStart { term, job_gap, id_offset, mark } => {
                 self.cold_starts.extend(Some(*mark).filter(|mark| *mark != 0));
+                self.earlier_epochs.insert(self.id_offset);
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
                 // A cluster that is only being founded has no offset, and nothing to forget.
@@ -551,12 +555,12 @@ impl MetaState {
                 }
                 _ => Ok(()),
             },
-            Change::Remove(name) | Change::SetAside(name)
+            Change::Remove(name) | Change::Expire(name)
                 if let Some(job) = self.attachments_in_use().get(name.as_str()) =>
             {
                 Err(Refusal::conflict(format!("job {job} or its output needs {name}")))
             }
-            Change::Remove(name) | Change::SetAside(name)
+            Change::Remove(name) | Change::Expire(name)
                 if let Some(job) = self.first_reader(name) =>
             {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
@@ -837,6 +841,13 @@ impl MetaState {
         self.note_removed(&entry.dataset.files);
     }
 
+    fn expire(&mut self, name: &str) {
+        // Version 5 left the blobs to be set aside.
+        if let Some(entry) = self.take_out(name).filter(|_| !self.replays(5)) {
+            self.expired_blobs.note(&entry.dataset.files);
+        }
+    }
+
     fn take_out(&mut self, name: &str) -> Option<Entry> {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
@@ -853,24 +864,22 @@ impl MetaState {
     }
 
     fn note_removed(&mut self, files: &[DataFile]) {
-        while self.removed_blobs.len() > REMEMBERED_REMOVALS {
-            self.removed_blobs.pop_first();
-        }
-        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
-        ids.sort_unstable();
-        for run in ids.chunk_by(|id, next| id + 1 == *next) {
-            self.removed_blobs.insert(run[0], run[0] + run.len() as u64);
-        }
+        self.removed_blobs.note(files);
     }
 
-    /// Whether the blob is known to have belonged to a data set that was removed.
+    /// Whether a user is known to have removed the blob.
     pub fn was_removed(&self, blob: BlobId) -> bool {
-        self.removed_blobs.range(..=blob.0).next_back().is_some_and(|(_, end)| blob.0 < *end)
+        self.removed_blobs.contains(blob)
     }
 
-    /// Whether [`Self::was_removed`] may be wrong about this blob. The lowest ids are forgotten first.
-    pub fn may_have_forgotten_removal(&self, blob: BlobId) -> bool {
-        self.removed_blobs.range(blob.0..).nth(REMEMBERED_REMOVALS - 1).is_some()
+    /// Whether it is known to have left the catalog by a [`Change::Expire`].
+    pub fn has_expired(&self, blob: BlobId) -> bool {
+        self.expired_blobs.contains(blob)
+    }
+
+    /// Whether this has ever been the [`MetaState::id_offset`] in this history.
+    pub fn has_had_epoch(&self, epoch: u64) -> bool {
+        epoch == self.id_offset || self.earlier_epochs.contains(&epoch)
     }
 
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
@@ -933,21 +942,6 @@ mod tests {
             run(&mut meta, &token.to_string(), Ending::Committed(Vec::new()));
         }
         meta
-    }
-
-    /// This is expected to fail: see the README's known issues.
-    #[test]
-    #[should_panic = "it is forgotten at once"]
-    fn the_latest_removals_are_remembered_though_older_ones_have_higher_ids() {
-        let file = |id| {
-            let (blob, hash) = (BlobId(id), ContentHash::default());
-            let block = Block { blob, hash, range: 0..9, holders: Vec::new() };
-            DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))
-        };
-        let mut meta = MetaState::default();
-        let older = (0..REMEMBERED_REMOVALS as u64).map(|nth| (1 << 62) + 2 * nth);
-        older.chain([1 << 61, (1 << 61) + 2]).for_each(|id| meta.note_removed(&[file(id)]));
-        assert!(meta.was_removed(BlobId(1 << 61)), "it is forgotten at once");
     }
 
     #[test]

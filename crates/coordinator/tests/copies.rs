@@ -21,7 +21,8 @@ struct Rig {
     sent: Vec<(SessionId, FromLeader)>,
     /// What the holder has on its disk.
     blobs: Vec<BlobId>,
-    landmarks: Vec<Landmark>,
+    trash: Vec<BlobId>,
+    epochs: Vec<u64>,
     /// The leader is about to die, and does not get the end of an upload committed.
     loses_ends: bool,
     /// The state as it was when the latest upload had just begun.
@@ -62,10 +63,10 @@ impl Rig {
             meta.apply(&change);
         }
         let leader = leader(&meta, 1, Time(0), Duration::ZERO);
-        let (sent, blobs, landmarks) = (Vec::new(), PARTS.into(), Vec::new());
+        let (sent, blobs, trash, epochs) = (Vec::new(), PARTS.into(), Vec::new(), Vec::new());
         let (term, now, loses_ends, amid_upload) = (1, Time(0), false, None);
         let mut rig =
-            Rig { meta, leader, term, now, sent, blobs, landmarks, loses_ends, amid_upload };
+            Rig { meta, leader, term, now, sent, blobs, trash, epochs, loses_ends, amid_upload };
         rig.join(HOLDER, PARTS.into());
         rig
     }
@@ -107,27 +108,59 @@ impl Rig {
     }
 
     /// The same, on the side of a cut that then loses. A scheduler that is cloned while it runs gives
-    /// two leaders a quorum each, and neither of them makes a cold start.
-    fn upload_with_a_clone(&mut self) -> BlobId {
+    /// two leaders a quorum each, and neither of them makes a cold start. Also returns the loser's state.
+    fn upload_with_a_clone(&mut self) -> (BlobId, MetaState) {
         let other_side = self.meta.clone();
         let blob = self.upload("confirmed");
-        self.meta = other_side;
-        blob
+        (blob, std::mem::replace(&mut self.meta, other_side))
     }
 
+    /// What workers were told to delete for good.
     fn deleted(&self) -> Vec<BlobId> {
-        let blobs = self.sent.iter().filter_map(|(_, it)| match it {
-            FromLeader::Delete(blobs) => Some(blobs.clone()),
+        let blobs = self.sent.iter().filter_map(|(_, order)| match order {
+            FromLeader::Delete(blobs) => Some(blobs.iter().map(|(blob, _)| *blob)),
             _ => None,
         });
         blobs.flatten().collect()
     }
 
+    fn trashed(&self) -> Vec<BlobId> {
+        let blobs = self.sent.iter().filter_map(|(_, order)| match order {
+            FromLeader::Trash(blobs) => Some(blobs.clone()),
+            _ => None,
+        });
+        blobs.flatten().collect()
+    }
+
+    /// The holder does what it was told, if that was only to move blobs to its trash.
+    fn fill_trash(&mut self) {
+        assert_eq!(self.deleted(), [], "a confirmed blob is deleted");
+        self.trash = self.trashed();
+        self.blobs.retain(|blob| !self.trash.contains(blob));
+        self.sent.clear();
+    }
+
+    /// Checks that the holder's trash outlasts another leader of this log, and that a leader of the
+    /// `other` history asks for `blob` by its hash.
+    fn gets_back(&mut self, other: MetaState, blob: BlobId, content: &[u8]) {
+        self.fill_trash();
+        self.elect(Duration::ZERO);
+        self.wait(100, Duration::from_secs(1));
+        assert!(!self.has_deleted(), "a confirmed blob is deleted from the trash");
+        self.meta = other;
+        self.come_back(true);
+        let order = FromLeader::Recover(vec![(blob, ContentHash::of(content))]);
+        assert_eq!(self.sent.iter().filter(|sent| **sent == (HOLDER, order.clone())).count(), 1);
+    }
+
     fn join(&mut self, session: SessionId, blobs: Vec<BlobId>) {
         let name = format!("w{}", session.0);
-        let landmarks = if session == HOLDER { self.landmarks.clone() } else { Vec::new() };
+        let (trash, epochs) = match session {
+            HOLDER => (self.trash.clone(), self.epochs.clone()),
+            _ => Default::default(),
+        };
         let worker =
-            Some(Inventory { blobs, landmarks, free_bytes: 1 << 40, ..Inventory::default() });
+            Some(Inventory { blobs, trash, epochs, free_bytes: 1 << 40, ..Inventory::default() });
         let hello = Hello { machine: name.clone(), name, cluster: None, clock: self.now, worker };
         self.happen(Event::Opened(session, hello, Role::Worker));
     }
@@ -145,7 +178,7 @@ impl Rig {
                     self.leader.handle(self.now, Event::Applied(change));
                 }
                 Command::Send(_, FromLeader::Heartbeat) | Command::Close(_) => {}
-                Command::Send(HOLDER, FromLeader::Landmark(new)) => new.enter(&mut self.landmarks),
+                Command::Send(HOLDER, FromLeader::Welcome { epoch, .. }) => self.epochs.push(epoch),
                 Command::Send(session, message) => self.sent.push((session, message)),
             }
         }
@@ -229,8 +262,9 @@ impl Rig {
         panic!("the upload does not end");
     }
 
+    /// Whether any copy was given up, for good or not.
     fn has_deleted(&self) -> bool {
-        self.sent.iter().any(|(_, it)| matches!(it, FromLeader::Delete(_)))
+        self.sent.iter().any(|(_, it)| matches!(it, FromLeader::Delete(_) | FromLeader::Trash(_)))
     }
 }
 
@@ -255,216 +289,108 @@ fn an_output_expires_when_its_time_has_passed_whatever_the_leaders_clocks_say() 
 }
 
 #[test]
-fn an_output_from_before_a_cold_start_is_set_aside_when_it_expires() {
-    let mut rig = Rig::new(Some(DAY));
-    let cold_start = rig.meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap();
-    rig.meta.apply(&cold_start);
-    rig.elect(Duration::ZERO);
-    rig.wait(200, DAY / 100);
-    assert!(!rig.has_deleted());
-
-    rig.ask_as_operator(Request::Purge);
-    assert!(rig.has_deleted(), "it has not expired");
-}
-
-#[test]
-fn a_blob_that_was_committed_with_the_vote_of_a_clone_is_set_aside_and_garbage_is_still_deleted() {
-    let mut rig = Rig::new(None);
-    let confirmed = rig.upload_with_a_clone();
-    rig.elect(Duration::ZERO);
-    rig.upload("later");
-    rig.wait(100, Duration::from_secs(1));
-    rig.elect(Duration::ZERO);
-    let interrupted = rig.store();
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert_eq!(rig.deleted(), [interrupted]);
-
-    rig.ask_as_operator(Request::Purge);
-    assert_eq!(rig.deleted(), [interrupted, confirmed]);
-}
-
-#[test]
-fn so_is_one_that_the_clone_of_a_leader_has_committed_in_the_same_term() {
-    let mut rig = Rig::new(None);
-    rig.upload_with_a_clone();
-    rig.term -= 1;
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted());
-}
-
-#[test]
-fn a_commit_that_the_log_has_or_has_removed_puts_no_garbage_in_doubt() {
-    for is_removed in [false, true] {
-        let mut rig = Rig::new(None);
-        let interrupted = rig.store();
-        rig.term += 1;
-        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
-        rig.join(HOLDER, PARTS.into());
-        rig.upload("kept");
-        if is_removed {
-            rig.ask_as_operator(Request::Remove("kept".into()));
+fn an_output_goes_to_the_trash_when_it_expires_even_if_it_dates_from_before_a_cold_start() {
+    for is_holder_down in [false, true] {
+        let mut rig = Rig::new(Some(DAY));
+        rig.start_cold();
+        if is_holder_down {
+            rig.meta.apply(&Change::Expire("job-1".into()));
+            rig.start_cold();
         }
         rig.elect(Duration::ZERO);
-        rig.upload("later");
-        rig.wait(100, Duration::from_secs(1));
-        assert!(rig.deleted().contains(&interrupted));
-        assert_eq!(rig.landmarks.len(), 1);
+        rig.wait(200, DAY / 100);
+        assert_eq!((rig.deleted(), rig.trashed()), (vec![], PARTS.into()));
+
+        rig.ask_as_operator(Request::Purge);
+        assert_eq!(rig.deleted(), PARTS);
     }
 }
 
-/// This is expected to fail: see the README's known issues.
+/// Its holder cannot tell that from work that a change of leader has interrupted, nor can the leader.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
-fn a_clones_commit_is_set_aside_even_if_its_holder_was_cut_off_before_it_heard_of_it() {
-    let mut rig = Rig::new(None);
-    rig.upload_with_a_clone();
-    rig.landmarks.clear();
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+fn a_blob_that_was_committed_with_the_vote_of_a_clone_waits_in_the_trash() {
+    for is_same_term in [false, true] {
+        let mut rig = Rig::new(None);
+        let (confirmed, loser) = rig.upload_with_a_clone();
+        rig.term -= u64::from(is_same_term);
+        rig.elect(Duration::ZERO);
+        rig.wait(100, Duration::from_secs(1));
+        rig.elect(Duration::ZERO);
+        rig.wait(100, Duration::from_secs(1));
+        assert!(rig.trashed().contains(&confirmed));
+        rig.gets_back(loser, confirmed, b"confirmed");
+    }
 }
 
 #[test]
-fn a_clones_blob_is_set_aside_when_another_with_its_id_is_removed() {
-    let mut rig = Rig::new(None);
-    let confirmed = rig.upload_with_a_clone();
-    rig.term -= 1;
-    rig.elect(Duration::ZERO);
-    rig.upload("rival");
-    rig.ask_as_operator(Request::Remove("rival".into()));
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.deleted().contains(&confirmed), "a confirmed blob is deleted");
+fn what_a_user_removes_goes_for_good_from_every_trash_too() {
+    for (is_holder_down, is_cold) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new(None);
+        rig.trash = std::mem::take(&mut rig.blobs);
+        rig.elect(Duration::ZERO);
+        match is_holder_down {
+            true => rig.meta.apply(&Change::Remove("job-1".into())),
+            false => rig.ask_as_operator(Request::Remove("job-1".into())),
+        }
+        is_cold.then(|| rig.start_cold());
+        is_holder_down.then(|| rig.elect(Duration::ZERO));
+        rig.wait(100, Duration::from_secs(1));
+        assert_eq!((rig.deleted(), rig.trashed()), (PARTS.into(), vec![]));
+    }
+}
 
+#[test]
+fn a_purge_spares_a_trashed_copy_of_what_the_catalog_has() {
+    let mut rig = Rig::new(None);
+    rig.trash = std::mem::take(&mut rig.blobs);
+    rig.elect(Duration::ZERO);
     rig.ask_as_operator(Request::Purge);
-    assert!(rig.deleted().contains(&confirmed));
+    assert!(!rig.has_deleted());
 }
 
 /// The holder has a clone's blob, and three others have one with the same id that is in the catalog.
-/// Another leader is then elected, perhaps after a cold start.
-fn meet_two_blobs_with_one_id(is_cold: bool) {
+#[test]
+fn a_copy_that_looks_surplus_waits_in_the_trash_until_its_blob_lacks_copies() {
     let mut rig = Rig::new(None);
-    let blob = rig.upload_with_a_clone();
-    let join_others = |rig: &mut Rig| {
-        rig.join(SessionId(1), [&PARTS[..], &[blob]].concat());
-        rig.join(SessionId(2), [&PARTS[..], &[blob]].concat());
-        rig.join(SessionId(3), vec![blob]);
-    };
+    let (blob, _) = rig.upload_with_a_clone();
     rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
-    join_others(&mut rig);
-    rig.blobs.pop();
-    rig.upload("rival");
+    rig.commit("rival", blob);
+    (0..4).for_each(|worker| rig.join(SessionId(worker), vec![blob]));
     rig.wait(100, Duration::from_secs(1));
-    rig.join(HOLDER, rig.blobs.clone());
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted(), "one blob is taken for a surplus copy of the other");
+    let surplus = rig.sent.iter().find(|sent| sent.1 == FromLeader::Trash(vec![blob]));
+    let (surplus, _) = surplus.expect("there are four copies").clone();
+    assert_eq!(rig.deleted(), [], "one blob is deleted as a surplus copy of the other");
 
-    if is_cold {
-        let cold_start = rig.meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap();
-        rig.meta.apply(&cold_start);
+    let recover = (surplus, FromLeader::Recover(vec![(blob, ContentHash::of(b"rival"))]));
+    assert!(!rig.sent.contains(&recover));
+    for worker in (0..4).map(SessionId).filter(|worker| *worker != surplus) {
+        rig.happen(Event::Received(worker, ToLeader::LostBlob(blob)));
     }
-    rig.elect(Duration::ZERO);
-    join_others(&mut rig);
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+    rig.wait(10, Duration::from_secs(1));
+    assert!(rig.sent.contains(&recover));
 }
 
+/// The worker then keeps a blob with that id and another hash.
 #[test]
-fn neither_of_two_blobs_with_one_id_is_a_surplus_copy_of_the_other() {
-    meet_two_blobs_with_one_id(false);
-}
-
-#[test]
-fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
-    meet_two_blobs_with_one_id(true);
-}
-
-/// The holder has a clone's blob. The winner gives that id to a blob on another worker, and removes it.
-/// The holder joins before the removal or only after it, and later joins a new leader.
-fn remove_a_blob_with_a_clones_id(has_met: bool, is_cold: bool) {
-    let mut rig = Rig::new(None);
-    let confirmed = rig.upload_with_a_clone();
-    let landmarks = rig.landmarks.clone();
-    rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
-    rig.join(OTHER, vec![confirmed]);
-    rig.commit("rival", confirmed);
-    assert_eq!(rig.landmarks, landmarks);
-    if is_cold {
-        rig.start_cold();
-        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
-    }
-    if has_met {
-        rig.join(HOLDER, rig.blobs.clone());
-    }
-    rig.ask_as_operator(Request::Remove("rival".into()));
-    rig.sent.clear();
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
-}
-
-#[test]
-fn a_clones_blob_is_kept_by_later_leaders_when_another_with_its_id_has_been_removed() {
-    remove_a_blob_with_a_clones_id(true, false);
-    remove_a_blob_with_a_clones_id(true, true);
-}
-
-/// This is expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "a confirmed blob is deleted"]
-fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_came() {
-    remove_a_blob_with_a_clones_id(false, false);
-}
-
-#[test]
-fn a_clones_landmark_puts_no_garbage_of_a_later_epoch_in_doubt() {
-    let mut rig = Rig::new(None);
-    let cold_start = |id_offset| Change::ColdStart { term: 2, job_gap: 0, id_offset, mark: 1 };
-    rig.meta.apply(&cold_start(1 << 62));
-    rig.elect(Duration::ZERO);
-    let (blob, hash) = (BlobId((1 << 62) + 1), ContentHash::default());
-    rig.landmarks.push(Landmark { epoch: 1 << 62, blob, hash, last_id: blob.0 });
-    rig.elect(Duration::ZERO);
-    rig.meta.apply(&cold_start(1 << 61));
-    let interrupted = BlobId((1 << 61) + 1);
-    rig.blobs.push(interrupted);
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert_eq!(rig.deleted(), [interrupted]);
-}
-
-#[test]
-fn a_deposed_leader_takes_no_commit_of_its_successor_for_a_clones() {
-    let mut rig = Rig::new(None);
-    let deposed = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
-    rig.elect(Duration::ZERO);
-    let blob = rig.upload("removed");
-    rig.leader = deposed;
-    rig.join(HOLDER, rig.blobs.clone());
-    rig.meta.apply(&Change::Remove("removed".into()));
-    rig.elect(Duration::ZERO);
-    rig.wait(100, Duration::from_secs(1));
-    assert_eq!(rig.deleted(), [blob]);
-}
-
-#[test]
-fn a_leader_skips_the_ids_that_its_clone_has_used_but_none_of_another_term() {
-    for (ahead, is_skipped) in [(1000, true), (1 << 40, false)] {
+fn a_removal_names_its_blob_by_the_hash_since_a_clone_may_have_used_the_id() {
+    for is_cold in [false, true] {
         let mut rig = Rig::new(None);
-        rig.upload_with_a_clone();
-        rig.landmarks[0].last_id += ahead;
-        rig.term -= 1;
+        let (confirmed, _) = rig.upload_with_a_clone();
+        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+        rig.commit("rival", confirmed);
+        is_cold.then(|| rig.start_cold());
         rig.elect(Duration::ZERO);
-        rig.upload("rival");
-        assert_eq!(rig.landmarks[1].last_id >= rig.landmarks[0].last_id, is_skipped);
+        rig.ask_as_operator(Request::Remove("rival".into()));
+        rig.wait(100, Duration::from_secs(1));
+        let named = FromLeader::Delete(vec![(confirmed, Some(ContentHash::of(b"rival")))]);
+        assert!(rig.sent.contains(&(HOLDER, named)) && rig.deleted() == [confirmed]);
     }
 }
 
 #[test]
-fn a_removal_that_is_forgotten_keeps_no_other_removed_blob_from_being_deleted() {
+fn a_blob_whose_removal_is_forgotten_goes_to_the_trash() {
     let mut rig = Rig::new(None);
-    rig.upload("forgotten");
+    let forgotten = rig.upload("forgotten");
     let part = |number: u64| {
         let (blob, hash) = (BlobId((2 << 40) + 2 * number), ContentHash::default());
         let block = Block { blob, hash, range: 0..9, holders: vec![] };
@@ -479,7 +405,7 @@ fn a_removal_that_is_forgotten_keeps_no_other_removed_blob_from_being_deleted() 
     }
     rig.elect(Duration::ZERO);
     rig.wait(100, Duration::from_secs(1));
-    assert_eq!(rig.deleted(), PARTS);
+    assert_eq!((rig.deleted(), rig.trashed()), (PARTS.into(), vec![forgotten]));
 }
 
 #[test]
@@ -495,7 +421,8 @@ fn options_from_before_a_cold_start_are_deleted_only_if_a_user_removes_their_out
             rig.ask_as_operator(Request::Remove("job-1".into()));
         }
         rig.wait(200, DAY / 100);
-        assert_eq!(rig.sent.contains(&(OTHER, FromLeader::Delete(vec![OPTIONS]))), is_removed);
+        assert_eq!(rig.deleted().contains(&OPTIONS), is_removed);
+        assert_eq!(rig.trashed().contains(&OPTIONS), !is_removed);
     }
 }
 
@@ -569,8 +496,8 @@ fn an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it() {
     rig.wait(10, Duration::from_secs(1));
     rig.join(SessionId(2), PARTS.into());
     rig.wait(10, Duration::from_secs(1));
-    assert_eq!(rig.deleted(), [PARTS[0]]);
-    assert!(rig.sent.contains(&(SessionId(3), FromLeader::Delete(vec![PARTS[0]]))));
+    assert_eq!((rig.deleted(), rig.trashed()), (vec![], vec![PARTS[0]]));
+    assert!(rig.sent.contains(&(SessionId(3), FromLeader::Trash(vec![PARTS[0]]))));
 }
 
 /// A data set `reads` has the file `a` on two workers, and `b`. An operator begins to add `a` again.
@@ -686,12 +613,20 @@ fn add_what_another_history_removed(is_missed: bool, is_restored: bool) {
     rig.start_cold();
     rig.elect(Duration::ZERO);
     rig.put_or_add(Some(Edit::default()));
-    rig.meta = later;
+    let other = std::mem::replace(&mut rig.meta, later);
     rig.come_back(is_restored);
-    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+    rig.outlasts(is_missed && !is_restored, other);
 }
 
 impl Rig {
+    /// Checks that the latest upload stays where it is, or else waits in the trash for the `other` history.
+    fn outlasts(&mut self, is_trashed: bool, other: MetaState) {
+        match is_trashed {
+            true => self.gets_back(other, *self.blobs.last().unwrap(), b"reads"),
+            false => assert!(!self.has_deleted(), "a confirmed blob is deleted"),
+        }
+    }
+
     /// Starts the schedulers with their present state, perhaps from a backup of it.
     fn come_back(&mut self, is_restored: bool) {
         if is_restored {
@@ -733,9 +668,7 @@ fn a_file_that_is_added_again_outlasts_the_return_of_the_disks_that_removed_it()
     add_what_another_history_removed(false, false);
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
 fn a_file_that_is_added_again_outlasts_those_disks_even_if_its_holders_missed_the_removal() {
     add_what_another_history_removed(true, false);
 }
@@ -751,9 +684,9 @@ fn resume_what_another_history_removed(is_restored: bool) {
     rig.start_cold();
     rig.elect(Duration::ZERO);
     rig.put();
-    rig.meta = later;
+    let other = std::mem::replace(&mut rig.meta, later);
     rig.come_back(is_restored);
-    assert!(!rig.has_deleted(), "a confirmed blob is deleted");
+    rig.outlasts(!is_restored, other);
 }
 
 #[test]
@@ -761,9 +694,7 @@ fn an_upload_that_a_rollback_resumes_outlasts_the_restore_of_a_history_that_remo
     resume_what_another_history_removed(true);
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
 fn an_upload_that_a_rollback_resumes_outlasts_the_return_of_the_disks_that_removed_it() {
     resume_what_another_history_removed(false);
 }
@@ -824,5 +755,8 @@ fn an_upload_that_is_made_again_after_its_removal_outlasts_a_restore_from_in_bet
     rig.elect(Duration::ZERO);
     rig.join(OTHER, rig.blobs.clone());
     rig.wait(600, Duration::from_secs(1));
-    assert!(!rig.deleted().contains(&confirmed), "a confirmed upload is deleted");
+    assert!(
+        ![rig.deleted(), rig.trashed()].concat().contains(&confirmed),
+        "a confirmed upload is deleted"
+    );
 }

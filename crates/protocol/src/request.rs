@@ -58,7 +58,7 @@ pub enum Request {
     Probe,
     /// Answered by [`Reply::Trace`].
     Trace(JobId),
-    /// Delete the blobs that are set aside on the workers that are up; operators only. Answered by
+    /// Delete the blobs that are set aside or in the trash on the workers that are up; operators only. Answered by
     /// [`Reply::Done`].
     Purge,
     /// Send the piece of a backup that begins at `offset`; operators only. Offset 0 takes a new

@@ -16,6 +16,9 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a worker judges whether its long tasks are making progress.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 
+/// How long a worker keeps a blob in its trash, unless room is short.
+pub const KEEP_TRASH: Duration = Duration::from_secs(7 * 86_400);
+
 /// The revision that a worker announces of a kind of job that it may not run. No job has it.
 pub const REFUSED_REVISION: u32 = 0;
 
@@ -60,13 +63,15 @@ pub struct Inventory {
     pub damaged: Vec<BlobId>,
     /// What it remembers for the schedulers.
     pub memos: Vec<Memo>,
-    /// The latest commits that it has been told of.
-    pub landmarks: Vec<Landmark>,
     /// The rack that it is in, if it was told.
     pub rack: Option<String>,
     /// Its kernel's boot id, unless it was told its machine. Workers with the same are on one
     /// machine, whatever their host names.
     pub kernel: Option<String>,
+    /// The blobs in its trash.
+    pub trash: Vec<BlobId>,
+    /// The epochs of the latest leaders that have [welcomed](FromLeader::Welcome) it.
+    pub epochs: Vec<u64>,
 }
 
 /// From a node to the leader.
@@ -218,8 +223,8 @@ pub enum FromLeader {
     Reduce(JobId, ReduceTask),
     /// The job has ended: stop its tasks and drop all that is held for it, except finished blobs.
     Close(JobId),
-    /// Delete these blobs.
-    Delete(Vec<BlobId>),
+    /// Delete these blobs for good, from the trash too. Keep one that has another hash than the given one.
+    Delete(Vec<(BlobId, Option<ContentHash>)>),
     /// List and hash the files below a folder. A worker that lacks the folder has none. The fourth
     /// field is as [`Program::folders`]. The fifth has the folders in which the catalog has files of
     /// this worker's, and the last says whose listing it is.
@@ -280,8 +285,10 @@ pub enum FromLeader {
     StopList(u64),
     /// Say which files lie at the paths of these shared files of an open job.
     Witness((JobId, Vec<WitnessQuery>)),
-    /// To a worker: keep this, and show it to every later leader.
-    Landmark(NewLandmark),
+    /// Move these blobs to the trash.
+    Trash(Vec<BlobId>),
+    /// Take these blobs out of the trash if they have these hashes, and say [`ToLeader::FoundBlob`] of each.
+    Recover(Vec<(BlobId, ContentHash)>),
     /// Read all of these blobs, which should have these hashes. The number is for the answer.
     ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
 }

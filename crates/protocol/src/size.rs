@@ -196,10 +196,9 @@ impl FromLeader {
                 Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
             }
             FromLeader::Memos(all) => halves(all, FromLeader::Memos),
-            FromLeader::Landmark(NewLandmark { latest, passed }) => {
-                halves(passed, |passed| FromLeader::Landmark(NewLandmark { latest, passed }))
-            }
             FromLeader::Revoked(revoked) => halves(revoked, FromLeader::Revoked),
+            FromLeader::Trash(blobs) => halves(blobs, FromLeader::Trash),
+            FromLeader::Recover(blobs) => halves(blobs, FromLeader::Recover),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),
             FromLeader::Witness((job, all)) => halves(all, |it| FromLeader::Witness((job, it))),

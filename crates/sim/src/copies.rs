@@ -54,15 +54,46 @@ impl World {
     }
 
     /// An output has left the catalog by no user's wish, or an attachment has. It must be old enough,
-    /// and its blobs must stay if a history that was lost may want them.
+    /// and its blobs may only go to the trash, since a history that was lost may want them.
     pub fn check_expiry(&mut self, name: &str, blobs: Vec<BlobId>) {
         if let Some(keep) = self.settings.keep_outputs.filter(|_| !Attachment::is_dataset(name)) {
             assert!(self.now - self.checker.promised_at[name] >= keep, "{name} expired early");
         }
-        let Some(forgotten) = &mut self.checker.forgotten else { return };
-        for blob in blobs.into_iter().filter(|blob| blob.0 < FIRST_NEW_ID) {
-            forgotten.insert(blob);
+        if self.checker.forgotten.is_some() && blobs.iter().any(|blob| blob.0 < FIRST_NEW_ID) {
             self.marks.note("an older blob expired");
+        }
+        self.checker.expired.extend(blobs);
+    }
+
+    /// Only a job's scratch and what a user has removed is deleted for good.
+    pub fn delete(&mut self, node: usize, blob: BlobId) {
+        assert!(
+            !self.checker.expired.contains(&blob),
+            "blob {blob} expired, and was deleted for good"
+        );
+        let is_promised = self.checker.promised.values().any(|blobs| blobs.contains(&blob));
+        assert!(
+            !is_promised || self.checker.forgotten.is_some(),
+            "a copy of blob {blob} was deleted for good"
+        );
+        self.worker(node).disk.trash.remove(&blob);
+        self.take_off_disk(node, blob);
+    }
+
+    pub fn trash(&mut self, node: usize, blob: BlobId) {
+        let disk = &mut self.worker(node).disk;
+        if disk.blobs.contains(&blob) || disk.unreadable.contains(&blob) {
+            disk.trash.insert(blob);
+        }
+        self.take_off_disk(node, blob);
+    }
+
+    pub fn recover(&mut self, node: usize, blob: BlobId) {
+        let disk = &mut self.worker(node).disk;
+        if !disk.blobs.contains(&blob) && disk.trash.remove(&blob) {
+            self.marks.note("a blob came back from the trash");
+            self.store(node, blob);
+            self.report(node, ToLeader::FoundBlob(blob));
         }
     }
 

@@ -201,7 +201,10 @@ fn every_promise_holds_when_the_schedulers_lose_their_history() {
 
 #[test]
 fn nothing_expires_early_or_is_deleted_on_a_guess() {
-    check_all_seeds(Variation::Expiry, &["output removed", "an older blob expired"]);
+    check_all_seeds(
+        Variation::Expiry,
+        &["output removed", "an older blob expired", "a blob came back from the trash"],
+    );
 }
 
 #[test]

@@ -57,12 +57,15 @@ pub enum Command {
         /// backup there that may know more is kept
         file: PathBuf,
     },
-    /// Delete the blobs that workers have set aside. This cannot be undone
+    /// Delete the blobs that workers have set aside, and empty their trash. This cannot be undone
     ///
     /// After most schedulers have been down at once, workers keep the blobs that the catalog does
     /// not know, and `sluice nodes` counts them. If the schedulers were restored from a backup,
     /// those are the only copies of newer data sets. Otherwise they are left from interrupted work.
     /// This also gives up what draining workers that are down may have set aside.
+    ///
+    /// The trash holds what has expired and what was never committed, for seven days or until room
+    /// is short.
     Purge,
 }
 

@@ -166,7 +166,7 @@ impl Store {
     }
 }
 
-fn verify(path: &Path, id: BlobId) -> io::Result<()> {
+pub(crate) fn verify(path: &Path, id: BlobId) -> io::Result<()> {
     let (mut reader, mut buffer) =
         (Reader::open(File::open(path)?, id.0)?, vec![0; 4 * CHUNK_BYTES]);
     for offset in (0..reader.bytes()).step_by(buffer.len()) {

@@ -18,7 +18,7 @@ const FORMAT: u32 = 1;
 const FORMAT_PREFIX: &str = "format-";
 
 /// The folders in which a worker deletes files, and the files that it replaces.
-const OWN_NAMES: [&str; 16] = [
+const OWN_NAMES: &[&str] = &[
     "blobs",
     "scratch",
     "kept",
@@ -27,9 +27,13 @@ const OWN_NAMES: [&str; 16] = [
     "chunk-hashes",
     "damaged",
     "mismatched",
+    "trash",
     "lock",
     "revoked",
     "revoked.new",
+    "sluice-epochs",
+    "sluice-epochs.new",
+    // Version 5 wrote these two.
     "sluice-landmarks",
     "sluice-landmarks.new",
     "sluice-mounts",
@@ -107,12 +111,19 @@ impl Folder {
     /// Makes the mark of the format, if it is missing.
     pub fn mark(&self) -> io::Result<()> {
         self.check_disk()?;
-        let mark = self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"));
-        if !mark.try_exists()? {
-            File::create(mark)?.sync_all()?;
+        if !self.is_marked()? {
+            File::create(self.format_mark())?.sync_all()?;
             sync_folder(&self.path)?;
         }
         Ok(())
+    }
+
+    pub fn is_marked(&self) -> io::Result<bool> {
+        self.format_mark().try_exists()
+    }
+
+    fn format_mark(&self) -> PathBuf {
+        self.path.join(format!("{FORMAT_PREFIX}{FORMAT}"))
     }
 
     /// The cluster that the folder has joined, if any.

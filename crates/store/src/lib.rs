@@ -9,6 +9,7 @@
 //! DIR/damaged/<id>      a blob that has failed a read, until it reads well or is replaced
 //! DIR/damaged/<id>.part the best that has been joined of several such copies
 //! DIR/mismatched/       intact blobs whose hash is not the catalog's, kept for an operator
+//! DIR/trash/<id>-*      a blob that the leader gave up, and may want back
 //! DIR/scratch/          never synced; the worker empties it after every start
 //! ```
 //!
@@ -23,6 +24,7 @@ mod folder;
 mod join;
 mod scrub;
 mod store;
+mod trash;
 
 pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};
 pub use folder::is_workers_name;

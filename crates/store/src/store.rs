@@ -1,12 +1,13 @@
 //! The set of blobs. Questions about it are answered from memory, so they never wait for the disk.
 
 use crate::folder::{Folder, sync_folder};
+use crate::trash::Trash;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, ThreadId};
 use std::{fmt, fs};
@@ -19,10 +20,12 @@ pub(crate) const TEMPORARY_PREFIX: &str = "tmp-";
 pub struct Store(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    folder: Folder,
+    pub folder: Folder,
+    pub trash: Trash,
     cluster: OnceLock<u128>,
-    /// Whether the mark of that cluster may have yet to be synced.
-    is_membership_unsynced: AtomicBool,
+    /// How often the marks or the folders have been made, and how many of those times are synced.
+    layouts: AtomicU64,
+    synced_layouts: AtomicU64,
     /// The durable blobs. Never held while the disk is touched.
     pub index: Mutex<BTreeSet<BlobId>>,
     /// The blobs that have [failed a read](crate::damaged). The same holds for this lock.
@@ -61,19 +64,22 @@ impl Store {
         }
         let cluster = folder.cluster()?.map_or_else(OnceLock::new, OnceLock::from);
         // The last process may have died before it had synced the mark, but then it named no blob.
-        let is_membership_unsynced = AtomicBool::new(index.is_empty());
+        let layouts = AtomicU64::new(index.is_empty().into());
         let store = Store(Arc::new(Shared {
             damaged: Mutex::default(),
             on_change: OnceLock::new(),
             folder,
+            trash: Trash::default(),
             cluster,
-            is_membership_unsynced,
+            layouts,
+            synced_layouts: AtomicU64::new(0),
             index: Mutex::new(index),
             publishing: Mutex::default(),
             make_room: OnceLock::new(),
             reads: Mutex::default(),
         }));
         store.list_damaged()?;
+        store.list_trash()?;
         Ok(store)
     }
 
@@ -101,7 +107,7 @@ impl Store {
     pub fn join(&self, cluster: u128) -> io::Result<()> {
         if self.cluster().is_none() {
             self.0.folder.mark_cluster(cluster)?;
-            self.0.is_membership_unsynced.store(true, Ordering::SeqCst);
+            self.0.layouts.fetch_add(1, Ordering::SeqCst);
         }
         match *self.0.cluster.get_or_init(|| cluster) {
             own if own == cluster => Ok(()),
@@ -113,10 +119,11 @@ impl Store {
 
     /// Makes the membership durable, unless it is already.
     pub fn sync_membership(&self) -> io::Result<()> {
-        let is_unsynced = &self.0.is_membership_unsynced;
-        if let Some(cluster) = self.cluster().filter(|_| is_unsynced.load(Ordering::SeqCst)) {
+        let layouts = self.0.layouts.load(Ordering::SeqCst);
+        let is_unsynced = self.0.synced_layouts.load(Ordering::SeqCst) < layouts;
+        if let Some(cluster) = self.cluster().filter(|_| is_unsynced) {
             self.0.folder.join(cluster)?;
-            is_unsynced.store(false, Ordering::SeqCst);
+            self.0.synced_layouts.fetch_max(layouts, Ordering::SeqCst);
         }
         Ok(())
     }
@@ -134,9 +141,12 @@ impl Store {
     /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
     pub fn begin_anew(&self) -> io::Result<()> {
         self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
+        // Before, in case it fails halfway, and after, in case another thread has synced meanwhile.
+        self.0.layouts.fetch_add(1, Ordering::SeqCst);
         self.0.folder.lay_out()?;
+        self.0.layouts.fetch_add(1, Ordering::SeqCst);
         tracing::warn!("{} had been removed, and is made again", self.folder().display());
-        self.cluster().map_or(Ok(()), |cluster| self.0.folder.join(cluster))
+        self.sync_membership()
     }
 
     /// Makes again what someone has removed. The marks can go after the blobs, or without them.
@@ -144,11 +154,14 @@ impl Store {
         if self.is_removed() || self.check_disk().is_err() {
             return self.begin_anew();
         }
-        self.0.folder.mark()?;
-        match self.cluster() {
-            Some(own) if self.0.folder.cluster()?.is_none() => self.0.folder.join(own),
-            _ => Ok(()),
+        if !self.0.folder.is_marked()?
+            || self.cluster().is_some() && self.0.folder.cluster()?.is_none()
+        {
+            self.0.layouts.fetch_add(1, Ordering::SeqCst);
+            self.0.folder.mark()?;
+            return self.sync_membership();
         }
+        Ok(())
     }
 
     /// A folder for files that need not outlive the process.
@@ -172,9 +185,15 @@ impl Store {
         _ = self.0.make_room.set(Box::new(make_room));
     }
 
-    /// Fails unless `bytes` more would fit, or can be [made](Store::on_shortage) to.
+    /// Fails unless `bytes` more would fit, once the trash and then [all else](Store::on_shortage) has made room.
     pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
         let mut free = self.0.folder.free_bytes();
+        if let Ok(found) = free
+            && found <= bytes
+        {
+            self.yield_trash(bytes - found + 1);
+            free = self.0.folder.free_bytes();
+        }
         if let (Ok(found), Some(make_room)) = (&free, self.0.make_room.get())
             && *found <= bytes
         {
@@ -196,24 +215,6 @@ impl Store {
     /// Whether this blob is here and durable.
     pub fn contains(&self, id: BlobId) -> bool {
         lock(&self.0.index).contains(&id)
-    }
-
-    /// Forgets blobs at once, and returns the slow half of the work: a call that frees their room.
-    /// That call skips any that have been stored again in the meantime.
-    #[must_use = "the files stay until this is called"]
-    pub fn delete(&self, ids: Vec<BlobId>) -> impl FnOnce() + Send + use<> {
-        let mut index = lock(&self.0.index);
-        ids.iter().for_each(|id| _ = index.remove(id));
-        let store = self.clone();
-        move || {
-            for id in ids {
-                let publishing = lock(&store.0.publishing);
-                if !publishing.contains(&id) && !store.contains(id) {
-                    unlink(&store.path(id));
-                    store.forget_damaged(id);
-                }
-            }
-        }
     }
 
     /// Gives a synced temporary file its name. A copy that is already here is replaced, as it may
@@ -250,11 +251,7 @@ impl Store {
         let publishing = lock(&self.0.publishing);
         match fs::metadata(self.path(id)) {
             Ok(now) if now.ino() != inode => return Err(io::Error::other("it was just replaced")),
-            Ok(_) => {
-                let folder = self.folder().with_file_name("mismatched");
-                fs::create_dir_all(&folder)?;
-                fs::rename(self.path(id), folder.join(format!("{id}-{hash}")))?;
-            }
+            Ok(_) => self.keep_mismatched(&self.path(id), id, hash)?,
             // Another reader has moved it.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
@@ -263,6 +260,17 @@ impl Store {
         drop(publishing);
         self.announce(id);
         Ok(())
+    }
+
+    pub(crate) fn keep_mismatched(
+        &self,
+        file: &Path,
+        id: BlobId,
+        hash: ContentHash,
+    ) -> io::Result<()> {
+        let folder = self.folder().with_file_name("mismatched");
+        fs::create_dir_all(&folder)?;
+        fs::rename(file, folder.join(format!("{id}-{hash}")))
     }
 
     pub(crate) fn first_from(&self, id: BlobId) -> Option<BlobId> {

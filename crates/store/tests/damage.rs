@@ -197,7 +197,7 @@ fn a_crash_leaves_whole_blobs_and_nothing_else() {
 fn the_end_of_an_old_copy_spares_the_new_one() {
     let disk = Disk::new();
     disk.put(ID, b"bytes");
-    let free_room = disk.store.delete(vec![ID]);
+    let free_room = disk.store.delete(vec![(ID, None)]);
     assert_eq!(disk.get(ID), Err(Failure::LostBlob(ID)));
     disk.put(ID, b"bytes");
     free_room();
@@ -206,7 +206,7 @@ fn the_end_of_an_old_copy_spares_the_new_one() {
     disk.put(ID, b"bytes");
     assert!(matches!(damaged.read_exact_at(0, &mut [0]), Err(Failure::Disk(_))));
     assert_eq!(disk.get(ID).unwrap(), b"bytes");
-    disk.store.delete(vec![ID])();
+    disk.store.delete(vec![(ID, None)])();
     assert_eq!(disk.files(), 0);
 }
 
@@ -245,7 +245,7 @@ fn a_copy_that_fails_a_read_is_kept_and_counts_again_once_it_reads_well() {
 
     let ends: [fn(&Disk); 3] = [
         |disk| disk.store.drop_damaged(&[ID]),
-        |disk| disk.store.delete(vec![ID])(),
+        |disk| disk.store.delete(vec![(ID, None)])(),
         |disk| disk.put(ID, b"bytes"),
     ];
     for end in ends {
@@ -374,4 +374,70 @@ fn what_a_failed_join_has_left_goes_when_the_copy_reads_well_again() {
     other.store.read_again(ID);
     assert!(other.get(ID) == Ok(content(JOINED)));
     assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+}
+
+impl Disk {
+    fn files_in(&self, folder: &str) -> usize {
+        let entries = fs::read_dir(self.folder.path().join(folder)).into_iter().flatten();
+        let is_blob = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with('7');
+        entries.flatten().filter(is_blob).count()
+    }
+}
+
+#[test]
+fn a_blob_comes_back_from_the_trash_only_if_it_is_sound_and_has_the_right_hash() {
+    let disk = Disk::new();
+    disk.put(ID, b"rotten");
+    let rotten = disk.hash.get();
+    disk.tamper(ID, |raw| raw[0] ^= 1);
+    disk.store.trash(vec![ID])();
+    disk.put(ID, b"wanted");
+    disk.store.trash(vec![ID])();
+    let disk = disk.restart();
+    assert_eq!((disk.store.blobs(), disk.store.trashed()), (vec![], vec![ID]));
+    disk.store.recover(vec![(ID, rotten), (ID, ContentHash::of(b"other"))])();
+    assert_eq!(disk.store.blobs(), []);
+    disk.store.recover(vec![(ID, disk.hash.get())])();
+    assert_eq!(disk.restart().get(ID).unwrap(), b"wanted");
+}
+
+#[test]
+fn orders_about_the_trash_take_effect_in_the_order_in_which_they_came() {
+    let disk = Disk::new();
+    disk.put(ID, b"wanted");
+    let (trash, recover) =
+        (disk.store.trash(vec![ID]), disk.store.recover(vec![(ID, disk.hash.get())]));
+    assert_eq!(disk.store.trashed(), [ID]);
+    recover();
+    trash();
+    assert_eq!((disk.get(ID).unwrap(), disk.store.trashed()), (b"wanted".to_vec(), vec![]));
+}
+
+#[test]
+fn a_removal_reaches_the_trash_and_spares_another_blob_with_its_id() {
+    for is_trashed in [false, true] {
+        let disk = Disk::new();
+        disk.put(ID, b"removed");
+        let removed = disk.hash.get();
+        disk.store.trash(vec![ID])();
+        disk.put(ID, b"another");
+        is_trashed.then(|| disk.store.trash(vec![ID])());
+        disk.store.delete(vec![(ID, Some(removed))])();
+        assert_eq!(["blobs", "trash", "mismatched"].map(|name| disk.files_in(name)), [0, 0, 1]);
+        assert_eq!((disk.store.trashed(), disk.store.trash_bytes()), (vec![], 0));
+    }
+}
+
+#[test]
+fn the_trash_keeps_a_blob_for_seven_days_of_running_across_restarts() {
+    let (mut disk, day) = (Disk::new(), sluice_protocol::KEEP_TRASH / 7);
+    disk.put(ID, b"expired");
+    disk.store.trash(vec![ID])();
+    for _ in 0..7 {
+        disk.store.tend_trash(day);
+        disk = disk.restart();
+    }
+    assert_eq!(disk.store.trashed(), [ID]);
+    disk.store.tend_trash(day / 24);
+    assert_eq!((disk.store.trashed(), disk.files_in("trash")), (vec![], 0));
 }

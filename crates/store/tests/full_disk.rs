@@ -11,7 +11,8 @@ const MOUNTED_AT: &str = "SLUICE_TEST_SMALL_DISK";
 #[test]
 fn a_full_disk_fails_the_write_and_leaves_no_debris() {
     if let Some(disk) = env::var_os(MOUNTED_AT) {
-        return fill(Path::new(&disk));
+        fill(Path::new(&disk));
+        return fill_the_trash(Path::new(&disk));
     }
     let disk = tempfile::TempDir::new().unwrap();
     let on_small_disk = |program: &Path| {
@@ -53,4 +54,21 @@ fn fill(disk: &Path) {
         BlobWriter::create(&store, BlobId(3), None).unwrap().commit().map(|(bytes, _)| bytes),
         Ok(0)
     );
+}
+
+/// The trash gives way, its oldest blob first: to new blobs, and to whoever else fills the disk.
+fn fill_the_trash(disk: &Path) {
+    let store = Store::open(&disk.join("store")).unwrap();
+    for id in (10..15).map(BlobId) {
+        store.check_room(4 << 20).unwrap();
+        let mut writer = BlobWriter::create(&store, id, None).unwrap();
+        writer.append(&vec![1; 4 << 20]).unwrap();
+        writer.commit().unwrap();
+        store.trash(vec![id])();
+        store.tend_trash(std::time::Duration::from_secs(60));
+    }
+    assert_eq!(store.trashed(), [12, 13, 14].map(BlobId));
+    fs::write(disk.join("filler"), vec![1; 3 << 20]).unwrap();
+    store.tend_trash(std::time::Duration::ZERO);
+    assert_eq!(store.trashed(), [13, 14].map(BlobId));
 }

@@ -27,6 +27,8 @@ const BATCH: usize = 256;
 pub struct Session {
     /// The cluster's identity.
     pub cluster: u128,
+    /// The leader's epoch, which each cold start of the schedulers changes.
+    pub epoch: u64,
     /// The leader's term.
     pub term: Term,
     /// The limits on every transfer of this session.
@@ -54,7 +56,7 @@ pub(crate) struct Welcomed {
 
 impl Session {
     pub(crate) fn start(leader: String, welcomed: Welcomed, free_bytes: u64) -> Session {
-        let Welcomed { cluster, term, socket_limits, from_leader, to_leader, .. } = welcomed;
+        let Welcomed { cluster, epoch, term, socket_limits, from_leader, to_leader } = welcomed;
         let (uplink, queue) = Uplink::channel();
         let free_bytes = Arc::new(AtomicU64::new(free_bytes));
         let (mut writer, (assume, assumed)) = (JoinSet::new(), mpsc::unbounded_channel());
@@ -67,6 +69,7 @@ impl Session {
         ));
         Session {
             cluster,
+            epoch,
             term,
             socket_limits,
             leader,

@@ -164,6 +164,9 @@ impl Worker {
                 Effect::DeleteBlobs(blobs) => {
                     self.runtime.spawn_blocking(self.store.delete(blobs));
                 }
+                Effect::TrashBlobs(blobs) => {
+                    self.runtime.spawn_blocking(self.store.trash(blobs));
+                }
                 Effect::DeleteKept(runs) => {
                     let folder = self.kept.clone();
                     self.runtime.spawn_blocking(move || folder.delete(&runs));

@@ -135,7 +135,7 @@ impl Migrate for Change {
             Self::Divide(division) => crate::Change::Divide(division),
             Self::Requested(requested) => crate::Change::Requested(requested.migrate()),
             Self::Reread(files) => crate::Change::Reread(files),
-            Self::SetAside(name) => crate::Change::SetAside(name),
+            Self::SetAside(name) => crate::Change::Expire(name),
             Self::Elapsed(span) => crate::Change::Elapsed(span),
             // Nothing is sealed any more, and this changes nothing.
             Self::Secret(_) => crate::Change::Audit(Vec::new()),

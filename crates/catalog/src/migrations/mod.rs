@@ -30,8 +30,8 @@ pub mod frozen {
 
 use crate::MetaState;
 use serde::de::DeserializeOwned;
+use sluice_protocol::Memo;
 use sluice_protocol::encoding::{Version, decode};
-use sluice_protocol::{Landmark, Memo};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -57,11 +57,6 @@ pub fn replay(meta: &mut MetaState, version: Version, bytes: &[u8]) -> io::Resul
 /// A worker's copy of the rights that were taken away.
 pub fn memos(version: Version, bytes: &[u8]) -> io::Result<Vec<Memo>> {
     decode(version, bytes).map(rights::memos)
-}
-
-/// The commits that a worker remembers.
-pub fn landmarks(version: Version, bytes: &[u8]) -> io::Result<Vec<Landmark>> {
-    decode(version, bytes)
 }
 
 /// The end of a run that a worker has kept.

@@ -65,7 +65,10 @@ impl Migrate for MetaState {
             last_job: self.last_job,
             cold_start_term: self.cold_start_term,
             id_offset: self.id_offset,
-            removed_blobs: self.removed_blobs,
+            // No worker of these versions remembers an epoch.
+            earlier_epochs: BTreeSet::new(),
+            removed_blobs: self.removed_blobs.into(),
+            expired_blobs: Default::default(),
             jobs: self.jobs.migrate(),
             datasets,
             slots: self.slots,

@@ -187,7 +187,7 @@ impl Cluster {
         match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
-            Change::Remove(name) | Change::SetAside(name) => vec![name.clone()],
+            Change::Remove(name) | Change::Expire(name) => vec![name.clone()],
             // The keys of kept runs follow the copies and the hashes.
             Change::Adoption(_) => {
                 let in_doubt = self.meta.datasets.iter().filter(|(_, entry)| entry.is_in_doubt());
@@ -216,7 +216,6 @@ impl Cluster {
             self.drop_kept(removed);
             if !gained.is_empty() {
                 self.repair.review_soon(self.now);
-                self.set_landmark(gained);
             }
         }
     }

@@ -1,4 +1,5 @@
 //! What leaves the catalog by no user's wish: outputs that are old enough, and unused attachments.
+//! Their blobs go to the workers' trash.
 //!
 //! An output's age is counted on the leaders' monotonic clocks, and each hands on what it has
 //! counted through the log. No wall clock has a say. Time that no leader has logged is not counted,
@@ -6,8 +7,8 @@
 
 use super::Cluster;
 use crate::tuning::LOG_AGES_EVERY;
+use sluice_catalog::Change;
 use sluice_catalog::access::output_entry;
-use sluice_catalog::{Change, blocks};
 use sluice_protocol::{Action, JobId, Setting, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,15 +31,6 @@ impl Ages {
 }
 
 impl Cluster {
-    /// The change that takes out a data set which is no longer needed in this history.
-    pub fn expiry_of(&self, name: String) -> Change {
-        let files = self.meta.datasets.get(&name).into_iter().flat_map(|it| it.kept_files());
-        match blocks(files).all(|(_, block)| self.was_issued_since_cold_start(block.blob)) {
-            true => Change::Remove(name),
-            false => Change::SetAside(name),
-        }
-    }
-
     /// Logs the passing of time, and proposes to take out the outputs that are old enough.
     pub fn expire_outputs(&mut self) {
         let (now, meta, earlier) = (self.now, &self.meta, &self.ages.first_seen);
@@ -62,7 +54,7 @@ impl Cluster {
             let (seen, age) = self.ages.first_seen[&job];
             if age.saturating_add(now - seen) >= keep {
                 let audit = output_entry(job, &entry.owner, Action::Remove, self.unix_ms());
-                expired.push((self.expiry_of(entry.dataset.name.clone()), audit));
+                expired.push((Change::Expire(entry.dataset.name.clone()), audit));
             }
         }
         for (change, audit) in expired {

@@ -16,7 +16,7 @@
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
-//! | `landmarks` | whether another log has committed blobs that this one lacks |
+//! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `expiry` | how old the outputs are |
@@ -30,10 +30,10 @@ mod copies;
 mod drains;
 mod expiry;
 mod flows;
+mod garbage;
 mod health;
 mod joins;
 pub(crate) mod kept;
-mod landmarks;
 mod links;
 mod missing_files;
 mod pending_uploads;
@@ -133,7 +133,7 @@ pub(crate) struct Cluster {
     reachability: ReachabilityChecks,
     links: links::Links,
     replicas: Replicas,
-    landmarks: landmarks::Landmarks,
+    trash: garbage::Trash,
     repair: Repair,
     third_copies: third_copies::ThirdCopies,
     joins: joins::Joins,
@@ -196,7 +196,7 @@ impl Cluster {
             reachability: ReachabilityChecks::default(),
             links: Default::default(),
             replicas,
-            landmarks: Default::default(),
+            trash: Default::default(),
             repair: Repair::default(),
             third_copies: Default::default(),
             joins: Default::default(),

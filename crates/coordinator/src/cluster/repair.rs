@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_catalog::Change;
-use sluice_protocol::{BlobId, FromLeader, Purpose, Time};
+use sluice_protocol::{BlobId, Purpose, Time};
 use sluice_slots::NodeId;
 use std::collections::VecDeque;
 
@@ -63,8 +63,6 @@ impl Cluster {
         {
             self.repair.recorded = self.now;
             let moved = std::mem::take(&mut self.replicas.moved).into_iter();
-            // A later leader finds an id ambiguous only if the catalog does not name that holder.
-            let moved = moved.filter(|blob| !self.landmarks.is_ambiguous(*blob));
             let holders =
                 moved.map(|blob| (blob, self.replicas.holder_names(blob, &self.workers))).collect();
             self.propose(Change::Holders(holders), None);
@@ -156,6 +154,7 @@ impl Cluster {
         self.repair.review_at = None;
         self.repair.waiting.clear();
         self.reset_third_copies();
+        self.recover_from_trash();
         let up = self.workers.iter().filter(|(_, worker)| worker.up).count();
         let arriving = self.first_arrival().filter(|_| up < self.settings.expect_workers as usize);
         let has_one_domain =
@@ -192,7 +191,6 @@ impl Cluster {
                 let (kept, surplus) = staying.split_at(staying.len().min(most));
                 if self.spread(kept.iter().copied()).copies() >= wanted.into()
                     && !self.replicas.pinned.contains(&blob)
-                    && !self.landmarks.is_ambiguous(blob)
                 {
                     let mut uncounted = self.replicas.long_unconfirmed(blob, now);
                     // A transfer of many blobs confirms them all at its end, even one that is gone.
@@ -202,7 +200,7 @@ impl Cluster {
                     }
                     for &holder in surplus.iter().chain(&uncounted) {
                         self.replicas.remove(blob, holder);
-                        self.send(holder, FromLeader::Delete(vec![blob]));
+                        self.move_to_trash(holder, vec![blob]);
                     }
                 }
                 self.drop_damaged(blob);

@@ -219,8 +219,8 @@ impl Cluster {
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
         }
-        self.check_landmarks(node, inventory);
         self.replicas.set_inventory(node, &inventory.blobs, &inventory.damaged);
+        self.note_trash(node, inventory);
         self.kept.forget(node);
         self.note_kept(node, &inventory.kept, &[]);
         self.repair.review_soon(self.now);

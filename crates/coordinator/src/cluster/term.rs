@@ -58,12 +58,7 @@ impl Tenure {
     /// The first of so many ids in a row that no leader has used or will use.
     pub fn fresh_ids(&mut self, count: u64) -> u64 {
         let first = self.last_id() + 1;
-        self.skip_to(self.last_id() + count);
+        self.ids = self.first_id()..=self.last_id() + count;
         first
-    }
-
-    /// Gives out no id up to this one.
-    pub fn skip_to(&mut self, id: u64) {
-        self.ids = self.first_id()..=self.last_id().max(id);
     }
 }

@@ -198,7 +198,7 @@ impl Upload {
     fn finish(&self, cluster: &mut Cluster) -> Option<OperationResult> {
         let is_in_the_way = |change: &Change| match change {
             Change::Edit(edit) => edit.added.name == self.dataset.name,
-            Change::Remove(name) | Change::SetAside(name) => *name == self.dataset.name,
+            Change::Remove(name) | Change::Expire(name) => *name == self.dataset.name,
             _ => false,
         };
         if self.dataset.edit.is_some() && cluster.proposed().any(is_in_the_way) {

@@ -157,7 +157,7 @@ impl Leader {
     /// Removes the data set that has this id. If that one is gone, there is nothing left to do.
     fn remove_exactly(&mut self, request_id: RequestId, name: String, id: &str) {
         let gives_it_away = |change: &Change| match change {
-            Change::Remove(other) | Change::SetAside(other) => *other == name,
+            Change::Remove(other) | Change::Expire(other) => *other == name,
             change => change.new_dataset().is_some_and(|(other, _)| *other == name),
         };
         let entry = self.cluster.meta().datasets.get(&name);

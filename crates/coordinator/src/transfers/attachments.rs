@@ -105,7 +105,7 @@ impl Attachments {
         for name in cluster.meta().unused_attachments() {
             let since = earlier.get(&name).copied().unwrap_or(cluster.now());
             if cluster.now() - since > UNUSED_ATTACHMENT_TIMEOUT {
-                cluster.propose(cluster.expiry_of(name), None);
+                cluster.propose(sluice_catalog::Change::Expire(name), None);
             } else {
                 self.unused.insert(name, since);
             }

@@ -13,7 +13,7 @@ use sluice_consensus::encoded;
 use sluice_coordinator::{Change, MetaState};
 use sluice_mapreduce::kept::Contents;
 use sluice_protocol::encoding::{Version, Versions, decode, since};
-use sluice_protocol::{FromLeader, Instead, Landmark, ToLeader};
+use sluice_protocol::{FromLeader, Instead, ToLeader};
 use sluice_wire::Opening;
 use std::path::Path;
 use std::{env, fs};
@@ -81,7 +81,6 @@ fn what_was_stored_in_a_version_that_is_no_longer_spoken_still_means_the_same() 
 #[test]
 fn what_old_workers_stored_still_means_the_same() {
     let now = [
-        lines::<Vec<Landmark>>("Landmarks", 5),
         lines::<frozen::Trailer<Contents>>("Trailer-4", 4),
         lines::<frozen::Trailer<Contents>>("Trailer-5", 5),
     ];

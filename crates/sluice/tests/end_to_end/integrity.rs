@@ -3,8 +3,6 @@
 
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
-use sluice_protocol::Landmark;
-use sluice_protocol::encoding::{Versions, encode_versioned};
 use sluice_store::checked;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -131,29 +129,74 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
     until("they are purged", || sandbox.blobs().is_empty());
 }
 
+/// The blobs in all the workers' trash.
+fn trashed(sandbox: &Sandbox) -> usize {
+    let folders = (1..=3).map(|worker| sandbox.path(&format!("cluster/worker-{worker}/trash")));
+    let entries = folders.flat_map(fs::read_dir).flatten().flatten();
+    entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with("minute")).count()
+}
+
+/// Stops the schedulers, saves their disks as `now`, and starts the cluster with those saved as `then`.
+fn swap_schedulers(sandbox: &Sandbox, now: &str, then: &str) {
+    sandbox.signal("scheduler", Signal::KILL);
+    copy_schedulers(sandbox, "cluster", now);
+    copy_schedulers(sandbox, then, "cluster");
+    sandbox.restart();
+}
+
 /// A process cannot be cloned here, so a worker's folder is made to look as if a clone had used it.
 #[test]
-fn a_worker_that_has_heard_of_a_commit_which_the_log_lacks_keeps_its_blob() {
+fn a_blob_that_the_log_knows_nothing_of_waits_in_the_trash_until_a_purge() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.write("text", "word");
     sandbox.ok("data put --copies 2 text text");
-    let path = sandbox.path("cluster/worker-1/sluice-landmarks");
-    until("the worker has stored the commit", || path.exists());
     sandbox.signal("worker-1", Signal::KILL);
-    let (version, mut held): (_, Vec<Landmark>) = Versions::SUPPORTED
-        .decode_stored(&fs::read(&path).unwrap(), |_, _| unreachable!())
-        .unwrap();
-    held[0].blob.0 -= 1;
-    fs::write(&path, encode_versioned(version, &held).unwrap()).unwrap();
-    let rival = sandbox.path(&format!("cluster/worker-1/blobs/{}", held[0].blob));
-    let mut blob = checked::Writer::new(File::create(&rival).unwrap(), held[0].blob.0);
+    let id = sandbox.blobs()[0].file_name().unwrap().to_str().unwrap().parse::<u64>().unwrap() - 1;
+    let rival = sandbox.path(&format!("cluster/worker-1/blobs/{id}"));
+    let mut blob = checked::Writer::new(File::create(&rival).unwrap(), id);
     blob.append(b"rival").unwrap();
     blob.finish().unwrap();
 
     sandbox.restart();
     sandbox.ok("data rm text");
-    until("the removed blobs are gone", || sandbox.blobs().len() <= 1);
-    assert_eq!((sandbox.blobs(), sandbox.set_aside()), (vec![rival], 1));
+    until("only that blob is left", || sandbox.blobs().is_empty() && trashed(&sandbox) == 1);
+    assert!(sandbox.names("cluster/worker-1/trash")[0].starts_with(&format!("{id}-")));
+    sandbox.ok("admin purge");
+    until("it is purged", || trashed(&sandbox) == 0);
+}
+
+#[test]
+fn an_output_expires_after_a_restart_and_comes_back_with_a_log_that_has_it() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("text", "word");
+    sandbox.ok("run wordcount text");
+    swap_schedulers(&sandbox, "older", "older");
+    sandbox.ok("admin keep-outputs 1s");
+    until("it is in the trash", || sandbox.blobs().is_empty() && trashed(&sandbox) > 0);
+    assert_eq!(sandbox.set_aside(), 0);
+
+    swap_schedulers(&sandbox, "newer", "older");
+    sandbox.ok("fetch 1 -o out");
+    assert_eq!(sandbox.parts("out"), b"word\t1\n");
+    sandbox.ok("data rm job-1");
+    until("it is gone for good", || sandbox.blobs().is_empty() && trashed(&sandbox) == 0);
+}
+
+#[test]
+fn a_file_that_is_added_again_outlasts_the_return_of_disks_that_removed_it() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("text", "word");
+    sandbox.ok("data put text text");
+    swap_schedulers(&sandbox, "before", "before");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("data rm text");
+    swap_schedulers(&sandbox, "removed", "before");
+    sandbox.ok("data add text text");
+    swap_schedulers(&sandbox, "added", "removed");
+    until("its blobs are given up", || sandbox.blobs().is_empty());
+    swap_schedulers(&sandbox, "removed", "added");
+    sandbox.ok("data get text -o copy");
+    assert_eq!(sandbox.parts("copy"), b"word");
 }
 
 #[test]
@@ -166,6 +209,7 @@ fn a_data_set_that_was_removed_is_deleted_even_by_a_worker_that_missed_a_cold_st
     sandbox.signal("scheduler", Signal::KILL);
     sandbox.restart();
     until("its blobs are gone", || sandbox.blobs().is_empty());
+    assert_eq!(trashed(&sandbox), 0);
 }
 
 #[test]

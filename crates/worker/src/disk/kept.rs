@@ -163,9 +163,9 @@ pub fn adopt(worker: &Arc<Worker>, runs: Vec<KeptRun>) {
 }
 
 /// Fits the kept runs to their limit and to the room on the disk. Returns that room, counting
-/// theirs, since they give way to all else.
+/// theirs and the trash's, since they give way to all else.
 pub fn measure_room(worker: &Arc<Worker>, limit_bytes: Option<u64>) -> u64 {
-    let free_bytes = worker.store.free_bytes();
+    let free_bytes = worker.store.free_bytes().saturating_add(worker.store.trash_bytes());
     let limit_bytes = limit_bytes.unwrap_or_else(|| worker.store.disk_bytes() / DEFAULT_DISK_PART);
     worker.update(|state| {
         let room = free_bytes.saturating_add(state.kept_bytes());

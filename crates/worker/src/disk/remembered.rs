@@ -12,6 +12,9 @@ use std::path::{Path, PathBuf};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+/// The schedulers begin an epoch whenever most of them have been down at once.
+const MAX_EPOCHS: usize = 64;
+
 pub struct Remembered<T>(watch::Sender<Vec<T>>);
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered<T> {
@@ -47,6 +50,18 @@ impl Remembered<Memo> {
             held.extend(more.into_iter().filter(|it| !ids.contains(&it.id)));
             Memo::trim(held);
         });
+    }
+}
+
+impl Remembered<u64> {
+    /// Adds an epoch, unless it is known.
+    pub fn note(&self, epoch: u64) {
+        if !self.0.borrow().contains(&epoch) {
+            self.change(|held| {
+                held.push(epoch);
+                held.drain(..held.len().saturating_sub(MAX_EPOCHS));
+            });
+        }
     }
 }
 

@@ -187,6 +187,16 @@ fn take_turn(
     (!is_idle()).then(|| began + began.elapsed() * BUSY_SHARE)
 }
 
+/// Counts the days of the trash, and keeps it from filling the disk.
+pub async fn tend_trash(store: &Store) -> Infallible {
+    const STEP: Duration = Duration::from_secs(1);
+    loop {
+        sleep(STEP).await;
+        let store = store.clone();
+        _ = spawn_blocking(move || store.tend_trash(STEP)).await;
+    }
+}
+
 /// Reads the copies that have failed, for as long as they are kept. It also notices if all have been
 /// removed.
 pub async fn read_damaged_again(store: &Store) -> Infallible {

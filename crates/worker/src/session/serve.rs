@@ -19,7 +19,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Cache, Host, Registry};
-use sluice_protocol::{FromLeader, Hello, Inventory, Landmark, Memo, PROGRESS_INTERVAL, ToLeader};
+use sluice_protocol::encoding;
+use sluice_protocol::{FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, ToLeader};
 use sluice_store::Store;
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -86,6 +87,7 @@ pub async fn serve_until(
         never = scrub::time_reads(&worker.store) => match never {},
         never = scrub::read_interrupted(&worker, &exchange, &exports) => match never {},
         never = scrub::read_damaged_again(&worker.store) => match never {},
+        never = scrub::tend_trash(&worker.store) => match never {},
         never = sweep_kept(&worker) => match never {},
         never = watch_mounts(&worker) => match never {},
         () = end => {}
@@ -109,7 +111,7 @@ struct Node {
     dialer: Dialer,
     security: Security,
     memos: Remembered<Memo>,
-    landmarks: Remembered<Landmark>,
+    epochs: Remembered<u64>,
     exchange: Arc<Exchange>,
     /// The listings that were ordered in this session.
     listings: Listings,
@@ -169,7 +171,7 @@ impl Node {
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             security: security.clone(),
             memos: Remembered::open(config.dir.join("withdrawals"), migrations::memos),
-            landmarks: Remembered::open(config.dir.join("sluice-landmarks"), migrations::landmarks),
+            epochs: Remembered::open(config.dir.join("sluice-epochs"), encoding::decode),
             exchange: Arc::new(Exchange::new(
                 security,
                 Arc::new(WorkerItemStore(worker.clone())),
@@ -240,7 +242,8 @@ impl Node {
                     damaged: store.damaged(),
                     revisions: self.worker.registry.revisions_on(&self.worker.host),
                     memos: self.memos.held(),
-                    landmarks: self.landmarks.held(),
+                    trash: store.trashed(),
+                    epochs: self.epochs.held(),
                     ..held
                 }),
             }
@@ -251,6 +254,7 @@ impl Node {
             let joined = spawn_blocking(move || store.join(cluster)).await?;
             joined.map_err(|error| io::Error::new(ErrorKind::PermissionDenied, error))?;
         }
+        self.epochs.note(session.epoch);
         // If this fails or is slow, the first blob does it again.
         let store = self.worker.store.clone();
         spawn_blocking(move || store.sync_membership());
@@ -340,8 +344,8 @@ impl Node {
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
             FromLeader::Memos(more) => self.memos.add(more),
-            FromLeader::Landmark(new) => self.landmarks.change(|held| new.enter(held)),
             FromLeader::Revoked(revoked) => _ = self.security.revoke(revoked),
+            FromLeader::Recover(blobs) => _ = spawn_blocking(worker.store.recover(blobs)),
             FromLeader::Attach(file) => worker.arrivals.add(file),
             FromLeader::Goodbye(why) => {
                 return Err(io::Error::other(format!("the leader ended the session: {why}")));

@@ -84,8 +84,10 @@ pub enum Effect<D: Disk> {
     Stop(TaskKey),
     /// Drop these handles, which may take time, since it deletes their files.
     Drop(Garbage<D>),
-    /// Delete these blobs.
-    DeleteBlobs(Vec<BlobId>),
+    /// Delete these blobs for good, unless they have other hashes.
+    DeleteBlobs(Vec<(BlobId, Option<ContentHash>)>),
+    /// Move these blobs to the trash.
+    TrashBlobs(Vec<BlobId>),
     /// Delete these kept runs.
     DeleteKept(Vec<KeptRun>),
     /// Send this in the current session.
@@ -218,7 +220,14 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::Reuse(job, splits) => self.reuse(job, splits),
             FromLeader::DropKept(files, user) => self.drop_kept_files(&files, user.as_deref()),
             FromLeader::Close(job) => self.close(job),
-            FromLeader::Delete(blobs) => self.delete(blobs),
+            FromLeader::Delete(blobs) => {
+                self.give_up(blobs.iter().map(|(blob, _)| *blob).collect());
+                self.effects.push_back(Effect::DeleteBlobs(blobs));
+            }
+            FromLeader::Trash(blobs) => {
+                self.give_up(blobs.iter().copied().collect());
+                self.effects.push_back(Effect::TrashBlobs(blobs));
+            }
             FromLeader::AskAbout(blob) if disk.has_blob(blob) => {
                 self.report(ToLeader::FoundBlob(blob))
             }
@@ -357,16 +366,14 @@ impl<D: Disk> WorkerState<D> {
         }
     }
 
-    /// Deletes blobs, and stops any task that is making one of them.
-    fn delete(&mut self, blobs: Vec<BlobId>) {
-        let doomed = std::collections::BTreeSet::from_iter(&blobs);
+    /// Forgets these parts, and stops any task that is making one of them.
+    fn give_up(&mut self, doomed: std::collections::BTreeSet<BlobId>) {
         for job in self.jobs.values_mut() {
-            blobs.iter().for_each(|blob| _ = job.parts.remove(blob));
+            doomed.iter().for_each(|blob| _ = job.parts.remove(blob));
             let stopped =
                 job.running.remove_where(|it| it.blob().is_some_and(|it| doomed.contains(&it)));
             self.effects.extend(stopped.into_iter().map(Effect::Stop));
         }
-        self.effects.push_back(Effect::DeleteBlobs(blobs));
     }
 
     /// Gets rid of what a stopped task made.
@@ -386,7 +393,7 @@ impl<D: Disk> WorkerState<D> {
             Ok(Product::Part(part)) if key.makes_copy => {
                 return self.report(ToLeader::Kept(part.blob));
             }
-            Ok(Product::Part(part)) => Effect::DeleteBlobs(vec![part.blob]),
+            Ok(Product::Part(part)) => Effect::DeleteBlobs(vec![(part.blob, None)]),
         };
         self.effects.push_back(effect);
     }

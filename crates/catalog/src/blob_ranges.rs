@@ -1,0 +1,61 @@
+//! A bounded record of blobs that have left the catalog, for the workers that were down then.
+
+use crate::blocks;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{BlobId, DataFile};
+use std::collections::{BTreeMap, VecDeque};
+
+/// How many ranges are remembered. The blobs of one that is forgotten are at worst set aside.
+const REMEMBERED: usize = 50_000;
+
+/// Sets of consecutive ids. The earliest to be noted are the first to be forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlobRanges {
+    /// From the key up to but excluding the value.
+    ends: BTreeMap<u64, u64>,
+    /// Those keys, the earliest first.
+    order: VecDeque<u64>,
+}
+
+impl BlobRanges {
+    pub fn note(&mut self, files: &[DataFile]) {
+        while self.order.len() > REMEMBERED
+            && let Some(first) = self.order.pop_front()
+        {
+            self.ends.remove(&first);
+        }
+        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
+        ids.sort_unstable();
+        for run in ids.chunk_by(|id, next| id + 1 == *next) {
+            if self.ends.insert(run[0], run[0] + run.len() as u64).is_none() {
+                self.order.push_back(run[0]);
+            }
+        }
+    }
+
+    pub fn contains(&self, blob: BlobId) -> bool {
+        self.ends.range(..=blob.0).next_back().is_some_and(|(_, end)| blob.0 < *end)
+    }
+}
+
+impl From<BTreeMap<u64, u64>> for BlobRanges {
+    fn from(ends: BTreeMap<u64, u64>) -> BlobRanges {
+        BlobRanges { order: ends.keys().copied().collect(), ends }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn the_latest_removals_are_remembered_though_older_ones_have_higher_ids() {
+    use sluice_protocol::{Block, ContentHash, Location};
+    let file = |id| {
+        let (blob, hash) = (BlobId(id), ContentHash::default());
+        let block = Block { blob, hash, range: 0..9, holders: Vec::new() };
+        DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))
+    };
+    let mut removed = BlobRanges::default();
+    let older = (0..REMEMBERED as u64).map(|nth| (1 << 62) + 2 * nth);
+    older.chain([1 << 61, (1 << 61) + 2]).for_each(|id| removed.note(&[file(id)]));
+    assert!(removed.contains(BlobId(1 << 61)), "it is forgotten at once");
+    assert!(!removed.contains(BlobId(1 << 62)) && !removed.contains(BlobId((1 << 61) + 1)));
+}

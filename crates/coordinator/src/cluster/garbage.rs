@@ -1,0 +1,188 @@
+//! What becomes of a blob that nothing owns, and how one that is missed comes back.
+//!
+//! | the blob | is |
+//! |---|---|
+//! | is one that a user has removed | deleted, from the workers' trash too |
+//! | was made for a job that this leader ran, and was not committed | deleted |
+//! | dates from before the latest cold start, and this log never had it | *set aside* |
+//! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
+//!
+//! A blob that is set aside may belong to a data set that a rolled-back catalog has forgotten. It stays
+//! where it is, unused, until an operator purges it or a newer catalog is restored. One in a trash
+//! stays for [`KEEP_TRASH`], or until room is short, and is taken out if the catalog has it and it lacks
+//! copies.
+//!
+//! A worker has *strayed* if it has served a leader in an epoch that this log lacks. That leader may
+//! have confirmed a blob again which this log had removed before, so an earlier removal does not
+//! name that worker's copy.
+
+use super::Cluster;
+use super::replicas::{Forgotten, Owner};
+use rustc_hash::FxHashSet;
+use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
+use sluice_slots::{Flow, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the workers may have in their trash. They do not say when they empty it.
+#[derive(Default)]
+pub(super) struct Trash {
+    copies: BTreeMap<BlobId, BTreeMap<NodeId, Trashed>>,
+    strayed: FxHashSet<NodeId>,
+    /// When the copies that must be gone by now were last forgotten.
+    pruned: Time,
+}
+
+struct Trashed {
+    /// It has been there since then at least.
+    since: Time,
+    /// Whether the worker has been asked for it. One that does not answer has no sound copy.
+    is_asked_for: bool,
+}
+
+impl Trash {
+    fn note(&mut self, blob: BlobId, worker: NodeId, since: Time) {
+        let trashed = Trashed { since, is_asked_for: false };
+        self.copies.entry(blob).or_default().insert(worker, trashed);
+    }
+}
+
+impl Cluster {
+    /// Takes in the trash of a worker that joins, once its blobs are counted.
+    pub(super) fn note_trash(&mut self, worker: NodeId, inventory: &Inventory) {
+        match inventory.epochs.iter().all(|epoch| self.meta.has_had_epoch(*epoch)) {
+            true => self.trash.strayed.remove(&worker),
+            false => self.trash.strayed.insert(worker),
+        };
+        for &blob in &inventory.trash {
+            self.trash.note(blob, worker, self.now);
+            if self.meta.was_removed(blob) {
+                self.replicas.suspect(blob);
+            }
+        }
+        // A blob with other holders waits for the next review, since those may be about to join.
+        let is_lost = |blob: &&BlobId| self.replicas.holders(**blob).is_empty();
+        self.recover(inventory.trash.iter().filter(is_lost).copied().collect());
+    }
+
+    /// Asks for the blobs in the trash that the catalog has, and that lack copies.
+    pub(super) fn recover_from_trash(&mut self) {
+        self.recover(self.trash.copies.keys().copied().collect());
+    }
+
+    fn recover(&mut self, blobs: Vec<BlobId>) {
+        let mut orders = BTreeMap::<NodeId, Vec<_>>::new();
+        for blob in blobs {
+            let Some(Item::Blob { hash, .. }) = self.replicas.catalog_item(blob) else { continue };
+            if self.is_complete(blob) {
+                continue;
+            }
+            for (&worker, trashed) in self.trash.copies.get_mut(&blob).into_iter().flatten() {
+                if self.workers[worker].up
+                    && !self.replicas.is_held_by(blob, worker)
+                    && !std::mem::replace(&mut trashed.is_asked_for, true)
+                {
+                    orders.entry(worker).or_default().push((blob, hash));
+                }
+            }
+        }
+        orders.into_iter().for_each(|(worker, all)| self.send(worker, FromLeader::Recover(all)));
+    }
+
+    /// Has a worker move copies to its trash, which are no longer counted.
+    pub(super) fn move_to_trash(&mut self, worker: NodeId, blobs: Vec<BlobId>) {
+        blobs.iter().for_each(|blob| self.trash.note(*blob, worker, self.now));
+        self.send(worker, FromLeader::Trash(blobs));
+    }
+
+    /// Gets rid of the blobs that are known to be garbage. A holder that is down is dealt with when it
+    /// lists them again.
+    pub fn sweep(&mut self) {
+        let mut garbage = self.replicas.take_unowned();
+        garbage.retain(|id| self.is_unowned(*id) && self.is_accounted_for(*id));
+        self.discard(garbage, Cluster::is_for_good);
+        let now = self.now;
+        if now - self.trash.pruned > KEEP_TRASH {
+            self.trash.pruned = now;
+            self.trash.copies.retain(|_, copies| {
+                copies.retain(|_, trashed| now - trashed.since <= 2 * KEEP_TRASH);
+                !copies.is_empty()
+            });
+        }
+    }
+
+    /// Deletes the blobs that are set aside, and those in the trash that nothing owns.
+    pub fn purge(&mut self) {
+        let all_on = |worker| self.set_aside(worker).chain(self.damaged_set_aside(worker));
+        let is_garbage =
+            |id: &BlobId| self.is_unowned(*id) && self.replicas.holders(*id).is_empty();
+        let trashed = self.trash.copies.keys().copied().filter(is_garbage);
+        self.discard(self.workers.ids().flat_map(all_on).chain(trashed).collect(), |_, _, _, _| {
+            true
+        });
+        self.purge_unknown_workers();
+    }
+
+    /// The blobs that are set aside on this worker.
+    pub fn set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
+        let held = self.replicas.held_by(worker).map(|(id, _)| id);
+        held.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
+    }
+
+    /// Those of which it has only a damaged copy.
+    pub(super) fn damaged_set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
+        let damaged = self.replicas.damaged_on(worker);
+        damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
+    }
+
+    fn is_unowned(&self, id: BlobId) -> bool {
+        self.replicas.owned_item(id).is_none() && self.uploads.containing(id).is_none()
+    }
+
+    /// Whether this log knows what the blob was for.
+    fn is_accounted_for(&self, id: BlobId) -> bool {
+        self.was_issued_since_cold_start(id)
+            || self.meta.was_removed(id)
+            || self.meta.has_expired(id)
+    }
+
+    pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {
+        (self.meta.id_offset..=self.term.last_id()).contains(&id.0)
+    }
+
+    /// Whether a worker's copy is a job's own scratch, or the very blob that a user has removed.
+    fn is_for_good(&self, id: BlobId, last_owner: Option<Owner>, worker: NodeId) -> bool {
+        match last_owner {
+            Some(Owner::Catalog) => self.meta.was_removed(id),
+            Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
+            _ => {
+                self.meta.was_removed(id)
+                    && (self.was_issued_since_cold_start(id)
+                        || !self.trash.strayed.contains(&worker))
+            }
+        }
+    }
+
+    fn discard(
+        &mut self,
+        blobs: BTreeSet<BlobId>,
+        is_for_good: fn(&Cluster, BlobId, Option<Owner>, NodeId) -> bool,
+    ) {
+        let mut deleted = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
+        for id in blobs {
+            let Forgotten { holders, last_owner, hash } = self.replicas.forget(id);
+            let mut in_trash = self.trash.copies.remove(&id).unwrap_or_default();
+            for worker in BTreeSet::from_iter(holders.iter().chain(in_trash.keys()).copied()) {
+                if is_for_good(self, id, last_owner, worker) {
+                    in_trash.remove(&worker);
+                    deleted.entry(worker).or_default().push((id, hash));
+                } else if holders.contains(&worker) {
+                    trashed.entry(worker).or_default().push(id);
+                }
+            }
+            self.trash.copies.extend((!in_trash.is_empty()).then_some((id, in_trash)));
+        }
+        deleted.into_iter().for_each(|(worker, all)| self.send(worker, FromLeader::Delete(all)));
+        trashed.into_iter().for_each(|(worker, all)| self.move_to_trash(worker, all));
+    }
+}
