@@ -83,3 +83,5 @@ The hash of one entry also misses logs of one term that differ earlier but agree
 compactions, a scheduler that was 560 changes behind, and kills of the leader. No scheduler stopped, no landmark was taken for unknown, and all removed blobs were deleted.
 
 A second reader of the fix for two blobs with one id found the renamed test as strict as before, and no place where an ambiguous id stops a repair or a purge.
+
+**Since then,** [a trash](../trash.md) has taken the place of the landmarks, and their tests have been rewritten for it.

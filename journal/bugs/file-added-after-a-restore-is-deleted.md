@@ -37,3 +37,5 @@ the file is removed later. No format has changed.
 
 An independent tester attacked the narrower fix: a file was uploaded again beside a job, three times at once, across an election, before a drain and after an upgrade.
 Both backups kept it each time, and a purge left no blob.
+
+**Since then,** [a trash](../trash.md) has closed what was left.

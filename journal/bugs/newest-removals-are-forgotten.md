@@ -8,3 +8,5 @@ When it came back, it kept the blobs of the first, and the leader warned that an
 **Fix.** None was tried. Forgetting other epochs first changes how existing logs replay, and a mistake there deletes data, whereas this bug only wastes room.
 
 **Test.** `the_latest_removals_are_remembered_though_older_ones_have_higher_ids` is expected to fail.
+
+**Since then,** the catalog keeps the order of its removals, and forgets the earliest first.

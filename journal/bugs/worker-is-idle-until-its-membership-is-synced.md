@@ -23,5 +23,5 @@ as an independent check found. They now run at the same time, and cost as much a
 some of them. That is now an error, as `a_membership_is_not_taken_for_synced_if_a_folder_above_could_not_be_opened` shows. While syncs hang, each new session of a worker
 without blobs leaves a waiting thread and a descriptor for each folder.
 
-**Left open.** A reader of that last change saw that `Store::mend` and `Store::begin_anew` do not try again if their syncs fail, and that a want of descriptors now fails them before the first.
-They should mark the membership as unsynced, and call `sync_membership`. That was seen too late to be built and tested.
+**A folder that is made again.** A reader of that last change saw that `Store::mend` and `Store::begin_anew` do not try again if their syncs fail, and that a want of descriptors now fails them before the first.
+They should mark the membership as unsynced, and call `sync_membership`. They now do, and the same test shows it.

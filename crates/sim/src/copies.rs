@@ -62,7 +62,10 @@ impl World {
         if self.checker.forgotten.is_some() && blobs.iter().any(|blob| blob.0 < FIRST_NEW_ID) {
             self.marks.note("an older blob expired");
         }
-        self.checker.expired.extend(blobs);
+        // A user who removes an output removes its attachments too.
+        let is_removed =
+            |blob: &BlobId| Attachment::is_dataset(name) && self.quorum.meta.was_removed(*blob);
+        self.checker.expired.extend(blobs.into_iter().filter(|blob| !is_removed(blob)));
     }
 
     /// Only a job's scratch and what a user has removed is deleted for good.
