@@ -24,7 +24,6 @@ mod large_messages;
 mod lost_schedulers;
 mod misreported;
 mod old_disks;
-mod old_disks_4;
 mod output_folder;
 mod own_copies;
 mod places;

@@ -1,75 +1,285 @@
-//! The disks and the backup of a cluster that spoke version 3. `golden/released/3-cluster.sh` made
-//! them: some of their content is in a snapshot, and the rest in the log.
+//! The disks and the backups of clusters that spoke versions 3, 4 and 5. `golden/released/N-cluster.sh`
+//! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
 
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, has_tool, until};
 use serde_json::Value;
 use sluice::local_cluster::Signal;
 use std::fs;
 
-/// A stopped cluster with new credentials and the old disks. What the old program fetched is in
-/// `old/`.
-fn stopped_cluster() -> Sandbox {
-    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
-    ["scheduler", "worker"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released/3-cluster.tar.gz");
-    sandbox.shell(&format!("mkdir old && tar --extract --no-same-owner -C old -f {archive}"));
-    for node in ["scheduler-1", "worker-1", "worker-2"] {
-        sandbox.shell(&format!("rm -r cluster/{node} && mv old/cluster/{node} cluster"));
-    }
-    sandbox
+const COUNT: &str = "run variants --reference old/reference.fa";
+
+/// A cluster with the disks of an old one. What the old program fetched and listed is in `old/`.
+struct Old {
+    sandbox: Sandbox,
+    version: u8,
 }
 
-fn old_json(sandbox: &Sandbox, name: &str) -> Value {
-    serde_json::from_slice(&fs::read(sandbox.path("old").join(name)).unwrap()).unwrap()
+impl Old {
+    /// It is stopped. From version 4 on, each node will start with a `/mnt` of its own, where the
+    /// adopted files lay.
+    fn of_version(version: u8) -> Option<Old> {
+        let unshare = "unshare --user --map-root-user --mount";
+        if version > 3 && !has_tool(&format!("{unshare} mount --bind /tmp /mnt")) {
+            return None;
+        }
+        let nodes =
+            if version > 3 { "--schedulers 3 --workers 3" } else { "--schedulers 1 --workers 2" };
+        let mut sandbox = Sandbox::with_cluster(&format!("{nodes} --threads 1"));
+        sandbox.set("SLUICE_USER", "uid-0");
+        let old = Old { sandbox, version };
+        old.stop();
+        let sandbox = &old.sandbox;
+        let archive = format!(
+            "{}/../../golden/released/{version}-cluster.tar.gz",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        sandbox.shell(&format!("mkdir old && tar --extract --no-same-owner -C old -f {archive}"));
+        sandbox.shell("for it in old/cluster/*; do rm -r ${it#old/} && mv $it cluster; done");
+        if version > 3 {
+            let (files, program) = (sandbox.path("old/mnt"), env!("CARGO_BIN_EXE_sluice"));
+            let start = format!("mount --bind {files:?} /mnt && exec {program:?} \"$@\"");
+            sandbox.write(
+                "node.txt",
+                format!("#!/bin/sh\nexec {unshare} sh -c '{start}' sh \"$@\"\n"),
+            );
+            // A program cannot be run while a child of another test's thread still has it open for writing.
+            sandbox.shell("install node.txt node");
+            let mut record = old.json("../cluster/sluice-cluster");
+            record["program"] = sandbox.path("node").to_str().into();
+            sandbox.write("cluster/sluice-cluster.json", record.to_string());
+        }
+        Some(old)
+    }
+
+    fn stop(&self) {
+        ["scheduler", "worker"].iter().for_each(|kind| self.sandbox.signal(kind, Signal::KILL));
+    }
+
+    fn json(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.sandbox.path(&format!("old/{name}.json"))).unwrap())
+            .unwrap()
+    }
+
+    /// The workers had been drained, so that the last job stayed unfinished.
+    fn undrain(&self) {
+        let workers = if self.version > 3 { 3 } else { 2 };
+        (1..=workers)
+            .for_each(|worker| _ = self.sandbox.ok(&format!("admin undrain worker-{worker}")));
+    }
+
+    /// The id of the `nth` job. A cold start made those of version 5 jump.
+    fn job(&self, nth: u64) -> u64 {
+        match (self.version, nth) {
+            (5, 8) => self.json("unfinished")["job"].as_u64().unwrap(),
+            (5, _) => self.json(&format!("job-{nth}"))["job"].as_u64().unwrap(),
+            _ => nth,
+        }
+    }
+
+    /// How many jobs had committed.
+    fn outputs(&self) -> u64 {
+        [3, 6, 7][usize::from(self.version - 3)]
+    }
+
+    #[track_caller]
+    fn is_whole(&self) {
+        let sandbox = &self.sandbox;
+        for nth in 1..=self.outputs() {
+            sandbox.ok(&format!("fetch {} -o out --overwrite", self.job(nth)));
+            let read = |folder: &str| match (self.version, nth) {
+                (3, 3) => sandbox.parts(&format!("{folder}/variants.parquet")),
+                _ => sandbox.vcf(folder),
+            };
+            assert!(read("out") == read(&format!("old/job-{nth}")), "job {nth} differs");
+        }
+        sandbox.ok("fetch 1 --regions one:4 --samples b -o some --overwrite");
+        let some = String::from_utf8(sandbox.vcf("some")).unwrap();
+        assert!(
+            some.contains("FORMAT\tb\none\t4\t") && some.ends_with("\t5:0,5:0,5:0,0\n"),
+            "{some}"
+        );
+        for name in ["text", "numbers"].iter().take(if self.version > 3 { 2 } else { 1 }) {
+            sandbox.ok(&format!("data get {name} -o copy --overwrite"));
+            assert!(sandbox.parts("copy") == fs::read(sandbox.path("old").join(name)).unwrap());
+        }
+        // After a restore of version 5, only the workers know of the last withdrawals.
+        until("the shares are as they were", || {
+            says_the_same(&sandbox.ok("shares"), &self.json("shares"))
+        });
+        if self.version > 3 {
+            self.lists_its_data_sets();
+        }
+        if self.version > 4 {
+            sandbox.ok(
+                "--credential cluster/credentials/client-bob.pem data get text -o bobs --overwrite",
+            );
+            for user in ["eve", "mallory"] {
+                sandbox.fails(&format!("--credential old/client-{user}.pem data ls"), "revoked");
+            }
+        }
+    }
+
+    fn lists_its_data_sets(&self) {
+        for old in self.json("datasets")["datasets"].as_array_mut().unwrap() {
+            let name = old["name"].as_str().unwrap().to_owned();
+            // Its files were never hashed, and unpacking them has changed their times.
+            if name == "trusted" {
+                old.as_object_mut().unwrap().remove("copies");
+            }
+            until(&format!("{old} is listed"), || {
+                let listed = self.sandbox.ok("data ls");
+                listed["datasets"].as_array().unwrap().iter().any(|new| says_the_same(new, old))
+            });
+            let files = self.sandbox.ok(&format!("data ls {name}"));
+            assert!(
+                says_the_same(&files, &self.json(&format!("files-{name}"))),
+                "{name} has {files}"
+            );
+        }
+        self.sandbox.fails("data ls removed", "removed");
+    }
+
+    /// Adopted files can be read only by jobs. Those may use what the old program kept, or may not.
+    #[track_caller]
+    fn counts_its_data_sets_right(&self) {
+        let sandbox = &self.sandbox;
+        let all = [("reads", "bcd"), ("eager", "abc"), ("lazy", "cd"), ("second-lazy", "ab")];
+        for (name, samples) in all.into_iter().filter(|_| self.version > 3) {
+            let files =
+                String::from_iter(samples.chars().map(|sample| format!(" old/{sample}.bam")));
+            sandbox.ok(&format!("{COUNT} --cluster= -o expected --overwrite {files}"));
+            for reuse in ["all", "pileups", "none"] {
+                sandbox.ok(&format!("{COUNT} --reuse {reuse} -o out --overwrite data:{name}"));
+                assert!(
+                    sandbox.vcf("out") == sandbox.vcf("expected"),
+                    "{name} differs with {reuse}"
+                );
+            }
+        }
+    }
 }
 
-#[track_caller]
-fn has_its_data_and_outputs(sandbox: &Sandbox) {
-    for job in [1, 2] {
-        sandbox.ok(&format!("fetch {job} -o out --overwrite"));
-        assert!(sandbox.vcf("out") == sandbox.vcf(&format!("old/job-{job}")), "job {job} differs");
+/// Whether `new` says all that `old` said. It may have further fields.
+fn says_the_same(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (_, Value::Object(old)) => old.iter().all(|(key, old)| says_the_same(&new[key], old)),
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| says_the_same(new, old))
+        }
+        _ => new == old,
     }
-    sandbox.ok("fetch 3 -o table --overwrite");
-    assert!(sandbox.parts("table/variants.parquet") == sandbox.parts("old/job-3/variants.parquet"));
-    sandbox.ok("fetch 1 --regions one:4 --samples b -o some --overwrite");
-    let some = String::from_utf8(sandbox.vcf("some")).unwrap();
-    assert!(some.contains("FORMAT\tb\none\t4\t") && some.ends_with("\t5:0,5:0,5:0,0\n"), "{some}");
-    sandbox.ok("data get text -o copy --overwrite");
-    assert_eq!(sandbox.parts("copy"), fs::read(sandbox.path("old/text")).unwrap());
-    assert_eq!(sandbox.ok("shares"), old_json(sandbox, "shares.json"));
+}
+
+fn restarts_with_all_that_it_had(version: u8) {
+    let Some(old) = Old::of_version(version) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    assert_eq!(sandbox.nodes().slots, 7);
+    let audit = sandbox.ok("audit --last 1000");
+    for entry in old.json("audit")["entries"].as_array().unwrap() {
+        let mut entries = audit["entries"].as_array().unwrap().iter();
+        assert!(entries.any(|new| says_the_same(new, entry)), "{entry} is gone");
+    }
+
+    old.undrain();
+    let unfinished = old.job(old.outputs() + 1);
+    sandbox.ok(&format!("wait {unfinished} -o counts"));
+    assert_eq!(sandbox.parts("counts"), b"be\t2\nnot\t1\nor\t1\nto\t2\n");
+    // Their tokens are remembered, so these change nothing.
+    assert_eq!(sandbox.ok("submit wordcount --token unfinished data:text")["job"], unfinished);
+    if version > 3 {
+        sandbox.ok("data add reads old/c.bam --token one-more");
+    }
+    if version > 4 {
+        sandbox.ok("data put reads old/a.bam old/b.bam --token reads");
+    }
+    old.is_whole();
+    old.counts_its_data_sets_right();
+
+    // The log now has entries of both versions.
+    old.stop();
+    sandbox.restart();
+    old.is_whole();
+    sandbox.ok("data drop reads b.bam");
+    let left = sandbox.ok("data ls reads")["files"].to_string();
+    assert!(left.contains(".bam") && !left.contains("b.bam"), "{left}");
+}
+
+fn is_restored_from_its_backup(version: u8) {
+    let Some(old) = Old::of_version(version) else { return };
+    let setting = format!("restore = {:?}", old.sandbox.path("old/backup"));
+    old.sandbox.shell(&format!(
+        "rm -r cluster/scheduler-?; echo '{setting}' | tee -a cluster/scheduler-?.toml"
+    ));
+    old.sandbox.restart();
+    old.is_whole();
+    old.counts_its_data_sets_right();
+}
+
+fn takes_a_scheduler_with_an_empty_disk(version: u8) {
+    let Some(old) = Old::of_version(version) else { return };
+    old.sandbox.shell("rm -r cluster/scheduler-2");
+    old.sandbox.restart();
+    old.undrain();
+    until("it has joined", || old.sandbox.nodes().schedulers.iter().all(|scheduler| scheduler.up));
+    old.is_whole();
 }
 
 #[test]
 fn a_cluster_of_version_3_restarts_with_all_that_it_had() {
-    let sandbox = stopped_cluster();
-    sandbox.restart();
-    assert_eq!(sandbox.nodes().slots, 7);
-    let audit = sandbox.ok("audit --last 200");
-    for entry in old_json(&sandbox, "audit.json")["entries"].as_array().unwrap() {
-        assert!(audit["entries"].as_array().unwrap().contains(entry), "{entry} is gone");
-    }
-    has_its_data_and_outputs(&sandbox);
+    restarts_with_all_that_it_had(3);
+}
 
-    // Job 4 was waiting for the workers, which had been drained.
-    ["worker-1", "worker-2"].iter().for_each(|it| _ = sandbox.ok(&format!("admin undrain {it}")));
-    sandbox.ok("wait 4 -o counts");
-    assert_eq!(sandbox.parts("counts"), b"be\t2\nnot\t1\nor\t1\nto\t2\n");
+#[test]
+fn a_cluster_of_version_4_restarts_with_all_that_it_had() {
+    restarts_with_all_that_it_had(4);
+}
 
-    // An edit needs version 4, so the log then has entries of both versions.
-    sandbox.ok("data drop reads b.bam");
-    sandbox.signal("scheduler", Signal::KILL);
-    sandbox.restart();
-    has_its_data_and_outputs(&sandbox);
-    sandbox.ok("data get reads -o reads");
-    assert_eq!(sandbox.names("reads"), ["a.bam"]);
+#[test]
+fn a_cluster_of_version_5_restarts_with_all_that_it_had() {
+    restarts_with_all_that_it_had(5);
 }
 
 #[test]
 fn a_backup_of_version_3_can_be_restored() {
-    let sandbox = stopped_cluster();
-    let setting = format!("restore = {:?}", sandbox.path("old/backup"));
-    sandbox
-        .shell(&format!("rm -r cluster/scheduler-1; echo '{setting}' >>cluster/scheduler-1.toml"));
+    is_restored_from_its_backup(3);
+}
+
+#[test]
+fn a_backup_of_version_4_can_be_restored() {
+    is_restored_from_its_backup(4);
+}
+
+#[test]
+fn a_backup_of_version_5_can_be_restored() {
+    is_restored_from_its_backup(5);
+}
+
+#[test]
+fn a_scheduler_with_an_empty_disk_joins_a_cluster_of_version_4() {
+    takes_a_scheduler_with_an_empty_disk(4);
+}
+
+#[test]
+fn a_scheduler_with_an_empty_disk_joins_a_cluster_of_version_5() {
+    takes_a_scheduler_with_an_empty_disk(5);
+}
+
+#[test]
+fn an_upload_of_version_4_is_not_counted_beside_its_source() {
+    let Some(old) = Old::of_version(4) else { return };
+    let sandbox = &old.sandbox;
     sandbox.restart();
-    has_its_data_and_outputs(&sandbox);
+    old.undrain();
+    sandbox.shell("ln old/text link; tr o u <link >other");
+    sandbox.ok("data put again link");
+    for source in ["old/text", "link", "data:again"] {
+        sandbox.fails(&format!("run wordcount data:text {source}"), "may be given twice");
+    }
+    sandbox.ok("run wordcount data:text other");
+    // The refusal's advice, for two files that are equal.
+    sandbox.shell("mkdir new; cp link new/text");
+    sandbox.ok("data rm text");
+    sandbox.ok("data put text new/text");
+    sandbox.ok("run wordcount data:text link");
 }

@@ -269,3 +269,23 @@ mod tests {
         assert!(others.iter().all(|name| !folder.path().join(name).exists()));
     }
 }
+
+#[cfg(test)]
+#[test]
+fn the_runs_that_old_versions_have_kept_can_be_read() {
+    for version in [4, 5] {
+        let (root, old) = (env!("CARGO_MANIFEST_DIR"), tempfile::tempdir().unwrap());
+        let archive = format!("{root}/../../golden/released/{version}-cluster.tar.gz");
+        let mut tar = std::process::Command::new("tar");
+        tar.args(["--extract", "--no-same-owner", "-f", &archive]).current_dir(&old);
+        assert!(tar.status().unwrap().success());
+        let mut read = 0;
+        for worker in 1..=3 {
+            let path = old.path().join(format!("cluster/worker-{worker}/kept"));
+            let (folder, runs) = KeptFolder::open(path).unwrap();
+            runs.iter().for_each(|run| folder.verify(run).unwrap());
+            read += runs.len();
+        }
+        assert!(read >= 4, "version {version} had kept more than {read} runs");
+    }
+}
