@@ -147,21 +147,9 @@ pub enum Target {
     Upload(MultipartUpload, UploadAs),
 }
 
-/// What a part becomes in a multipart upload. Only clients of version 4 ask for the first two, whose
-/// chunks differ in length.
+/// What a part becomes in a multipart upload.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum UploadAs {
-    /// A [`Fragment`], since it is too short for a chunk.
-    Fragment,
-    /// Whole chunks, of which the first begins with the fragments of the parts before it.
-    Chunks {
-        /// Those fragments.
-        fragments: Vec<Fragment>,
-        /// The first chunk's number, from 0.
-        first: u32,
-        /// The length of each chunk.
-        lengths: Vec<u64>,
-    },
     /// The chunks that lie wholly within it, and a fragment for each of its ends.
     Cut(Cut),
     /// Nothing of the part itself: these fragments become the chunk that has this number.

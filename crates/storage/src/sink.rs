@@ -65,15 +65,6 @@ impl<'a> Sink<'a> {
             Target::File(path) => {
                 (Place::File(open_staged(Path::new(&path.0), writer.host)?, offset), Vec::new())
             }
-            Target::Upload(upload, UploadAs::Fragment) => {
-                admit(writer, upload)?;
-                (Place::Fragment(upload, MultipartUpload::MAX_CHUNK_BYTES), Vec::new())
-            }
-            Target::Upload(upload, UploadAs::Chunks { fragments, first, lengths }) => {
-                check_chunks(upload, fragments, *first, lengths)?;
-                let place = Place::Chunks(admit(writer, upload)?, upload, *first, lengths);
-                (place, gather(writer, upload, fragments)?)
-            }
             Target::Upload(
                 upload,
                 UploadAs::Cut(Cut { head_bytes, first, lengths, tail_bytes }),
@@ -432,37 +423,42 @@ mod tests {
         sink.finish()
     }
 
-    /// The first chunk, which has this fragment and then one more byte.
-    fn chunk_after(fragment: Fragment) -> UploadAs {
-        UploadAs::Chunks { fragments: vec![fragment], first: 0, lengths: vec![fragment.bytes + 1] }
+    /// What a part of four bytes becomes, which is too short for a chunk.
+    fn short() -> UploadAs {
+        UploadAs::Cut(Cut { tail_bytes: 4, ..Cut::default() })
+    }
+
+    /// The first chunk, which is this fragment.
+    fn chunk_of(fragment: Fragment) -> UploadAs {
+        UploadAs::Gathered((0, vec![fragment]))
     }
 
     #[test]
     fn what_a_listing_shows_of_an_upload_lets_nobody_write_to_it() {
         let (of_ada, host) = begun("listed");
-        let fragment = write(&host, &of_ada, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
+        let fragment = write(&host, &of_ada, short(), "hers").unwrap().fragment.unwrap();
         let of_bob = MultipartUpload { key: Secret("a guess".into()), ..of_ada.clone() };
-        assert!(write(&host, &of_bob, UploadAs::Fragment, "mine").is_err());
+        assert!(write(&host, &of_bob, short(), "mine").is_err());
         assert!(write(&host, &of_bob, alone(4), "mine").is_err());
         // Bob can put a ticket under a prefix of his own.
         let of_bob = MultipartUpload { scratch: "s3://listed/bob/.sluice-y".into(), ..of_bob };
         open_to_workers(&of_bob).unwrap();
         assert!(write(&host, &of_bob, alone(4), "mine").is_err());
 
-        let (_, etag) = write(&host, &of_ada, chunk_after(fragment), "!").unwrap().chunks.remove(0);
+        let (_, etag) = write(&host, &of_ada, chunk_of(fragment), "").unwrap().chunks.remove(0);
         let file = Object::parse(&of_ada.url).unwrap();
         file.complete_upload(&of_ada.id, vec![etag], None).unwrap();
-        assert_eq!(file.read(None, None).unwrap(), b"hers!");
+        assert_eq!(file.read(None, None).unwrap(), b"hers");
     }
 
     #[test]
     fn a_fragment_that_has_changed_is_not_gathered() {
         let (upload, host) = begun("changed");
-        let fragment = write(&host, &upload, UploadAs::Fragment, "hers").unwrap().fragment.unwrap();
+        let fragment = write(&host, &upload, short(), "hers").unwrap().fragment.unwrap();
         assert_ne!(object_of(&upload, &fragment).unwrap().read(None, None).unwrap(), b"hers");
         for forged in ["mine", "her"] {
             object_of(&upload, &fragment).unwrap().write(forged.into()).unwrap();
-            let failure = write(&host, &upload, chunk_after(fragment), "!").unwrap_err();
+            let failure = write(&host, &upload, chunk_of(fragment), "").unwrap_err();
             assert!(failure.to_string().contains("were changed"), "{failure}");
         }
     }
@@ -471,7 +467,7 @@ mod tests {
     fn chunks_are_neither_tiny_nor_huge_nor_too_many_and_must_be_filled() {
         let (upload, host) = begun("bounded");
         let refusal = |first, lengths| {
-            let role = UploadAs::Chunks { fragments: Vec::new(), first, lengths };
+            let role = UploadAs::Cut(Cut { first, lengths, ..Cut::default() });
             write(&host, &upload, role, "ab").unwrap_err()
         };
         for (first, lengths) in [(0, vec![1, 1]), (0, vec![1 << 30]), (10_000, vec![2])] {

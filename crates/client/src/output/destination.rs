@@ -336,7 +336,9 @@ impl StagingFolder {
             }
             return Ok(uploads
                 .into_iter()
-                .map(|(name, upload)| (name, Target::Upload(upload, UploadAs::Fragment)))
+                .map(|(name, upload)| {
+                    (name, Target::Upload(upload, UploadAs::Cut(Default::default())))
+                })
                 .collect());
         }
         let mut targets = BTreeMap::new();
