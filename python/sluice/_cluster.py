@@ -121,17 +121,25 @@ class Cluster:
         # cluster could delete the files. Turn it on if she never does that.
         # See journal/overwrite-keeps-the-old-folder.md.
         allow_unguarded: bool = False,
+        # These four say which files of the folder are meant, and gain nothing. They are off since they can leave files
+        # out. See journal/complete-input.md.
+        without: Sequence[str] = (),
+        shared: bool = False,
+        for_job: str | None = None,
+        flat: bool = False,
         token: str | None = None,
     ) -> None:
         """Adds files to a data set, and takes out those in `remove`, in one step.
 
         The files are uploaded, or with `adopt` are found below that folder on the workers; without `files`, all
-        that are there. Jobs that have already been submitted read the data set as it was.
+        that are there. `without`, `shared`, `for_job` and `flat` are as the options of `sluice data adopt`.
+        Jobs that have already been submitted read the data set as it was.
         """
         listed = [] if files is None else [files] if isinstance(files, (str, os.PathLike)) else list(files)
         if adopt is not None and files is not None and not listed:
             raise ValueError("`files` is empty; leave it out to adopt the whole folder")
         options: dict[str, Option] = {"adopt": adopt, "replace": replace, "remove": remove or None, "token": token}
+        options |= {"without": without or None, "shared": shared, "for": for_job, "flat": flat}
         self._ask(["data", "add"], [name, *listed], options | {"allow_unguarded": allow_unguarded})
 
     def drop(self, name: str, *files: str, token: str | None = None) -> None:
@@ -286,8 +294,6 @@ def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]
     lines = said.decode(errors="replace").splitlines()
     lines = [line for line in lines if line.startswith("warning: ")]
     found = [line.removeprefix("warning: ") for line in lines]
-    if workers := answer.get("workers_without_files"):
-        found.append(f"data:{answer['name']} has no file on {', '.join(workers)}; see to the mounts if it should")
     if verb == "wait":
         return [f"job {answer['job']}: {one}" for one in [*found, *answer["report"].get("warnings", ())]]
     return found

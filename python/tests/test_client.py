@@ -151,7 +151,7 @@ class Client(unittest.TestCase):
         with self.paused("worker-2"):
             while all(one["up"] for one in json.loads(run("sluice nodes --json"))["workers"]):
                 time.sleep(0.1)
-            run(f"sluice data adopt partly {os.path.abspath('reads')} --allow-absent")
+            run(f"sluice data adopt partly {os.path.abspath('reads')} --without worker-2")
         with self.assertWarnsRegex(UserWarning, "left out.*worker-2"):
             self.cluster.submit("wordcount", "data:partly").to_arrow()
 

@@ -357,6 +357,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
         Request::Unshare(sharing) => vec![of_sharing(Action::Unshare, sharing)],
+        Request::EditRoster(edit) => vec![administer(format!("{edit:?}"))],
         Request::Configure(setting) => vec![administer(format!("{setting:?}"))],
         Request::Revoke(all, holder) => {
             let of_holder = holder.iter().map(|RevokedHolder { role, name, .. }| {

@@ -1,20 +1,39 @@
-//! Every worker that has ever joined, and which of them are *gone*.
+//! The roster: every worker that has ever joined, with the roots and the mounts that it has had.
 //!
-//! A worker is gone once it has left and nothing that it sent or received can still be crossing the
+//! An adoption of a whole folder must hear from all of them, since only a worker knows what lies on it.
+//! So only an operator takes a worker off the roster. Neither a drain nor time does.
+//!
+//! A worker is *gone* once it has left and nothing that it sent or received can still be crossing the
 //! switch. It gets no session until the log says that it is back. So a new leader has to hold slots
 //! only for the others.
-//!
-//! A worker is *doubted* if an `undrain` of it may have been lost: because all that says it is draining is
-//! a backup, or because other workers remember one.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use sluice_protocol::Storage;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownWorkers {
     pub(super) all: BTreeSet<String>,
     pub(super) gone: BTreeSet<String>,
-    pub(super) doubted: BTreeSet<String>,
+    pub(super) storage: BTreeMap<String, Storage>,
+    pub(super) stated_size: Option<StatedSize>,
+}
+
+/// How many workers an operator has said that there are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatedSize {
+    pub workers: u32,
+    /// What the leader's `--expect-workers` was then.
+    pub in_place_of: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RosterChange {
+    /// This worker has, or has had, this storage.
+    Storage(String, Storage),
+    /// Takes a worker off the roster, unless it may be back.
+    Forget(String),
+    Size(StatedSize),
 }
 
 impl KnownWorkers {
@@ -31,22 +50,35 @@ impl KnownWorkers {
         self.gone.contains(name)
     }
 
-    pub(super) fn doubt(&mut self, names: &BTreeSet<String>) {
-        self.doubted = &self.all & names;
-    }
-
-    /// The log has lost this worker's first joining, or an `undrain`.
+    /// The log has lost this worker's first joining.
     pub(super) fn recall(&mut self, name: &str) {
         self.all.insert(name.into());
-        self.doubted.insert(name.into());
     }
 
-    pub(super) fn end_doubt(&mut self, name: &str) {
-        self.doubted.remove(name);
+    pub(super) fn apply(&mut self, change: &RosterChange) {
+        match change {
+            RosterChange::Storage(name, storage) if self.all.contains(name) => {
+                self.storage.insert(name.clone(), storage.clone());
+            }
+            RosterChange::Forget(name) if self.gone.contains(name) => {
+                self.all.remove(name);
+                self.gone.remove(name);
+                self.storage.remove(name);
+            }
+            RosterChange::Size(size) => self.stated_size = Some(*size),
+            RosterChange::Storage(..) | RosterChange::Forget(_) => {}
+        }
     }
 
-    pub fn is_doubted(&self, name: &str) -> bool {
-        self.doubted.contains(name)
+    pub fn storage_of(&self, name: &str) -> Storage {
+        self.storage.get(name).cloned().unwrap_or_default()
+    }
+
+    /// How many workers there are, counting those that have never joined, if anybody has said. Of the
+    /// setting and an operator's statement the later holds, so a restore does not undo a new setting.
+    pub fn size(&self, expect_workers: u32) -> Option<u32> {
+        let stated = self.stated_size.filter(|size| size.in_place_of == expect_workers);
+        Some(stated.map_or(expect_workers, |size| size.workers)).filter(|workers| *workers > 0)
     }
 
     /// Those that may be in a transfer.
@@ -60,5 +92,28 @@ impl std::ops::Deref for KnownWorkers {
 
     fn deref(&self) -> &BTreeSet<String> {
         &self.all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_is_back_is_not_forgotten() {
+        let mut workers = KnownWorkers::default();
+        ["back", "lost"].iter().for_each(|name| workers.register(name));
+        workers.note_gone(&["back".into(), "lost".into()]);
+        workers.register("back");
+        ["back", "lost"].iter().for_each(|&name| workers.apply(&RosterChange::Forget(name.into())));
+        assert!(workers.iter().eq(["back"]));
+    }
+
+    #[test]
+    fn the_later_of_the_setting_and_a_statement_gives_the_size() {
+        let mut workers = KnownWorkers::default();
+        assert_eq!([0, 3].map(|setting| workers.size(setting)), [None, Some(3)]);
+        workers.apply(&RosterChange::Size(StatedSize { workers: 2, in_place_of: 3 }));
+        assert_eq!([3, 4].map(|setting| workers.size(setting)), [Some(2), Some(4)]);
     }
 }

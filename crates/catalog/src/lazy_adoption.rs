@@ -59,8 +59,7 @@ pub enum AdoptionStep {
     Hashed(Vec<(String, HashedCopy)>),
     /// A job is about to commit. It has read these of its files, by their numbers, from these workers.
     Read(JobId, Vec<(u32, String)>),
-    /// The adoption does without these workers. One that is not mounted stays on the list, since it
-    /// will not be asked again.
+    /// The adoption does without these workers too. Only version 5 wrote this.
     Without((ContentHash, Absent)),
 }
 
@@ -139,10 +138,7 @@ impl Entry {
 
     fn do_without(&mut self, absent: &Absent) {
         if let Some(adoption) = self.adoption.as_ref().filter(|_| self.is_growing()) {
-            let known = self.absences.entry(adoption.folder.clone()).or_default();
-            *known =
-                Absent { unmounted: std::mem::take(&mut known.unmounted), ..Absent::default() };
-            known.absorb(absent);
+            self.absences.entry(adoption.folder.clone()).or_default().absorb(absent);
         }
     }
 
@@ -218,8 +214,12 @@ impl MetaState {
         let LazyAdoption { folder, options, .. } = adoption;
         let options = crate::migrations::hashes::adopt_options(options);
         let identity = hash_of(&(name, owner, token, folder, options, self.last_job));
+        let absent =
+            Some(Absent::from_roll_call(&adoption.options.roll_call)).filter(|all| !all.is_empty());
+        let absences = absent.map(|absent| (folder.clone(), absent)).into_iter().collect();
         Entry {
             identity,
+            absences,
             is_operators: adoption.by_operator,
             adoption: Some(adoption.clone()),
             ..entry

@@ -26,6 +26,7 @@ mod rereads;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
+pub use known_workers::{KnownWorkers, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use memos::Doubt;
@@ -269,6 +270,8 @@ pub enum Change {
     SeenDraining(Vec<(String, SeenWorker)>),
     /// Notes the rack that a worker has named, or that it names none.
     Rack((String, Option<String>)),
+    /// Changes the roster of workers.
+    Roster(RosterChange),
 }
 
 impl Change {
@@ -386,7 +389,6 @@ impl MetaState {
                 let mut restored = MetaState { cold_starts: Vec::new(), ..backup.clone() };
                 restored.restores.push(rng.random());
                 restored.memos.doubt = Some(Doubt::Restore);
-                restored.workers.doubt(&backup.draining);
                 Some(Change::Restore(Box::new(restored)))
             }
             // A new cluster has a new identity, so no earlier id can be taken for one of its own.
@@ -512,6 +514,7 @@ impl MetaState {
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
             Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
             Change::RegisterWorker(worker) => self.workers.register(worker),
+            Change::Roster(change) => self.workers.apply(change),
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
             Change::SeenDraining(workers) => {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
@@ -525,7 +528,6 @@ impl MetaState {
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
             Change::Configure(Setting::Drain(worker, is_draining)) => {
-                self.workers.end_doubt(worker);
                 match is_draining {
                     true => self.draining.insert(worker.clone()),
                     false => self.draining.remove(worker),

@@ -84,9 +84,6 @@ pub const MAX_GUESSED_SPEED_RATIO: f64 = 10.0;
 
 /// Without news, the leader looks this often whether an adoption is complete or overdue.
 pub const JUDGE_ADOPTION_EVERY: Duration = Duration::from_millis(250);
-/// How long after its last listing an adoption waits for the replacement of a worker that is being
-/// drained, but has answered. There may be none, and a drain must not fail a job.
-pub const AWAIT_REPLACEMENT: Duration = Duration::from_secs(120);
 /// Each step of an adoption goes over all of its files. So listings are committed together, as are
 /// hashes, with this pause for each file between two such steps.
 pub const ADOPTION_PAUSE_PER_FILE: Duration = Duration::from_micros(50);

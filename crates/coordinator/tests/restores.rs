@@ -4,8 +4,9 @@
 mod rig;
 
 use rig::{happen, hello};
+use sluice_catalog::RosterChange;
 use sluice_coordinator::{
-    Change, Command, Event, Leader, LeaderInit, MetaState, SeenWorker, SessionId,
+    Change, Command, Event, Leader, LeaderInit, MetaState, SeenWorker, SessionId, Settings,
 };
 use sluice_protocol::*;
 use std::time::Duration;
@@ -109,9 +110,9 @@ fn a_few_workers_that_may_have_missed_a_revocation_do_not_end_the_wait() {
     assert!(is_served(&mut leader, now, Role::Client, Request::Datasets));
 }
 
-/// A cluster has retired a worker, and is then restored or only restarted. Returns whether an adoption
+/// A cluster has drained a worker, and is then restored or only restarted. Returns whether an adoption
 /// waits for that worker, after a further restart and these changes.
-fn misses_a_retired_worker(is_restored: bool, later: &[Change]) -> bool {
+fn misses_a_drained_worker(is_restored: bool, later: &[Change]) -> bool {
     let mut backup = MetaState::default();
     backup.apply(&Change::Found(1));
     ["w", "old"].iter().for_each(|&name| backup.apply(&Change::RegisterWorker(name.into())));
@@ -124,12 +125,13 @@ fn misses_a_retired_worker(is_restored: bool, later: &[Change]) -> bool {
         }
     }
     later.iter().for_each(|change| meta.apply(change));
-    misses_old(meta, Vec::new())
+    misses_old(meta, Vec::new(), 1)
 }
 
 /// Whether an adoption waits for the worker `old`, when the only other has joined with these memos.
-fn misses_old(meta: MetaState, memos: Vec<Memo>) -> bool {
-    let (settings, policies, seed, mut now) = Default::default();
+fn misses_old(meta: MetaState, memos: Vec<Memo>, expect_workers: u32) -> bool {
+    let (policies, seed, mut now) = Default::default();
+    let settings = Settings { expect_workers, ..Settings::default() };
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
     let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
     let inventory = Some(Inventory { memos, ..Inventory::default() });
@@ -150,7 +152,9 @@ fn misses_old(meta: MetaState, memos: Vec<Memo>) -> bool {
     commands.extend(happen(leader, now, Event::Tick));
     let verdict = commands.iter().find_map(|command| match command {
         Command::Send(_, FromLeader::List(..)) => Some(false),
-        Command::Send(_, FromLeader::Reply(1, Err(it))) if it.reason.contains("(old)") => {
+        Command::Send(_, FromLeader::Reply(1, Err(it)))
+            if it.reason.contains("(old)") || it.reason.contains("(1 of") =>
+        {
             Some(true)
         }
         _ => None,
@@ -159,11 +163,15 @@ fn misses_old(meta: MetaState, memos: Vec<Memo>) -> bool {
 }
 
 #[test]
-fn a_retirement_in_a_backup_is_not_believed_until_the_worker_is_drained_again() {
-    assert!(!misses_a_retired_worker(false, &[]));
-    assert!(misses_a_retired_worker(true, &[]), "it may have been undrained since the backup");
-    let drain = Change::Configure(Setting::Drain("old".into(), true));
-    assert!(!misses_a_retired_worker(true, &[drain]));
+fn a_drained_worker_is_waited_for_until_it_is_forgotten() {
+    let forget = [
+        Change::WorkersGone(vec!["old".into()]),
+        Change::Roster(RosterChange::Forget("old".into())),
+    ];
+    for is_restored in [false, true] {
+        assert!(misses_a_drained_worker(is_restored, &[]));
+        assert!(!misses_a_drained_worker(is_restored, &forget));
+    }
 }
 
 #[test]
@@ -214,7 +222,7 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
 
 /// Takes the schedulers' disks back to `earlier` after these events, which the worker `w` has heard of.
 /// Returns whether an adoption waits for the worker `old`.
-fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>) -> bool {
+fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>, expect_workers: u32) -> bool {
     let mut meta = MetaState::default();
     let founding = [Change::Found(1), Change::RegisterWorker("w".into())];
     founding.iter().chain(earlier).for_each(|change| meta.apply(change));
@@ -230,7 +238,7 @@ fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>) -> bool {
         }
     }
     meta.apply(&meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap());
-    misses_old(meta, held)
+    misses_old(meta, held, expect_workers)
 }
 
 fn joining(session: u64, name: &str) -> Event {
@@ -241,24 +249,22 @@ fn joining(session: u64, name: &str) -> Event {
 fn a_rollback_does_not_retire_a_worker_that_was_undrained() {
     let drain = |is_draining| Setting::Drain("old".into(), is_draining);
     let retired = [Change::RegisterWorker("old".into()), Change::Configure(drain(true))];
-    assert!(!misses_old_after_a_rollback(&retired, vec![]));
     let undraining = vec![
         Event::Opened(SessionId(1), hello("root", "desk", None), Role::Operator),
         Event::Received(SessionId(1), ToLeader::Request(1, Request::Configure(drain(false)))),
     ];
-    assert!(misses_old_after_a_rollback(&retired, undraining), "its files are left out");
+    assert!(misses_old_after_a_rollback(&retired, undraining, 1), "its files are left out");
 }
 
 #[test]
 fn a_rollback_does_not_forget_a_worker_that_has_joined_since() {
-    assert!(!misses_old_after_a_rollback(&[], vec![]));
-    assert!(misses_old_after_a_rollback(&[], vec![joining(1, "old")]), "its files are left out");
+    assert!(!misses_old_after_a_rollback(&[], vec![], 1));
+    assert!(misses_old_after_a_rollback(&[], vec![joining(1, "old")], 1), "its files are left out");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// Only the schedulers' settings still know of it.
 #[test]
-#[should_panic = "its files are left out"]
 fn a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down() {
     let lost = vec![Event::Closed(SessionId(0)), joining(1, "old")];
-    assert!(misses_old_after_a_rollback(&[], lost), "its files are left out");
+    assert!(misses_old_after_a_rollback(&[], lost, 2), "its files are left out");
 }

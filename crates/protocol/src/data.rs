@@ -3,7 +3,7 @@
 
 use crate::{BlobId, ContentHash, JobId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A named set of files. No file ever changes, but the set can be [edited](crate::Edit).
@@ -112,59 +112,6 @@ impl FileId {
     /// The time that was given to [`FileId::of_upload`].
     pub fn uploaded_as_of(&self) -> i64 {
         self.machine.cast_signed()
-    }
-}
-
-/// The workers that an adoption did without. Files that only they have are not in its data set.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Absent {
-    /// Those that did not answer. Any that are absent [because of a drain](Absent::DRAINED) are marked.
-    pub down: BTreeSet<String>,
-    /// Those that answered, but on which the folder or a part of it is not mounted, or whose storage failed.
-    pub unmounted: BTreeSet<String>,
-    /// How many more were expected, whose names are not known.
-    pub never_joined: u32,
-}
-
-impl Absent {
-    /// Ends the entry of a retired worker, or of the replacement of one that is being drained. An adoption
-    /// may do without those, although its user has not allowed that.
-    pub const DRAINED: &str = " (drained)";
-
-    /// Whether drains account for all who were absent, if any were.
-    pub fn is_only_for_drains(&self) -> bool {
-        let Absent { down, unmounted, never_joined } = self;
-        down.iter().all(|it| it.ends_with(Self::DRAINED))
-            && unmounted.is_empty()
-            && *never_joined == 0
-    }
-
-    /// Whether nobody was absent.
-    pub fn is_empty(&self) -> bool {
-        *self == Absent::default()
-    }
-
-    /// Adds those that another adoption did without.
-    pub fn absorb(&mut self, other: &Absent) {
-        self.down.extend(other.down.iter().cloned());
-        self.unmounted.extend(other.unmounted.iter().cloned());
-        self.never_joined = self.never_joined.max(other.never_joined);
-    }
-
-    /// Says who was absent, in a sentence for each reason.
-    pub fn warnings(&self) -> Vec<String> {
-        let names = |names: &BTreeSet<String>| Vec::from_iter(names.iter().cloned()).join(", ");
-        let unknown =
-            (self.never_joined > 0).then(|| format!("{} of --expect-workers", self.never_joined));
-        let reasons = [
-            ("they are down", names(&self.down)),
-            ("the folder is not mounted there, or its storage fails", names(&self.unmounted)),
-            ("they never joined", unknown.unwrap_or_default()),
-        ];
-        let say = |(why, who)| {
-            format!("files that only these workers have are left out, as {why}: {who}")
-        };
-        reasons.into_iter().filter(|(_, who)| !who.is_empty()).map(say).collect()
     }
 }
 

@@ -54,6 +54,8 @@ pub enum Request {
     Remove(String),
     /// Change a setting of the running cluster; operators only. Answered by [`Reply::Done`].
     Configure(Setting),
+    /// Changes the roster of workers.
+    EditRoster(crate::RosterEdit),
     /// Measure the switch of an idle cluster; operators only. Answered by [`Reply::Probe`].
     Probe,
     /// Answered by [`Reply::Trace`].
@@ -133,6 +135,7 @@ impl Request {
             | Remove(_)
             | RemoveFiles { .. }
             | Configure(_)
+            | EditRoster(_)
             | Purge
             | Share(_)
             | Unshare(_)
@@ -221,11 +224,15 @@ pub struct AdoptOptions {
     /// The paths of the files below the folder, or none for all that are there. Each must be found,
     /// so nothing can be left out, and it does not matter which other workers are down.
     pub only: Arc<BTreeSet<String>>,
-    /// Go ahead although workers are down, and leave out the files that only they have.
-    // This and the next two are off by default, and are explained at --allow-absent, --trust-copies
-    // and --lazy in crates/sluice/src/data.rs. See journal/editing-data-sets.md,
-    // journal/identity-of-data.md and journal/first-night.md, in that order.
-    pub allow_absent: bool,
+    /// Who must answer if no files are named.
+    pub roll_call: crate::RollCall,
+    /// Which files it takes if none are named. By default, what [their names imply](crate::FileKind::implied_by).
+    // This and the next three are off by default, and are explained at --for, --flat, --trust-copies and
+    // --lazy in crates/sluice/src/data.rs. See journal/complete-input.md, journal/identity-of-data.md and
+    // journal/first-night.md.
+    pub kind: Option<crate::FileKind>,
+    /// Leave the folder's subfolders out.
+    pub is_flat: bool,
     /// Do not hash whole files. Files of one name are then taken for copies if their lengths and
     /// their first and last bytes agree.
     pub trust_copies: bool,

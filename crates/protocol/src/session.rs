@@ -156,6 +156,8 @@ pub enum ToLeader {
     Looked((u64, Vec<CopyState>)),
     /// Comes before the [`ToLeader::Listed`] with this number, and says why that may lack files.
     Unmounted((u64, String)),
+    /// What the roster should have of this worker, in place of the latest [`FromLeader::Storage`].
+    Storage(crate::Storage),
     /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
     Hashing(()),
     /// The answer to [`FromLeader::Identify`]. A copy that cannot be opened has no id.
@@ -225,10 +227,11 @@ pub enum FromLeader {
     Close(JobId),
     /// Delete these blobs for good, from the trash too. Keep one that has another hash than the given one.
     Delete(Vec<(BlobId, Option<ContentHash>)>),
-    /// List and hash the files below a folder. A worker that lacks the folder has none. The fourth
-    /// field is as [`Program::folders`]. The fifth has the folders in which the catalog has files of
-    /// this worker's, and the last says whose listing it is.
-    List(u64, String, AdoptOptions, Option<Vec<String>>, Vec<String>, String),
+    /// List and hash the files below a folder. The fourth field is as [`Program::folders`], and the last
+    /// says whose listing it is.
+    List(u64, String, AdoptOptions, Option<Vec<String>>, String),
+    /// The roster has this storage of the worker's.
+    Storage(crate::Storage),
     /// The answer to [`ToLeader::Request`].
     Reply(u64, Result<Reply, Refusal>),
     /// How far all workers together have come with the adoption that has this request's number.

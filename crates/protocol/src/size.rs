@@ -122,6 +122,8 @@ impl ToLeader {
                 shorten(&mut why);
                 send(ToLeader::Unmounted((number, why)))
             }
+            // The roster would not take it anyway.
+            ToLeader::Storage(_) => Instead::Send(Vec::new()),
             ToLeader::Exported(number, _) => send(ToLeader::Exported(number, Err(large_export()))),
             ToLeader::KeptFiles { gained, lost } if gained.is_empty() => {
                 halves(lost, |lost| ToLeader::KeptFiles { gained: Vec::new(), lost })
@@ -219,6 +221,7 @@ impl FromLeader {
             | FromLeader::Hashed(..)
             | FromLeader::NoLeader(_)
             | FromLeader::StopExport(_)
+            | FromLeader::Storage(_)
             | FromLeader::StopList(_)
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
 use sluice_protocol::units::{parse_lifetime, show_bytes};
-use sluice_protocol::{Request, Setting};
+use sluice_protocol::{Request, RosterEdit, Setting};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -47,6 +47,26 @@ pub enum Command {
     Undrain {
         /// The worker's name
         worker: String,
+    },
+    /// Take a worker that is gone for good off the roster, so that adoptions no longer wait for it
+    ///
+    /// It must be down. If it ever joins again, it is back on the roster.
+    #[command(after_help = "Example:\n  sluice admin forget worker-3")]
+    Forget {
+        /// The worker's name
+        worker: String,
+        /// Keep the worker, and forget only the roots and the mounts that it no longer has
+        #[arg(long)]
+        storage: bool,
+    },
+    /// Say how many workers there are, so that adoptions wait for those that have never joined
+    ///
+    /// For adoptions it takes the place of the schedulers' --expect-workers, until that is changed.
+    #[command(after_help = "Example:\n  sluice admin roster-size 40")]
+    RosterSize {
+        /// The number of workers, not counting those that are draining
+        #[arg(value_parser = value_parser!(u32).range(1..))]
+        workers: u32,
     },
     /// Save the schedulers' catalog, jobs and settings in a file, but not the workers' data
     ///
@@ -96,6 +116,24 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
         Command::Purge => {
             global.client()?.change(Request::Purge).await?;
             return Ok(Outcome::done("the workers that are up delete what they had set aside"));
+        }
+        Command::Forget { worker, storage } => {
+            let (text, edit) = match storage {
+                true => (
+                    format!("{worker} needs only the storage that it has"),
+                    RosterEdit::ForgetStorage(worker),
+                ),
+                false => (format!("{worker} is off the roster"), RosterEdit::Forget(worker)),
+            };
+            global.client()?.change(Request::EditRoster(edit)).await?;
+            return Ok(Outcome::done(text));
+        }
+        Command::RosterSize { workers } => {
+            global.client()?.change(Request::EditRoster(RosterEdit::Size(workers))).await?;
+            return Ok(Outcome::done(format!(
+                "adoptions wait for {}",
+                show::count(workers, "worker")
+            )));
         }
         Command::Slots { slots } => {
             (format!("the cluster has {}", show::count(slots, "slot")), Setting::Slots(slots))

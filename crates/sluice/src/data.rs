@@ -10,7 +10,7 @@ use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::units::show_bytes;
-use sluice_protocol::{AdoptOptions, Copies, DataFile, DatasetSummary, Edit, Request};
+use sluice_protocol::{AdoptOptions, Copies, DataFile, DatasetSummary, Edit, Request, RollCall};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -45,8 +45,8 @@ pub enum Command {
     /// Make a data set of files that already lie on the workers' disks, without copying them
     ///
     /// Every worker reads and hashes its files, and files of one name must be identical. If you
-    /// name the files, each must be found. Otherwise it takes all, and is refused while a worker is
-    /// down, since files that only that one has would be left out.
+    /// name the files, each must be found. Otherwise it takes the folder with its subfolders, and
+    /// every worker must answer, since files that only an absent one has would be left out.
     #[command(after_help = "Example:\n  sluice data adopt cohort /scratch/reads")]
     Adopt {
         /// The new data set's name
@@ -76,7 +76,10 @@ pub enum Command {
     #[command(after_help = "Examples:
   sluice data add cohort new/*.bam --remove withdrawn.bam
   sluice data add cohort --adopt /scratch/reads S401.bam S402.bam")]
-    #[command(mut_arg("allow_absent", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("without", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("shared", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("job", |arg| arg.requires("adopt")))]
+    #[command(mut_arg("flat", |arg| arg.requires("adopt")))]
     #[command(mut_arg("allow_unguarded", |arg| arg.requires("adopt")))]
     #[command(mut_arg("trust_copies", |arg| arg.requires("adopt")))]
     Add {
@@ -162,13 +165,26 @@ pub struct FileArgs {
 
 #[derive(clap::Args)]
 pub struct AdoptArgs {
-    /// Do without the workers that are down, and the files that only they have
-    // Saves the wait for workers that are down; the gain was not measured. It is off since nobody
-    // can know which files are then left out. Turn it on if you can do without those, and cannot
-    // name the files that you want. See journal/editing-data-sets.md and
-    // journal/bugs/allow-absent-omits-without-warning.md.
+    /// Do without these workers, and the files that only they have
+    // This and --shared save the wait for workers that are down; the gain was not measured. They are off
+    // since only the user knows whether such a worker has files of its own. See journal/complete-input.md.
+    #[arg(long, value_name = "WORKER,...", value_delimiter = ',', alias = "allow-absent")]
+    #[arg(conflicts_with_all = ["files", "input_list", "shared"])]
+    without: Vec<String>,
+    /// The folder is on shared storage, so any one worker can say what is in it
+    // Off by default: see --without above, and journal/complete-input.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
-    allow_absent: bool,
+    shared: bool,
+    /// Take only the files that this job reads [default: `variants` if the folder has BAM or CRAM
+    /// files, and else all]
+    // This and --flat say what a folder means, and gain nothing. They are off since they leave files out.
+    // Give them if the folder has more than the input. See journal/complete-input.md.
+    #[arg(long = "for", value_name = "JOB", conflicts_with_all = ["files", "input_list"])]
+    job: Option<String>,
+    /// Leave the folder's subfolders out
+    // Off by default: see --for above, and journal/complete-input.md.
+    #[arg(long, conflicts_with_all = ["files", "input_list"])]
+    flat: bool,
     /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
     /// RISK: if files of one name differ elsewhere, or one is later changed but keeps its
     /// length and time of writing, jobs read a mixture and give wrong answers without an error
@@ -195,14 +211,28 @@ impl FileArgs {
 }
 
 impl AdoptArgs {
-    fn options(self, folder: &str, files: FileArgs) -> Result<AdoptOptions> {
-        let AdoptArgs { allow_absent, trust_copies, allow_unguarded } = self;
-        let only = names(files.paths()?);
-        let options = AdoptOptions { only, allow_absent, trust_copies, is_lazy: false };
-        if !allow_unguarded {
+    fn options(self, folder: &str, files: FileArgs, registry: &Registry) -> Result<AdoptOptions> {
+        let options = AdoptOptions {
+            only: names(files.paths()?),
+            roll_call: roll_call(self.without, self.shared),
+            kind: self.job.map(|job| registry.file_kind(&job)).transpose()?,
+            is_flat: self.flat,
+            trust_copies: self.trust_copies,
+            is_lazy: false,
+        };
+        if !self.allow_unguarded {
             sluice_client::check_notes_can_be_left(folder, &options)?;
         }
         Ok(options)
+    }
+}
+
+/// Whom an adoption must hear from, by `--without` and `--shared`.
+pub fn roll_call(without: Vec<String>, is_shared: bool) -> RollCall {
+    match (is_shared, without.is_empty()) {
+        (true, _) => RollCall::AnyOne,
+        (false, true) => RollCall::Everyone,
+        (false, false) => RollCall::Without(without.into_iter().collect()),
     }
 }
 
@@ -238,14 +268,23 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             }
         }
         Command::Adopt { name, folder, files, checks, lazy, token } => {
-            let options = AdoptOptions { is_lazy: lazy, ..checks.options(&folder, files)? };
+            let options =
+                AdoptOptions { is_lazy: lazy, ..checks.options(&folder, files, registry)? };
             adopt(&mut client, &name, &folder, options, None, token).await
         }
         Command::Add {
             name, files, adopt: Some(folder), replace, remove, checks, token, ..
         } => {
             let edit = Some(Edit { remove, replace });
-            adopt(&mut client, &name, &folder, checks.options(&folder, files)?, edit, token).await
+            adopt(
+                &mut client,
+                &name,
+                &folder,
+                checks.options(&folder, files, registry)?,
+                edit,
+                token,
+            )
+            .await
         }
         Command::Add { name, files, replace, remove, block_size, token, .. } => {
             let (files, token) =
@@ -318,44 +357,15 @@ async fn adopt(
     token: Option<String>,
 ) -> Outcome {
     let token = token.unwrap_or_else(own_token);
-    let (may_leave_out, takes_all) =
-        (options.allow_absent, options.only.is_empty() && !options.is_lazy);
     if let Err(error) = client.adopt(name, folder, options.clone(), edit, &token).await {
         return Outcome::of_request(error.into(), &token);
     }
     client.note_adoption(name, folder, &options).await;
     client.note_once_listed(name, folder, &options).await;
     let summary = summary(client, name).await;
-    if may_leave_out && summary.as_ref().is_none_or(|it| it.incomplete.is_some()) {
-        say("warning: files of absent workers may be left out; `sluice data ls` names those");
-    }
-    let absent = summary.as_ref().map(|it| it.absent.clone()).unwrap_or_default();
-    absent.warnings().iter().for_each(|it| say(format_args!("warning: {it}")));
-    let workers = Vec::from_iter(absent.down.union(&absent.unmounted));
-    let without =
-        if takes_all { name_workers_without_files(client, name).await } else { Vec::new() };
-    let outcome = outcome_of(name, summary).with("workers_without_files", without);
-    outcome.with("workers_down", workers).with("absent", &absent)
-}
-
-/// Names the workers that have none of an adopted data set's files. Only the user can know whether one
-/// of them lacks a disk that it was never seen with.
-pub async fn name_workers_without_files(client: &mut Client, name: &str) -> Vec<String> {
-    let (Ok((dataset, _)), Ok(cluster)) = (client.dataset(name).await, client.cluster().await)
-    else {
-        return Vec::new();
-    };
-    let copies = dataset.files.iter().flat_map(DataFile::adopted_copies);
-    let holders = BTreeSet::from_iter(copies.map(|(worker, _)| worker));
-    let without = cluster.workers.into_iter().filter(|it| it.up && !holders.contains(&it.name));
-    let without = Vec::from_iter(without.map(|it| it.name));
-    if !without.is_empty() {
-        say(format_args!(
-            "data:{name} has no file on {}; if it should have, see to the mounts there and adopt again",
-            without.join(", ")
-        ));
-    }
-    without
+    let absent = summary.as_ref().map(|dataset| dataset.absent.clone()).unwrap_or_default();
+    absent.warning().inspect(|warning| say(format_args!("warning: {warning}")));
+    outcome_of(name, summary).with("workers_down", &absent.workers).with("absent", &absent)
 }
 
 /// What a data set now holds. The request has succeeded, whether or not this can be learned.

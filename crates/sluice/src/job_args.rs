@@ -134,13 +134,18 @@ pub struct FirstNightArgs {
     // --expect-workers. See journal/first-night.md.
     #[arg(long, value_name = "FILE", requires = "adopt", help_heading = "Files on the workers")]
     adopt_list: Option<PathBuf>,
-    /// Do without the workers that do not come, and the files that only they have
-    // Saves the wait for workers that do not come; the gain was not measured. It is off since files
-    // are then left out of the answer. Turn it on if you can do without those, and have no list.
-    // See journal/bugs/allow-absent-omits-without-warning.md.
+    /// Do without these workers, and the files that only they have
+    // This and --shared save the wait for workers that do not come; the gain was not measured. They are off
+    // since only the user knows whether such a worker has files of its own. See journal/complete-input.md.
+    #[arg(long, value_name = "WORKER,...", value_delimiter = ',', alias = "allow-absent")]
+    #[arg(requires = "adopt", conflicts_with_all = ["adopt_list", "shared"])]
+    #[arg(help_heading = "Files on the workers")]
+    without: Vec<String>,
+    /// The folder is on shared storage, so any one worker can say what is in it
+    // Off by default: see --without above, and journal/complete-input.md.
     #[arg(long, requires = "adopt", conflicts_with = "adopt_list")]
     #[arg(help_heading = "Files on the workers")]
-    allow_absent: bool,
+    shared: bool,
 }
 
 #[derive(Args)]
@@ -285,8 +290,15 @@ impl Submission {
         let (Some(name), None) = (names.next(), names.next()) else {
             bail!("--adopt needs exactly one data:NAME among the inputs, to name the new data set");
         };
-        let (only, allow_absent) = (self.adopt_list.clone(), args.allow_absent);
-        let options = AdoptOptions { only, allow_absent, trust_copies: false, is_lazy: true };
+        let only = self.adopt_list.clone();
+        let options = AdoptOptions {
+            roll_call: data::roll_call(args.without, args.shared),
+            kind: only.is_empty().then(|| self.file_kind.clone()),
+            is_flat: only.is_empty() && self.args.flat,
+            only,
+            trust_copies: false,
+            is_lazy: true,
+        };
         Ok(Some(NewAdoption { name, folder, options }))
     }
 

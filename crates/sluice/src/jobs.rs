@@ -29,11 +29,10 @@ pub async fn run(
     }
     let (spec, format) = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption)?;
-    let whole_folder = adoption.clone().filter(|it| it.options.only.is_empty());
     let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
     let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
-    let job = match interrupts.or(submit_and_warn(&mut client, &command, &spec, adoption)).await {
+    let job = match interrupts.or(submit_and_note(&mut client, &command, &spec, adoption)).await {
         Ok(status) if status.state.is_final() => {
             say(format_args!("this token was submitted before, as job {}", status.job));
             status.job
@@ -54,9 +53,6 @@ pub async fn run(
                 // Only now can the catalog tell where the files are.
                 client.note_adoption(&name, &folder, &Default::default()).await;
             }
-            if let Some(NewAdoption { name, .. }) = whole_folder.filter(|_| outcome.is_success()) {
-                crate::data::name_workers_without_files(&mut client, &name).await;
-            }
             Ok(outcome)
         }
         Err(error) if error.is::<Interrupted>() => {
@@ -73,8 +69,8 @@ fn command_for(adoption: &Option<NewAdoption>) -> Result<Command> {
     Ok(Command::new(adoption.clone().map(Proviso::Adopting)))
 }
 
-/// Submits a job, and warns if its adoption may leave files out.
-async fn submit_and_warn(
+/// Submits a job, and notes its adoption.
+async fn submit_and_note(
     client: &mut Client,
     command: &Command,
     spec: &JobSpec,
@@ -83,10 +79,6 @@ async fn submit_and_warn(
     let status = client.submit_as(command, spec).await?;
     if let Some(NewAdoption { name, folder, options }) = &adoption {
         client.note_adoption(name, folder, options).await;
-    }
-    if adoption.is_some_and(|it| it.options.allow_absent) {
-        let job = status.job;
-        say(format_args!("files of absent workers are left out; `sluice status {job}` names any"));
     }
     Ok(status)
 }
@@ -194,7 +186,7 @@ pub async fn submit(
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let (spec, _) = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption)?;
-    let submitted = submit_and_warn(&mut client, &command, &spec, adoption.clone());
+    let submitted = submit_and_note(&mut client, &command, &spec, adoption.clone());
     Ok(match interrupts.or(submitted).await {
         Ok(status) => {
             if let Some(NewAdoption { name, folder, options }) = &adoption {

@@ -70,7 +70,7 @@ pub fn doubts(report: &JobReport) -> Vec<String> {
         format!("these copies were unproved at the commit, as they could not be read: {copies}")
     });
     let differing = report.differing_files.values().cloned();
-    differing.chain(report.absent.warnings()).chain(unproved).map(|it| on_one_line(&it)).collect()
+    differing.chain(report.absent.warning()).chain(unproved).map(|it| on_one_line(&it)).collect()
 }
 
 /// All that is known of a job.
@@ -292,7 +292,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
             .lacks_second_rack
             .then(|| "some of it has all its copies in one rack, so they count as one".into());
         let notes = [incomplete.clone(), differing, unproved, one_rack].into_iter().flatten();
-        let notes = notes.chain(dataset.absent.warnings());
+        let notes = notes.chain(dataset.absent.warning());
         notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))
     });
     headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)

@@ -72,7 +72,7 @@ impl Worker {
         config: &Config,
     ) -> Worker {
         Worker {
-            mounts: Mounts::of(&host, &store),
+            mounts: Mounts::default(),
             hashes: FileHashes::new(HashFolder::open(
                 store.scratch().with_file_name("chunk-hashes"),
             )),

@@ -197,7 +197,12 @@ impl Migrate for Absent {
     type Live = protocol::Absent;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { down: self.down, unmounted: self.unmounted, never_joined: self.never_joined }
+        // A retired worker's name had a suffix, and so had the words that stood for a replacement.
+        let (replacements, down): (Vec<_>, Vec<_>) =
+            self.down.into_iter().partition(|name| name.starts_with("one of --expect-workers"));
+        let down = down.iter().map(|name| name.trim_end_matches(" (drained)").to_owned());
+        let unnamed = self.never_joined.max(replacements.len() as u32);
+        Self::Live { workers: down.chain(self.unmounted).collect(), unnamed }
     }
 }
 

@@ -3,8 +3,7 @@
 
 use crate::hash_of;
 use serde::Serialize;
-use sluice_protocol::{AdoptOptions, ContentHash, Input, JobSpec, Location};
-use std::collections::BTreeSet;
+use sluice_protocol::{AdoptOptions, ContentHash, Input, JobSpec, Location, RollCall};
 
 /// An input, as version 3 encoded it.
 #[derive(Serialize)]
@@ -41,9 +40,18 @@ pub fn of_job(JobSpec { program, inputs, copies, .. }: &JobSpec) -> ContentHash 
     hash_of(&(program, Vec::from_iter(inputs), copies.confirmed_at()))
 }
 
-/// What a hash takes of an adoption's options.
-pub fn adopt_options(options: &AdoptOptions) -> (&BTreeSet<String>, bool, bool, bool) {
-    (&options.only, options.allow_absent, options.trust_copies, options.is_lazy)
+/// What a hash takes of an adoption's options. Those that version 5 lacked count only if they are given.
+pub fn adopt_options(options: &AdoptOptions) -> impl Serialize {
+    #[derive(Serialize)]
+    struct Hashed<Old, New>(Old, #[serde(skip_serializing_if = "Option::is_none")] Option<New>);
+
+    let AdoptOptions { only, roll_call, kind, is_flat, trust_copies, is_lazy } = options;
+    let allow_absent = *roll_call == RollCall::WhoeverIsUp;
+    let is_old = (allow_absent || *roll_call == RollCall::Everyone) && kind.is_none() && !is_flat;
+    Hashed(
+        (only, allow_absent, trust_copies, is_lazy),
+        (!is_old).then_some((roll_call, kind, is_flat)),
+    )
 }
 
 #[cfg(test)]
@@ -73,7 +81,7 @@ mod tests {
 
     #[test]
     fn an_adoptions_options_have_the_hash_that_they_had_in_version_4() {
-        let only = BTreeSet::from(["a".to_owned()]).into();
+        let only = std::collections::BTreeSet::from(["a".to_owned()]).into();
         let options = AdoptOptions { only, is_lazy: true, ..AdoptOptions::default() };
         assert_eq!(hash_of(&adopt_options(&options)), ContentHash::of(b"\x01\x01a\x00\x00\x01"));
     }

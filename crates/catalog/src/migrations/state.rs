@@ -240,7 +240,12 @@ impl Migrate for AdoptOptions {
     fn migrate(self) -> Self::Live {
         Self::Live {
             only: self.only,
-            allow_absent: self.allow_absent,
+            roll_call: match self.allow_absent {
+                true => protocol::RollCall::WhoeverIsUp,
+                false => protocol::RollCall::Everyone,
+            },
+            kind: None,
+            is_flat: false,
             trust_copies: self.trust_copies,
             is_lazy: self.is_lazy,
         }
@@ -255,12 +260,15 @@ impl Migrate for KnownWorkers {
     type Live = crate::known_workers::KnownWorkers;
 
     fn migrate(self) -> Self::Live {
-        let [mut all, mut gone, mut doubted] = <[BTreeSet<String>; 3]>::default();
-        for name in self.0 {
-            let twice = all.replace(name).and_then(|name| gone.replace(name));
-            doubted.extend(twice.and_then(|name| gone.take(&name)));
+        let mut mentions = BTreeMap::<String, usize>::new();
+        self.0.into_iter().for_each(|name| *mentions.entry(name).or_default() += 1);
+        let gone =
+            mentions.iter().filter(|(_, count)| **count % 2 == 0).map(|(name, _)| name.clone());
+        Self::Live {
+            gone: gone.collect(),
+            all: mentions.into_keys().collect(),
+            ..Self::Live::default()
         }
-        Self::Live { all, gone, doubted }
     }
 }
 
@@ -269,5 +277,5 @@ impl Migrate for KnownWorkers {
 fn a_worker_was_listed_again_for_each_thing_that_was_known_of_it() {
     let workers = KnownWorkers("abcdbccdcd".chars().map(String::from).collect()).migrate();
     let names = |set: &BTreeSet<String>| String::from_iter(set.iter().cloned());
-    assert_eq!([&workers.all, &workers.gone, &workers.doubted].map(names), ["abcd", "bc", "cd"]);
+    assert_eq!([&workers.all, &workers.gone].map(names), ["abcd", "bc"]);
 }

@@ -165,6 +165,10 @@ impl Cluster {
 
     fn follow(&mut self, change: &Change, request_id: Option<RequestId>) {
         match change {
+            Change::Roster(sluice_catalog::RosterChange::Storage(worker, storage)) => {
+                tracing::info!(worker, ?storage, "a worker's storage is on the roster");
+                self.send_storage(worker)
+            }
             Change::Configure(setting) => self.configure(setting),
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())

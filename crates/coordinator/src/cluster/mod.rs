@@ -45,6 +45,7 @@ mod reachability;
 mod recall;
 mod repair;
 pub(crate) mod replicas;
+mod roster;
 mod session_table;
 mod sessions;
 mod term;

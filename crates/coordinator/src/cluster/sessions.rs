@@ -219,6 +219,7 @@ impl Cluster {
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
         }
+        self.send_storage(&self.workers[node].name.clone());
         self.replicas.set_inventory(node, &inventory.blobs, &inventory.damaged);
         self.note_trash(node, inventory);
         self.kept.forget(node);

@@ -4,13 +4,13 @@
 //! folder again, and succeeds only if it finds what the first one adopted.
 //!
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
-//! on some worker, or else every worker must answer. One that is retired need not, but it is named.
+//! on some worker, or else the [roll call](super::roll_call) must be complete.
 //!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
 use super::operation::{OperationResult, Success, Target};
+use super::roll_call;
 use crate::cluster::quota::cost_of_bytes;
-use crate::cluster::workers::WorkerInfo;
 use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
 use sluice_catalog::duplicates::check_distinct;
@@ -26,8 +26,6 @@ use std::time::Duration;
 
 /// A refusal names at most this many absent workers, or missing files.
 const MAX_NAMED: usize = 10;
-/// A worker is told of at most so many folders in which the catalog has files of its own.
-const MAX_KNOWN_FOLDERS: usize = 1000;
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
@@ -100,7 +98,12 @@ impl Adoption {
         }
         self.answered.insert(worker);
         self.progress.entry(worker).and_modify(|it| it.bytes = it.total_bytes);
+        let name = &cluster.workers()[worker].name;
         match files {
+            // One that cannot vouch for its listing must not be the one that answers for all.
+            Ok(_)
+                if self.options.roll_call == RollCall::AnyOne
+                    && self.unmounted.contains_key(name) => {}
             Ok(files) => {
                 // A file that the edit takes out may well still lie in the folder.
                 let removed = self.dataset.edit.iter().flat_map(|(edit, _)| &edit.remove);
@@ -109,7 +112,7 @@ impl Adoption {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }
-            Err(error) => self.error = Some(format!("{}: {error}", cluster.workers()[worker].name)),
+            Err(error) => self.error = Some(format!("{name}: {error}")),
         }
     }
 
@@ -173,12 +176,11 @@ impl Adoption {
         }
         self.is_repeat |= earlier.is_some();
         // Otherwise only the workers that answer matter.
-        let needs_all = !self.is_repeat && self.options.only.is_empty();
+        let needs_all = !self.is_repeat && self.needs_roll_call();
         if self.number.is_none() && cluster.is_settled() && cluster.coming() == 0 {
-            if let Some(who) = name_absent(absent(cluster, is_up))
-                .filter(|_| needs_all && !self.options.allow_absent)
+            if needs_all && let Err(refusal) = self.call_roll(cluster, |name| is_up(cluster, name))
             {
-                return Some(Err(would_leave_out(&who)));
+                return Some(Err(refusal));
             }
             self.number = Some(cluster.fresh_id());
             self.folders = cluster.caller(request_id).folders(cluster.meta());
@@ -203,6 +205,9 @@ impl Adoption {
         if self.number.is_none() || !self.awaited.is_empty() {
             return None;
         }
+        if self.error.is_none() && self.list_again_for_implied_kind() {
+            return None;
+        }
         if self.error.is_none() && earlier.is_none() && !self.has_read_uploads(cluster) {
             return None;
         }
@@ -225,21 +230,21 @@ impl Adoption {
     /// Asks each worker that is up, unless it has been asked.
     fn ask(&mut self, cluster: &mut Cluster, request_id: RequestId) {
         let Some(number) = self.number else { return };
+        let excused = self.options.roll_call.excused();
         let is_new = |id: &NodeId| !self.awaited.contains_key(id) && !self.answered.contains(id);
-        let up = cluster.workers().iter().filter(|(id, worker)| worker.up && is_new(id));
+        let up = cluster
+            .workers()
+            .iter()
+            .filter(|(id, worker)| worker.up && is_new(id) && !excused.contains(&worker.name));
         let workers = Vec::from_iter(up.map(|(id, _)| id));
         if workers.is_empty() {
             return;
         }
-        let edit = self.dataset.edit.as_ref().map(|(edit, _)| (&self.dataset.name, edit));
-        let mut known = known_folders(cluster, &workers, edit);
         for &worker in &workers {
             self.awaited.insert(worker, cluster.workers()[worker].since);
             let (folder, folders) = (self.folder.clone(), self.folders.clone());
-            let (options, known) =
-                (self.options.clone(), known.remove(&worker).unwrap_or_default());
-            let user = cluster.caller(request_id).user;
-            cluster.send(worker, FromLeader::List(number, folder, options, folders, known, user));
+            let (options, user) = (self.options.clone(), cluster.caller(request_id).user);
+            cluster.send(worker, FromLeader::List(number, folder, options, folders, user));
         }
         let names_bytes = size_of(&self.options) * workers.len() as u64;
         cluster.charge(request_id.0, cost_of_bytes(names_bytes));
@@ -263,40 +268,84 @@ impl Adoption {
         left.is_empty()
     }
 
-    /// The workers whose files may be missing. It refuses to do without any, unless that is allowed.
+    fn needs_roll_call(&self) -> bool {
+        self.options.only.is_empty() && self.options.roll_call != RollCall::AnyOne
+    }
+
+    /// Refuses to go on unless all are present who must be.
+    fn call_roll(
+        &self,
+        cluster: &Cluster,
+        is_present: impl Fn(&str) -> bool,
+    ) -> Result<(), Refusal> {
+        roll_call::check(cluster, &self.options)?;
+        let Some(who) = roll_call::missing(cluster, &self.options.roll_call, is_present) else {
+            return Ok(());
+        };
+        let advice = roll_call::ADVICE;
+        let reason =
+            format!("files would be left out if only absent workers have them ({who}); {advice}");
+        Err(Refusal::unavailable(reason, SESSION_TIMEOUT))
+    }
+
+    /// The workers that the user has done without. It refuses a listing that may lack any other's files.
     fn absences(&self, cluster: &Cluster) -> Result<Absences, Refusal> {
         if !self.options.only.is_empty() {
             return Ok(Absences::new());
         }
-        let has_answered = |cluster: &Cluster, worker: &str| self.has_answered(cluster, worker);
-        let unmounted = self.unmounted.keys().cloned().collect();
-        let mut absent = Absent { unmounted, ..absent(cluster, has_answered) };
-        let awaited = name_absent(absent.clone());
-        absent.down.extend(retired(cluster, has_answered));
-        match (self.unmounted.first_key_value(), awaited) {
-            _ if absent.is_empty() && self.dataset.edit.is_none() => Ok(Absences::new()),
-            (Some((_, why)), Some(who)) if !self.options.allow_absent => {
-                Err(Refusal::failed(format!(
-                    "files would be left out on {who}: {why}; mount or repair the folder, name the \
-                     files that you expect, or give --allow-absent"
-                )))
-            }
-            (_, Some(who)) if !self.options.allow_absent => Err(would_leave_out(&who)),
-            _ => Ok([(self.folder.clone(), absent)].into()),
+        let is_vouched_for = !self.needs_roll_call() && !self.found.is_empty();
+        if let Some((worker, why)) = self.unmounted.first_key_value().filter(|_| !is_vouched_for) {
+            let all = Vec::from_iter(self.unmounted.keys().cloned()).join(",");
+            return Err(Refusal::failed(format!(
+                "files may be missing on {worker}: {why}; mount or repair the folder, name the files \
+                 that you expect, or give --without {all}"
+            )));
         }
+        if self.needs_roll_call() {
+            self.call_roll(cluster, |name| self.has_answered(cluster, name))?;
+        } else {
+            self.check_shared(cluster)?;
+        }
+        let absent = Absent::from_roll_call(&self.options.roll_call);
+        // An edit also records that nobody is absent any more.
+        let is_news = !absent.is_empty() || self.dataset.edit.is_some();
+        Ok(is_news.then(|| (self.folder.clone(), absent)).into_iter().collect())
+    }
+
+    /// Refuses a folder that was said to be on shared storage, if two workers have other files in it.
+    fn check_shared(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        let holders = BTreeSet::from_iter(self.found.values().flatten().map(|(id, _)| *id));
+        for (name, copies) in self.found.iter().filter(|(_, copies)| copies.len() < holders.len()) {
+            let lacks_it = |id: &&NodeId| copies.iter().all(|(holder, _)| holder != *id);
+            if let Some(other) = holders.iter().find(lacks_it) {
+                let [one, other] = [copies[0].0, *other].map(|id| &cluster.workers()[id].name);
+                return Err(Refusal::failed(format!(
+                    "{} is not the same folder everywhere: {one} has {name}, and {other} has not; \
+                     leave out --shared",
+                    self.folder
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts to list again if some workers have BAM or CRAM files, and others, who could not know
+    /// that, have listed files of another kind. Returns whether it has.
+    fn list_again_for_implied_kind(&mut self) -> bool {
+        let kind = FileKind::implied_by(self.found.keys().map(String::as_str));
+        let AdoptOptions { only, kind: given, is_lazy, .. } = &self.options;
+        let is_settled = given.is_some() || !only.is_empty() || *is_lazy;
+        if is_settled || self.found.keys().all(|name| kind.matches(name)) {
+            return false;
+        }
+        (self.options.kind, self.number) = (Some(kind), None);
+        (self.found, self.answered, self.progress, self.unmounted) = Default::default();
+        true
     }
 
     fn begin_lazily(&self, cluster: &Cluster, request_id: RequestId) -> Result<Change, Refusal> {
         let (folder, options) = (self.folder.clone(), self.options.clone());
-        if cluster.settings().expect_workers == 0
-            && options.only.is_empty()
-            && !options.allow_absent
-        {
-            return Err(Refusal::invalid(
-                "nothing says when all files have been found; name them, start the schedulers with \
-                 --expect-workers, or give --allow-absent to take those of the workers that are up",
-            ));
-        }
+        roll_call::check(cluster, &options)?;
         let (answered, state) = (BTreeSet::new(), AdoptionState::Growing);
         let by_operator = cluster.caller(request_id).is_operator;
         let adoption = LazyAdoption { folder, options, by_operator, answered, state };
@@ -361,10 +410,10 @@ impl Adoption {
         if let Some(made) = made.filter(|_| self.dataset.edit.is_some()) {
             return self.has_found_only(made).then_some(()).ok_or(earlier.edit_conflict());
         }
-        let is_whole_folder = self.options.only.is_empty() && !self.options.allow_absent;
-        let has_left_out =
-            earlier.absences.get(&self.folder).is_some_and(|it| !it.is_only_for_drains());
-        if is_whole_folder && has_left_out && self.dataset.edit.is_none() {
+        let excused = self.options.roll_call.excused();
+        let left_out = earlier.absences.get(&self.folder);
+        let has_left_out = left_out.is_some_and(|absent| !absent.workers.is_subset(excused));
+        if self.options.only.is_empty() && has_left_out && self.dataset.edit.is_none() {
             return Err(earlier.token_conflict());
         }
         let is_as_adopted = |file: &DataFile| {
@@ -444,13 +493,9 @@ impl Adoption {
             return if self.found.is_empty() { Err(nothing()) } else { Ok(()) };
         }
         let missing = list(missing.into_iter());
-        // One that has left and come back has not answered either.
-        let is_silent =
-            |(id, worker): (NodeId, &WorkerInfo)| worker.up && !self.answered.contains(&id);
-        let silent =
-            || cluster.workers().iter().find(|it| is_silent(*it)).map(|it| it.1.name.clone());
-        let unmounted = self.unmounted.keys().cloned().collect();
-        Err(match name_absent(Absent { unmounted, ..absent(cluster, is_up) }).or_else(silent) {
+        let has_vouched =
+            |name: &str| self.has_answered(cluster, name) && !self.unmounted.contains_key(name);
+        Err(match roll_call::missing(cluster, &self.options.roll_call, has_vouched) {
             Some(who) => Refusal::unavailable(
                 format!("no worker that answered has {missing} in {folder}; absent are {who}"),
                 SESSION_TIMEOUT,
@@ -472,7 +517,8 @@ impl Adoption {
             if let Some((holder, _)) = replicas.iter().find(|(_, copy)| differs(copy)) {
                 let (one, other) = (worker(first_holder), worker(holder));
                 return Err(Refusal::failed(format!(
-                    "{name} differs between {one} and {other}; rename one, or make them the same"
+                    "{name} differs between {one} and {other}; rename one, make them the same, or leave it \
+                     out with --for JOB or by naming the files"
                 )));
             }
             // A copy on a worker that is down or draining has not been read.
@@ -531,83 +577,6 @@ impl Adoption {
 
 fn is_up(cluster: &Cluster, worker: &str) -> bool {
     cluster.workers().find(worker).is_some_and(|id| cluster.workers()[id].up)
-}
-
-/// The workers that are not present, of those that have ever joined or are expected. One that is
-/// drained and down is retired, and so is not among the expected ones either. One that is only
-/// draining is not, nor one that has not been drained again since a restore. A worker that is refused
-/// for having another's name has files too. One that has been told to drain does not stand in for its
-/// replacement, though it still runs.
-pub(super) fn absent(cluster: &Cluster, is_present: impl Fn(&Cluster, &str) -> bool) -> Absent {
-    let (workers, meta, settings) = (cluster.workers(), cluster.meta(), cluster.settings());
-    let mut names: BTreeSet<_> =
-        meta.workers.iter().chain(workers.iter().map(|(_, it)| &it.name)).collect();
-    let is_retired = |id| cluster.is_retired(id);
-    names.retain(|name| is_present(cluster, name) || !workers.find(name).is_some_and(is_retired));
-    let never_joined = settings.expect_workers.saturating_sub(names.len() as u32);
-    let (present, down): (Vec<_>, Vec<_>) =
-        names.into_iter().partition(|it| is_present(cluster, it));
-    let leaving = Vec::from_iter(present.iter().filter(|name| meta.draining.contains(**name)));
-    let is_short = present.len() + down.len() - leaving.len() < settings.expect_workers as usize;
-    let replacement =
-        |name| format!("one of --expect-workers in place of {name}{}", Absent::DRAINED);
-    let replacements = leaving.into_iter().filter(|_| is_short).map(replacement);
-    let down = down.into_iter().cloned().chain(cluster.namesakes()).chain(replacements).collect();
-    Absent { down, never_joined, unmounted: BTreeSet::new() }
-}
-
-/// Names the retired workers that are not present. Nothing waits for them, but the leader cannot tell a
-/// machine that is gone for good from one that has been given files since its drain.
-pub(super) fn retired(
-    cluster: &Cluster,
-    is_present: impl Fn(&Cluster, &str) -> bool,
-) -> Vec<String> {
-    let workers = cluster.workers().iter();
-    let retired =
-        workers.filter(|(id, it)| !is_present(cluster, &it.name) && cluster.is_retired(*id));
-    retired.map(|(_, it)| format!("{}{}", it.name, Absent::DRAINED)).collect()
-}
-
-/// Says who is absent, if anyone is.
-pub(super) fn name_absent(Absent { down, unmounted, never_joined }: Absent) -> Option<String> {
-    let mut who = Vec::from_iter(Some(list(down.union(&unmounted))).filter(|it| !it.is_empty()));
-    who.extend(
-        (never_joined > 0).then(|| format!("{never_joined} of --expect-workers that never joined")),
-    );
-    (!who.is_empty()).then(|| who.join(", "))
-}
-
-fn would_leave_out(who: &str) -> Refusal {
-    let reason = format!(
-        "files would be left out if only absent workers have them ({who}); name the files that you \
-         expect, start those workers, or give --allow-absent. If one is gone for good, drain it \
-         (again, after a restore), drop the files that only it had, and lower --expect-workers"
-    );
-    Refusal::unavailable(reason, SESSION_TIMEOUT)
-}
-
-/// The folders in which the catalog has files of these workers'. A worker that finds one of them
-/// empty has most likely lost a mount. The files that an `edit` of a data set takes out may be gone.
-pub(super) fn known_folders(
-    cluster: &Cluster,
-    workers: &[NodeId],
-    edit: Option<(&String, &Edit)>,
-) -> BTreeMap<NodeId, Vec<String>> {
-    let named = workers.iter().map(|id| (&cluster.workers()[*id].name, (*id, BTreeSet::new())));
-    let mut known = BTreeMap::from_iter(named);
-    for (name, entry) in cluster.meta().datasets.iter().filter(|it| it.1.failure().is_none()) {
-        let removed = edit.iter().filter(|it| it.0 == name).flat_map(|it| &it.1.remove);
-        let removed = BTreeSet::from_iter(removed);
-        let files = entry.dataset.files.iter().filter(|file| !removed.contains(&file.name));
-        for (worker, copy) in files.flat_map(DataFile::adopted_copies) {
-            if let Some((_, folders)) = known.get_mut(worker) {
-                folders.extend(copy.path.rsplit_once('/').map(|(folder, _)| folder));
-            }
-        }
-    }
-    let some =
-        |all: BTreeSet<&str>| all.into_iter().take(MAX_KNOWN_FOLDERS).map(Into::into).collect();
-    known.into_values().map(|(id, folders)| (id, some(folders))).collect()
 }
 
 /// Lists some names, or the first of them if they are many.

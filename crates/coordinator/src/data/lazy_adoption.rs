@@ -1,10 +1,10 @@
 //! The leader's part in lazy adoptions, whose [state](sluice_catalog::AdoptionStep) is in the metadata.
 //!
 //! It asks each worker for its listing when it joins, commits the answers, and decides when no file
-//! can be missing: every file that the request names is found, or else every expected worker has
-//! answered. It also has the workers hash their unproved copies. A new leader just asks again.
+//! can be missing: every file that the request names is found, or else the
+//! [roll call](super::roll_call) is complete. Waiting too long can only fail it. It also has the workers hash their unproved copies. A new leader just asks again.
 
-use super::adoption::{absent, known_folders, list, name_absent, retired};
+use super::{list, roll_call};
 use crate::cluster::Cluster;
 use crate::tuning::*;
 use sluice_catalog::access::Caller;
@@ -33,6 +33,8 @@ struct Search {
     asked: BTreeMap<NodeId, (u64, Option<Vec<String>>)>,
     /// The workers whose next answers may lack files.
     unmounted: BTreeSet<NodeId>,
+    /// Why each worker has last given such an answer.
+    doubts: BTreeMap<String, String>,
     /// When to ask those again that have given such an answer.
     ask_again_at: Option<Time>,
     /// Answers that wait to be proposed together, and when that may next be.
@@ -78,7 +80,13 @@ impl LazyAdoptions {
             let worker = &cluster.workers()[id].name;
             tracing::warn!(dataset, worker, why, "a folder seems not to be mounted, or failing");
             search.unmounted.insert(id);
+            search.doubts.insert(worker.clone(), why.into());
         }
+    }
+
+    /// What a data set that is still growing waits for.
+    pub fn awaited(&self, cluster: &Cluster, entry: &Entry) -> Option<String> {
+        self.open.get(&entry.dataset.name)?.awaited(cluster, entry)
     }
 
     pub fn awaits(&self, worker: NodeId, number: u64) -> bool {
@@ -101,22 +109,19 @@ impl LazyAdoptions {
             return self.ask(cluster, [id]);
         }
         let worker = cluster.workers()[id].name.clone();
-        if search.unmounted.remove(&id) && entry.is_growing() && listing.is_ok() {
-            let AdoptOptions { only, allow_absent, .. } = &adoption.options;
-            if !allow_absent || !only.is_empty() {
-                // It is waited for like one that is down, since a mount may come late. Of named files
-                // none can be missed, so any that it has are taken.
-                if only.is_empty() || listing.as_ref().is_ok_and(Vec::is_empty) {
-                    search.asked.remove(&id);
-                    search.ask_again_at.get_or_insert(cluster.now() + LIST_AGAIN_AFTER);
-                    return;
-                }
-            } else {
-                let absent = Absent { unmounted: [worker.clone()].into(), ..Absent::default() };
-                propose(cluster, AdoptionStep::Without((search.dataset, absent)));
-            }
+        let is_growing = entry.is_growing();
+        // It is waited for like one that is down, since a mount may come late. Of named files none can
+        // be missed, so any that it has are taken.
+        if search.unmounted.remove(&id)
+            && is_growing
+            && listing
+                .as_ref()
+                .is_ok_and(|files| adoption.options.only.is_empty() || files.is_empty())
+        {
+            search.asked.remove(&id);
+            search.ask_again_at.get_or_insert(cluster.now() + LIST_AGAIN_AFTER);
+            return;
         }
-        let is_growing = open_adoption(cluster, name).is_some_and(|it| it.0.is_growing());
         match listing {
             Err(error) if is_growing => {
                 cluster.audit_listing(&caller, &folder, false);
@@ -164,9 +169,6 @@ impl LazyAdoptions {
                     .iter()
                     .any(|(worker, it)| worker == on && it.listed.path.ends_with(&file.name))
             }),
-            AdoptionStep::Without(_) => {
-                self.open.values_mut().for_each(|search| search.judge_at = cluster.now())
-            }
             _ => {}
         }
         self.advance(cluster);
@@ -197,7 +199,10 @@ impl Search {
         let Some((entry, adoption)) = open_adoption(cluster, name) else { return };
         let is_due = |id: &NodeId| {
             let worker = &cluster.workers()[*id];
-            worker.up && !self.asked.contains_key(id) && !adoption.answered.contains(&worker.name)
+            worker.up
+                && !self.asked.contains_key(id)
+                && !adoption.answered.contains(&worker.name)
+                && !adoption.options.roll_call.excused().contains(&worker.name)
         };
         let workers = Vec::from_iter(workers.into_iter().filter(is_due));
         if workers.is_empty() {
@@ -205,14 +210,12 @@ impl Search {
         }
         let (folders, user) = (owner(entry, adoption).folders(cluster.meta()), entry.owner.clone());
         let (folder, options) = (adoption.folder.clone(), adoption.options.clone());
-        let mut known = known_folders(cluster, &workers, None);
         for id in workers {
-            let (number, known) = (cluster.fresh_id(), known.remove(&id).unwrap_or_default());
+            let number = cluster.fresh_id();
             self.asked.insert(id, (number, folders.clone()));
             self.unmounted.remove(&id);
             let (folder, options, folders) = (folder.clone(), options.clone(), folders.clone());
-            cluster
-                .send(id, FromLeader::List(number, folder, options, folders, known, user.clone()));
+            cluster.send(id, FromLeader::List(number, folder, options, folders, user.clone()));
         }
     }
 
@@ -225,7 +228,7 @@ impl Search {
         let (Some((entry, adoption)), now) = (open, cluster.now()) else { return };
         if self.listings.is_empty() && now >= self.judge_at {
             self.judge_at = now + JUDGE_ADOPTION_EVERY.max(pause(cluster));
-            let step = next_step(cluster, entry, adoption, now - self.last_news);
+            let step = self.next_step(cluster, entry, adoption);
             step.into_iter().for_each(|step| propose(cluster, step));
         } else if !self.listings.is_empty() && now >= self.propose_at {
             self.propose_at = now + pause(cluster);
@@ -248,6 +251,51 @@ impl Search {
             }
             propose(cluster, AdoptionStep::Listed(self.dataset, listings));
         }
+    }
+
+    /// Seals, fails or closes the adoption, if it is time to.
+    fn next_step(
+        &self,
+        cluster: &Cluster,
+        entry: &Entry,
+        adoption: &LazyAdoption,
+    ) -> Option<AdoptionStep> {
+        let (dataset, LazyAdoption { folder, options, .. }) = (self.dataset, adoption);
+        let timeout = cluster.settings().input_timeout;
+        let is_overdue = cluster.now() - self.last_news > timeout;
+        let all_have_answered = silent_workers(cluster, adoption).is_none();
+        if !entry.is_growing() {
+            return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
+        }
+        let has_files = !entry.dataset.files.is_empty();
+        Some(match missing_files(entry, adoption) {
+            None if !options.only.is_empty() => AdoptionStep::Seal(dataset),
+            None if has_files && (all_have_answered || options.roll_call == RollCall::AnyOne) => {
+                AdoptionStep::Seal(dataset)
+            }
+            missing if all_have_answered => {
+                let missing = missing.unwrap_or("any files".into());
+                failure(dataset, format!("no worker has {missing} in {folder}"))
+            }
+            _ if is_overdue => {
+                let (waiting, advice) = (self.awaited(cluster, entry)?, roll_call::ADVICE);
+                failure(dataset, format!("gave up after {timeout:?} of {waiting}; {advice}"))
+            }
+            _ => return None,
+        })
+    }
+
+    fn awaited(&self, cluster: &Cluster, entry: &Entry) -> Option<String> {
+        let adoption = entry.adoption.as_ref().filter(|_| entry.is_growing())?;
+        let (folder, workers) = (&adoption.folder, silent_workers(cluster, adoption)?);
+        let doubt = self.doubts.iter().find(|(worker, _)| !adoption.answered.contains(*worker));
+        let doubt = doubt.map(|(worker, why)| format!(" (on {worker}, {why})")).unwrap_or_default();
+        Some(match missing_files(entry, adoption) {
+            Some(missing) => {
+                format!("waiting for {missing}, which may be in {folder} on {workers}{doubt}")
+            }
+            None => format!("waiting to hear what is in {folder} on {workers}{doubt}"),
+        })
     }
 }
 
@@ -282,60 +330,11 @@ fn failure(dataset: ContentHash, mut reason: String) -> AdoptionStep {
     AdoptionStep::Fail(dataset, reason)
 }
 
-/// Seals, fails or closes an adoption, if it is time to.
-fn next_step(
-    cluster: &Cluster,
-    entry: &Entry,
-    adoption: &LazyAdoption,
-    without_news: Duration,
-) -> Option<AdoptionStep> {
-    let (dataset, LazyAdoption { folder, options, .. }) = (entry.identity, adoption);
-    let has_answered = |_: &Cluster, worker: &str| adoption.answered.contains(worker);
-    let is_overdue = without_news > cluster.settings().input_timeout;
-    // Only the operator knows whether a replacement is coming. In the end it is named instead.
-    let does_without_replacements = (is_overdue || without_news > AWAIT_REPLACEMENT)
-        && cluster.settings().expect_workers > 0
-        && absent(cluster, has_answered).is_only_for_drains();
-    let all_have_answered =
-        does_without_replacements || silent_workers(cluster, adoption).is_none();
-    if !entry.is_growing() {
-        return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
-    }
-    Some(match missing_files(entry, adoption) {
-        None if !options.only.is_empty() => AdoptionStep::Seal(dataset),
-        Some(missing) if all_have_answered => {
-            failure(dataset, format!("no worker has {missing} in {folder}"))
-        }
-        None if all_have_answered && entry.dataset.files.is_empty() => {
-            failure(dataset, format!("no worker has any files in {folder}"))
-        }
-        None if all_have_answered => {
-            let recorded = Absent { unmounted: BTreeSet::new(), ..entry.absent_for(None) };
-            let mut absent = absent(cluster, has_answered);
-            absent.down.extend(retired(cluster, has_answered));
-            match absent == recorded {
-                true => AdoptionStep::Seal(dataset),
-                false => AdoptionStep::Without((dataset, absent)),
-            }
-        }
-        _ if is_overdue => {
-            let (timeout, waiting) = (cluster.settings().input_timeout, awaited(cluster, entry)?);
-            failure(dataset, format!("gave up after {timeout:?} of {waiting}"))
-        }
-        _ => return None,
-    })
-}
-
 /// Says which workers may have files that are not yet listed, if any may.
 fn silent_workers(cluster: &Cluster, adoption: &LazyAdoption) -> Option<String> {
     let LazyAdoption { options, answered, .. } = adoption;
-    if options.allow_absent && cluster.is_settled() && cluster.coming() == 0 {
-        let up = cluster.workers().iter().filter(|(_, it)| it.up).map(|(_, it)| &it.name);
-        return Some(list(up.filter(|name| !answered.contains(*name)))).filter(|it| !it.is_empty());
-    }
-    let is_open_ended = cluster.settings().expect_workers == 0;
-    name_absent(absent(cluster, |_, worker| answered.contains(worker)))
-        .or_else(|| is_open_ended.then(|| "any further workers".into()))
+    roll_call::missing(cluster, &options.roll_call, |worker| answered.contains(worker))
+        .or_else(|| roll_call::roster_size(cluster).is_none().then(|| "any further workers".into()))
 }
 
 /// Says which of the files that an adoption names are not yet found, if any are not.
@@ -345,23 +344,14 @@ fn missing_files(entry: &Entry, adoption: &LazyAdoption) -> Option<String> {
     Some(list(missing)).filter(|it| !it.is_empty())
 }
 
-/// What a data set that is still growing waits for.
-pub(crate) fn awaited(cluster: &Cluster, entry: &Entry) -> Option<String> {
-    let adoption = entry.adoption.as_ref().filter(|_| entry.is_growing())?;
-    let (folder, workers) = (&adoption.folder, silent_workers(cluster, adoption)?);
-    Some(match missing_files(entry, adoption) {
-        Some(missing) => format!("waiting for {missing}, which may be in {folder} on {workers}"),
-        None => format!("waiting to hear what is in {folder} on {workers}"),
-    })
-}
-
 /// A guess at the size of the files that a growing data set has yet to gain.
 pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
     let (Some(adoption), files) = (&entry.adoption, &entry.dataset.files) else { return 0 };
     let found_part = match adoption.options.only.len() {
         // A file is taken to have its copies on any of the workers, with equal chances.
         0 => {
-            let workers = cluster.meta().workers.len().max(cluster.settings().expect_workers as _);
+            let workers =
+                cluster.meta().workers.len().max(roll_call::roster_size(cluster).unwrap_or(0));
             let silent = 1.0 - adoption.answered.len() as f64 / workers.max(1) as f64;
             1.0 - silent.max(0.0).powi(Copies::MIN.into())
         }

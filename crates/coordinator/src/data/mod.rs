@@ -7,12 +7,13 @@ mod lazy_adoption;
 mod operation;
 mod render_ahead;
 mod repeat;
+mod roll_call;
 mod upload;
 
 pub(crate) use adoption::{Adoption, list};
 pub(crate) use download::Download;
 pub(crate) use export::RunningExport;
-pub(crate) use lazy_adoption::{LazyAdoptions, awaited, unfound_bytes};
+pub(crate) use lazy_adoption::{LazyAdoptions, unfound_bytes};
 pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use render_ahead::RenderAhead;
 pub(crate) use repeat::Repeat;

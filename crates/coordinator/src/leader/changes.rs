@@ -23,7 +23,8 @@ impl Leader {
 
     fn follow(&mut self, change: &Change, verdict: &Result<(), Refusal>) {
         match change {
-            Change::Configure(Setting::Drain(..)) => self.jobs.reconsider(),
+            Change::Configure(Setting::Drain(..))
+            | Change::Roster(sluice_catalog::RosterChange::Forget(_)) => self.jobs.reconsider(),
             Change::RegisterWorker(name) => self.welcome_back(name),
             Change::Add { dataset, .. } => self.end_uploads_of(dataset, verdict),
             Change::Edit(edit) => self.end_uploads_of(&edit.added, verdict),

@@ -3,13 +3,14 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
-use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload, awaited};
+use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
 use crate::job::forecast;
 use crate::transfers::switch_probe::Probe;
 use serde::Serialize;
 use sluice_catalog::access::Caller;
 use sluice_catalog::attachments;
 use sluice_catalog::limits::{check_job, check_name, check_request, size_of};
+use sluice_catalog::migrations::hashes::adopt_options;
 use sluice_catalog::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };
@@ -187,7 +188,9 @@ impl Leader {
             }
             Request::Adopt { name, token, folder, options, edit } => {
                 let dataset = match edit {
-                    Some(edit) => to_edit(meta, name, token, edit, &(&folder, &options))?,
+                    Some(edit) => {
+                        to_edit(meta, name, token, edit, &(&folder, adopt_options(&options)))?
+                    }
                     None if Attachment::is_dataset(&name) => return Err(bad_name(&name)),
                     None => new_dataset(name, &user, token)?,
                 };
@@ -275,11 +278,8 @@ impl Leader {
                     "there is no worker {name}; `sluice nodes` lists them"
                 )));
             }
-            Request::Configure(Setting::Drain(name, false)) => {
-                let on_roster = Change::NoteOnRoster(name.clone());
-                let undraining = Change::Configure(Setting::Drain(name, false));
-                self.cluster.propose_together(vec![undraining, on_roster], request_id);
-                return Ok(None);
+            Request::EditRoster(edit) => {
+                return self.change(request_id, self.cluster.edit_roster(edit)?);
             }
             Request::Configure(setting) => {
                 return self.change(request_id, Change::Configure(setting));
@@ -469,7 +469,7 @@ impl Leader {
         // While workers keep coming, the job has something to map and is not held up.
         let unfound = || {
             let growing = meta.growing_input(&record.spec).filter(|_| self.cluster.coming() == 0);
-            awaited(&self.cluster, growing?)
+            self.adoptions.awaited(&self.cluster, growing?)
         };
         let message = match state {
             JobState::Running => unfound().or(message).or_else(slow_disk),
@@ -535,9 +535,9 @@ impl Leader {
             lacks_second_rack,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),
-                None => {
-                    entry.is_growing().then(|| awaited(&self.cluster, entry).unwrap_or_default())
-                }
+                None => entry
+                    .is_growing()
+                    .then(|| self.adoptions.awaited(&self.cluster, entry).unwrap_or_default()),
             },
             absent: entry.absent_for(None),
             unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),

@@ -145,6 +145,7 @@ impl Leader {
                 }
                 self.adoptions.listed(cluster, node, number, files);
             }
+            ToLeader::Storage(storage) if is_worker => cluster.note_storage(node, storage),
             ToLeader::Unmounted((number, why)) if is_worker => {
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {

@@ -223,7 +223,17 @@ fn a_namesake_on_the_same_machine_does_not_oust_a_worker() {
     // over.
     scenario.happen(Event::Closed(WORKER));
     let commands = scenario.join(SessionId(3), "m:7411", Vec::new());
-    assert!(matches!(commands[..], [Command::Send(_, FromLeader::Welcome { .. })]), "{commands:?}");
+    assert!(
+        matches!(
+            commands[..],
+            [
+                Command::Send(_, FromLeader::Welcome { .. }),
+                Command::Send(_, FromLeader::Memos(_)),
+                Command::Send(_, FromLeader::Storage(_))
+            ]
+        ),
+        "{commands:?}"
+    );
 }
 
 #[test]

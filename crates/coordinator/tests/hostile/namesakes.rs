@@ -1,13 +1,13 @@
 //! Two machines that were given one worker name. Only one is let in, but both have files.
 
 use super::{CLIENT, Scenario, WORKER, hello, inventory};
-use sluice_coordinator::{Event, SessionId};
+use sluice_coordinator::{Event, SessionId, Settings};
 use sluice_protocol::*;
 use std::time::Duration;
 
 #[test]
 fn an_adoption_misses_a_worker_that_is_refused_for_its_name() {
-    let mut scenario = Scenario::new();
+    let mut scenario = Scenario::with(Settings { expect_workers: 1, ..Settings::default() });
     let adopt = |scenario: &mut Scenario| {
         let (name, token, folder) = ("reads".into(), String::new(), "/reads".into());
         let options = AdoptOptions::default();

@@ -663,7 +663,8 @@ fn an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back
     let mut scenario = scenario();
     let resource = Resource::Folder("/reads".into());
     scenario.happen(Event::Applied(Change::Share(sharing(resource, "ada"))));
-    let lazy = AdoptOptions { is_lazy: true, allow_absent: true, ..AdoptOptions::default() };
+    let lazy =
+        AdoptOptions { is_lazy: true, roll_call: RollCall::AnyOne, ..AdoptOptions::default() };
     let request = ToLeader::Request(77, adoption("reads", lazy.clone()));
     let mut commands = scenario.happen(Event::Received(ADA, request));
     commands.extend(scenario.happen(Event::Tick));

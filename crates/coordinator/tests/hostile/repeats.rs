@@ -144,7 +144,8 @@ fn a_try_waits_for_an_earlier_one_that_is_on_its_way_and_one_that_comes_late_doe
 #[test]
 fn a_job_and_the_data_set_that_it_adopts_come_together_or_not_at_all() {
     let mut scenario = Scenario::new();
-    let options = AdoptOptions { is_lazy: true, allow_absent: true, ..AdoptOptions::default() };
+    let options =
+        AdoptOptions { is_lazy: true, roll_call: RollCall::AnyOne, ..AdoptOptions::default() };
     let adoption = NewAdoption { name: "reads".into(), folder: "/reads".into(), options };
     let adopting = Some(Proviso::Adopting(adoption));
     scenario.attempt(1, &Request::Submit(spec(1)), None).unwrap();

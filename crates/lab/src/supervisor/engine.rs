@@ -67,8 +67,8 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
                 ("--slots", shape.slots.to_string()),
                 ("--port-rate", format!("{}B/s", shape.port_rate)),
             ]);
+            flags.push(("--expect-workers", shape.workers.len().to_string()));
             if !shape.stagger.is_zero() {
-                flags.push(("--expect-workers", shape.workers.len().to_string()));
                 flags.push(("--stagger", format!("{}s", shape.stagger.as_secs_f64())));
             }
             ("scheduler", shape.scheduler_program.as_deref(), &shape.scheduler_flags)

@@ -38,7 +38,8 @@ impl Host {
         let cgroup = machine.cpu_share.map(|cores| cgroup::create(layout, cores)).transpose()?;
         let (layout, shape) = (layout.clone(), shape.clone());
         fs::create_dir_all(layout.disk(node))?;
-        fs::create_dir_all(layout.input(node))?;
+        // An empty root would pass for a disk that is not mounted.
+        fs::create_dir_all(layout.input(node).join("mounted"))?;
         let host = Host {
             node,
             layout,

@@ -112,7 +112,7 @@ fn input_without_a_living_copy_is_named_and_waited_for_but_not_for_ever() {
     waits(2);
     scenario.fails("wait 2", "rare.txt");
     assert_eq!(
-        scenario.ok("data adopt --allow-absent some text")["workers_down"],
+        scenario.ok("data adopt --without worker-0 some text")["workers_down"],
         serde_json::json!(["worker-0"])
     );
     scenario.inflict([Fault::Restart(FIRST)]);

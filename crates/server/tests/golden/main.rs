@@ -152,11 +152,12 @@ fn every_message_that_can_grow_has_something_to_do_if_it_is_too_large() {
             );
         }
     }
-    // These hold one shortened reason, one path, the schedulers' addresses, or one transfer's items.
+    // These hold one shortened reason, one path, the schedulers' addresses, one transfer's items, or
+    // what the roster has of one worker.
     check(ToLeader::instead, &["Transfer", "Borrow", "HashedCopy"]);
     check(
         FromLeader::instead,
-        &["Redirect", "Goodbye", "NoLeader", "SlowCommit", "Transfer", "Loan"],
+        &["Redirect", "Goodbye", "NoLeader", "SlowCommit", "Transfer", "Loan", "Storage"],
     );
 }
 

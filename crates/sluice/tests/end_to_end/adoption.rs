@@ -1,6 +1,7 @@
 //! A job on adopted files counts each of them once, as it was adopted, and says what it left out.
 
 use crate::first_night::{COUNT, cluster_without, lay, summary, until_it_waits};
+use crate::inputs::{samples, write_untidy_sample};
 use crate::integrity::tamper;
 use crate::sandbox::{Sandbox, until};
 use serde_json::json;
@@ -128,31 +129,43 @@ fn a_link_that_a_late_worker_lists_fails_the_job() {
 }
 
 #[test]
-fn a_retired_worker_is_not_one_of_those_that_are_expected() {
+fn a_forgotten_worker_is_not_one_of_those_that_are_expected() {
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");
-    sandbox.ok("admin drain worker-3");
+    sandbox.fails("admin forget worker-2", "worker-2 is up");
+    sandbox.fails("admin forget worker-9", "no worker worker-9");
+    sandbox.ok("admin forget worker-3");
     sandbox.exits(3, "data adopt eager reads --timeout 1s", "1 of --expect-workers");
-    let _running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    sandbox.fails("data adopt eager reads --without worker-3,worker-4", "no such worker");
+    assert_eq!(sandbox.ok("data adopt eager reads --without worker-4")["files"], 1);
+    let running = sandbox.start(&format!("{COUNT} --adopt reads"));
     until_it_waits(&sandbox, 1, "1 of --expect-workers");
+    sandbox.ok("admin roster-size 2");
+    assert_eq!(running.ends_with(0)["report"]["absent"]["workers"], json!([]));
 }
 
 #[test]
-fn a_worker_that_is_down_is_not_retired_while_it_is_only_draining() {
+fn a_worker_that_is_drained_and_down_is_waited_for_unless_it_is_named() {
     let sandbox = cluster_without(&[]);
+    sandbox.ok("admin roster-size 2");
     lay(&sandbox, &[1], "a", "a");
-    lay(&sandbox, &[3], "b", "b");
-    sandbox.ok("data adopt old reads");
     sandbox.ok("admin drain worker-3");
+    until("it is drained", || sandbox.nodes().workers.iter().any(|worker| worker.drained));
     sandbox.signal("worker-3", Signal::KILL);
     until("it has left", || sandbox.workers_up() == 2);
+    lay(&sandbox, &[3], "b", "b");
     sandbox.exits(3, "data adopt new reads --timeout 1s", "(worker-3)");
-    let _running = sandbox.start(&format!("{COUNT} --adopt reads"));
+    let running = sandbox.start(&format!("{COUNT} --adopt reads"));
     until_it_waits(&sandbox, 1, "worker-3");
-    assert_eq!(sandbox.ok("data adopt some reads --allow-absent")["absent"]["down"][0], "worker-3");
-    sandbox.ok("data drop old b");
-    let rest = sandbox.ok("data adopt rest reads --allow-absent");
-    assert_eq!(rest["absent"]["down"], json!(["worker-3 (drained)"]));
+    // It is also repeated with its token.
+    for _ in 0..2 {
+        let some = sandbox.ok("data adopt some reads --without worker-3 --token t");
+        assert_eq!(some["absent"]["workers"], json!(["worker-3"]));
+    }
+    assert_eq!(sandbox.ok("data adopt named reads a")["absent"]["workers"], json!([]));
+    sandbox.restart();
+    running.ends_with(0);
+    assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
 }
 
 /// Restarts the schedulers of a cluster whose workers are all up, after `sed` has edited their settings.
@@ -163,28 +176,53 @@ fn reconfigure_schedulers(sandbox: &Sandbox, edit: &str) {
 }
 
 #[test]
-fn a_retired_worker_is_not_waited_for_but_is_named() {
+fn a_whole_folder_is_not_adopted_until_somebody_says_how_many_workers_there_are() {
     let sandbox = cluster_without(&[]);
-    reconfigure_schedulers(&sandbox, "s/^expect-workers = 3/expect-workers = 2/");
+    reconfigure_schedulers(&sandbox, "/^expect-workers/d");
     lay(&sandbox, &[1], "a", "a");
-    sandbox.ok("admin drain worker-3");
-    sandbox.signal("worker-3", Signal::KILL);
-    until("it has left", || sandbox.workers_up() == 2);
-    lay(&sandbox, &[3], "b", "b");
-    let retired = json!(["worker-3 (drained)"]);
-    // Each is also repeated with its token.
-    for _ in 0..2 {
-        assert_eq!(sandbox.ok("data adopt eager reads --token e")["absent"]["down"], retired);
-        let first = sandbox.ok(&format!("{COUNT} --adopt reads --token l"));
-        assert_eq!(first["report"]["absent"]["down"], retired);
+    sandbox.fails("data adopt all reads", "sluice admin roster-size");
+    sandbox.fails(&format!("{COUNT} --adopt reads"), "sluice admin roster-size");
+    sandbox.ok("data adopt named reads a");
+    sandbox.ok("admin roster-size 4");
+    sandbox.exits(3, "data adopt all reads --timeout 1s", "that never joined");
+    sandbox.ok("admin roster-size 3");
+    sandbox.ok("data adopt all reads");
+}
+
+#[test]
+fn one_worker_answers_for_shared_storage() {
+    let sandbox = cluster_without(&[3]);
+    sandbox.write("cohort/night/a", "a");
+    assert_eq!(sandbox.ok("data adopt eager night --shared")["files"], 1);
+    sandbox.ok(&format!("{COUNT} --adopt night --shared"));
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[2], "b", "b");
+    sandbox.fails("data adopt own reads --shared", "not the same folder everywhere");
+}
+
+#[test]
+fn a_folder_of_reads_is_adopted_without_what_lies_beside_them() {
+    let sandbox = cluster_without(&[]);
+    write_untidy_sample(&sandbox, "root-1/reads", "A");
+    write_untidy_sample(&sandbox, "root-2/reads/batch2", "B");
+    lay(&sandbox, &[2, 3], "logs/align.log", "another log");
+    sandbox.shell("mv ref.fa cohort");
+    let job = "run variants --reference cohort/ref.fa";
+    assert_eq!(sandbox.ok("data adopt eager reads")["files"], 2);
+    for (output, input, expected) in [
+        ("eager", "data:eager", "A B"),
+        ("lazy", "--adopt reads data:lazy", "A B"),
+        ("flat", "--adopt reads --flat data:flat", "A"),
+    ] {
+        sandbox.ok(&format!("{job} -o {output} {input}"));
+        assert_eq!(samples(&sandbox, output), expected);
     }
-    assert!(sandbox.shell("sluice run wordcount data:eager").contains("down: worker-3 (drained)"));
-    assert_eq!(sandbox.ok("data adopt named reads a")["absent"]["down"], json!([]));
-    sandbox.restart();
-    until("it is back", || sandbox.workers_up() == 3);
-    assert_eq!(sandbox.ok("data add reads --adopt reads")["absent"]["down"], json!([]));
-    sandbox.ok(COUNT);
-    assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
+    sandbox.ok("data adopt fastq reads --for kmers --flat");
+    assert_eq!(sandbox.ok("data ls fastq")["files"][0]["name"], "A.fq.gz");
+    sandbox.fails("run wordcount data:eager", "reads only plain text");
+    sandbox.shell("mv root-2/reads/batch2/B.bam root-3/reads/B");
+    sandbox.fails("data adopt misnamed reads", "reads/B holds aligned reads");
 }
 
 #[test]
@@ -203,21 +241,18 @@ fn a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement() {
          >cluster/fourth.toml",
     );
     let _replacement = sandbox.start("worker --config cluster/fourth.toml");
-    assert_eq!(running.ends_with(0)["report"]["absent"]["down"], json!([]));
+    assert_eq!(running.ends_with(0)["report"]["absent"]["workers"], json!([]));
     assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
 }
 
 #[test]
-fn a_first_night_names_a_replacement_that_never_comes_and_does_not_fail() {
+fn a_first_night_fails_if_a_replacement_never_comes() {
     let sandbox = cluster_without(&[]);
-    reconfigure_schedulers(&sandbox, "1i input-timeout = \"20s\"");
+    reconfigure_schedulers(&sandbox, "1i input-timeout = \"5s\"");
     lay(&sandbox, &[1], "a", "a");
     sandbox.ok("admin drain worker-3");
-    let replacement = json!(["one of --expect-workers in place of worker-3 (drained)"]);
-    for _ in 0..2 {
-        let first = sandbox.ok(&format!("{COUNT} --adopt reads --token t"));
-        assert_eq!(first["report"]["absent"]["down"], replacement);
-    }
+    sandbox.fails(&format!("{COUNT} --adopt reads"), "in place of worker-3");
+    assert!(!sandbox.path("out").exists());
 }
 
 #[test]
@@ -226,16 +261,16 @@ fn the_data_set_and_its_jobs_name_the_workers_that_did_not_answer() {
     lay(&sandbox, &[1], "a", "a");
     lay(&sandbox, &[3], "b", "b");
     sandbox.signal("worker-3", Signal::STOP);
-    let first = sandbox.ok(&format!("{COUNT} --adopt reads --allow-absent"));
-    let absent = json!({ "down": ["worker-3"], "unmounted": [], "never_joined": 0 });
+    let first = sandbox.ok(&format!("{COUNT} --adopt reads --without worker-3"));
+    let absent = json!({ "workers": ["worker-3"], "unnamed": 0 });
     assert_eq!(first["report"]["absent"], absent);
-    assert_eq!(sandbox.ok("data adopt eager reads --allow-absent")["absent"], absent);
+    assert_eq!(sandbox.ok("data adopt eager reads --without worker-3")["absent"], absent);
     sandbox.signal("worker-3", Signal::CONT);
     until("it is back", || sandbox.workers_up() == 3);
     assert_eq!(summary(&sandbox)["absent"], absent);
-    assert!(sandbox.shell("sluice run wordcount data:eager").contains("down: worker-3"));
+    assert!(sandbox.shell("sluice run wordcount data:eager").contains("left out: worker-3"));
     sandbox.ok("data add reads --adopt reads");
-    assert_eq!(sandbox.ok(COUNT)["report"]["absent"]["down"], json!([]));
+    assert_eq!(sandbox.ok(COUNT)["report"]["absent"]["workers"], json!([]));
 }
 
 #[test]
@@ -254,7 +289,7 @@ fn a_file_that_shrinks_while_it_is_hashed_does_not_make_its_worker_absent() {
     lay(&sandbox, &[1], "a", "a");
     let endless = File::create(sandbox.path("root-2/reads/endless")).unwrap();
     endless.set_len(1 << 40).unwrap();
-    let adoption = sandbox.start("data adopt reads reads --allow-absent");
+    let adoption = sandbox.start("data adopt reads reads");
     until("some of it is hashed", || {
         ["MB of", "GB of"].iter().any(|it| adoption.said().contains(it))
     });
@@ -279,12 +314,14 @@ fn a_worker_whose_folder_is_not_mounted_is_absent() {
     }
     sandbox.write("root-3/reads/.keep", "");
     sandbox.fails("data add before --adopt reads", "worker-3");
-    let without = sandbox.ok("run wordcount --adopt reads --allow-absent data:without");
-    assert_eq!(without["report"]["absent"]["unmounted"], json!(["worker-3"]));
+    let without = sandbox.ok("run wordcount --adopt reads --without worker-3 data:without");
+    assert_eq!(without["report"]["absent"]["workers"], json!(["worker-3"]));
     let running = sandbox.start(&format!("{COUNT} --adopt reads"));
     until("the job waits", || {
         let jobs = sandbox.ok("jobs");
-        jobs["jobs"][1]["message"].as_str().is_some_and(|it| it.ends_with("on worker-3"))
+        jobs["jobs"][1]["message"]
+            .as_str()
+            .is_some_and(|it| it.contains("on worker-3 (on worker-3, "))
     });
     sandbox.shell("mv away/reads/b root-3/reads");
     running.ends_with(0);
@@ -292,20 +329,36 @@ fn a_worker_whose_folder_is_not_mounted_is_absent() {
 }
 
 #[test]
-fn a_folder_whose_files_were_deleted_is_empty_also_after_a_restart() {
+fn an_empty_folder_is_not_believed_since_it_may_be_a_mount_point_that_was_never_seen() {
     let sandbox = cluster_without(&[]);
-    lay(&sandbox, &[1, 2], "monday", "a");
-    lay(&sandbox, &[3], "run/monday-too", "b");
-    sandbox.ok("data adopt monday reads");
-    sandbox.shell("rm -r root-*/reads/*");
+    lay(&sandbox, &[1], "a", "a");
+    sandbox.shell("rm root-[23]/reads/*; mkdir root-3/reads/run");
+    sandbox.fails("data adopt reads reads", "--without worker-2,worker-3");
+    sandbox.ok("data adopt some reads --without worker-2,worker-3");
+    // A folder that is missing from one that is in use hides nothing.
+    sandbox.shell("mv root-2/reads root-2/other; mv root-3/reads root-3/other");
+    sandbox.ok(&format!("{COUNT} --adopt reads"));
+    assert_eq!(sandbox.parts("out"), b"a\t1\n");
+}
+
+#[test]
+fn a_root_that_a_worker_no_longer_has_is_missed() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "a", "a");
+    lay(&sandbox, &[3], "b", "b");
+    sandbox.ok("data adopt before reads");
+    sandbox.shell("sed -i 's|\"[^\"]*root-3\", ||' cluster/worker-3.toml");
     sandbox.reconfigure_workers("");
-    lay(&sandbox, &[1], "tuesday", "c");
-    let adopted = sandbox.ok("data adopt tuesday reads");
-    assert_eq!(adopted["workers_without_files"], json!(["worker-2", "worker-3"]));
-    let mut running = sandbox.start(&format!("{COUNT} --adopt reads"));
-    running.until_it_says("no file on worker-2, worker-3");
-    running.ends_with(0);
-    assert_eq!(sandbox.parts("out"), b"c\t1\n");
+    sandbox.fails("data adopt reads reads", "root-3 is no longer one of its roots");
+    sandbox.ok("admin forget worker-3 --storage");
+    assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
+}
+
+/// The script that waits until the roster has a mount at `point`.
+fn until_on_the_roster(point: &str) -> String {
+    format!(
+        r#"until grep -qs "on the roster.*mounts.*$(realpath {point})\"" cluster/scheduler-*.log; do sleep 0.05; done"#
+    )
 }
 
 /// Runs a script while the third worker has `disk` mounted on its `reads`, and restarts it without.
@@ -318,7 +371,9 @@ fn with_a_mount_on(sandbox: &Sandbox, point: &str, script: &str) {
         r#"trap 'kill $(jobs -p)' EXIT; mkdir -p disk
         bwrap --die-with-parent --dev-bind / / --bind disk "$(realpath root-3/{point})" --chdir "$PWD/cluster" \
             sluice worker --config worker-3.toml >mounted.log 2>&1 &
-        until grep -qs 'in session' mounted.log; do sleep 0.05; done; {script}"#
+        until grep -qs 'in session' mounted.log; do sleep 0.05; done
+        {}; {script}"#,
+        until_on_the_roster(&format!("root-3/{point}"))
     ));
     until("it has left", || sandbox.workers_up() == 2);
     sandbox.restart();
@@ -333,7 +388,7 @@ fn a_mount_point_is_remembered_though_nothing_was_ever_adopted_from_it() {
     lay(&sandbox, &[1], "a", "a");
     with_a_mount(&sandbox, "true");
     sandbox.fails("data adopt reads reads", "worker-3");
-    sandbox.shell("rmdir root-3/reads");
+    sandbox.shell("mv root-3/reads root-3/other");
     sandbox.ok("data adopt reads reads");
 }
 
@@ -350,7 +405,7 @@ fn a_file_that_was_written_into_a_bare_mount_point_does_not_hide_it() {
     // The disk is given up, and its files are moved.
     sandbox.shell("cp disk/old root-3/reads");
     sandbox.fails("data adopt reads reads", "no longer mounted");
-    sandbox.shell("touch root-3/reads/.sluice-not-mounted");
+    sandbox.ok("admin forget worker-3 --storage");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 2);
 }
 
@@ -379,7 +434,7 @@ fn a_mount_above_a_root_is_remembered() {
     sandbox.shell("mkdir above; mv root-3 above/root; ln -s above/root root-3");
     with_a_mount_on(&sandbox, "..", "sluice data adopt before reads");
     sandbox.fails("data adopt reads reads", "no longer mounted");
-    sandbox.shell("touch above/.sluice-not-mounted");
+    sandbox.ok("admin forget worker-3 --storage");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
 }
 
@@ -392,7 +447,7 @@ fn a_mount_is_missed_by_an_adoption_that_follows_a_link_to_it() {
     lay(&sandbox, &[3], "a", "a");
     sandbox.shell("cd root-3/reads; mkdir .disk; ln -s .disk more");
     with_a_mount_on(&sandbox, "reads/.disk", "true");
-    sandbox.fails("data adopt reads reads", "nothing is mounted there");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
     sandbox.shell("cd root-3/reads; echo old >.disk/b; ln -sfn .disk/b more");
     sandbox.fails("data adopt reads reads", "no longer mounted");
     sandbox.shell("rm root-3/reads/more");
@@ -411,7 +466,7 @@ fn a_file_does_not_hide_a_mount_point_that_was_only_seen() {
         sandbox.fails(&format!("data adopt reads {folder}"), "no longer mounted");
     }
     // The disk is given up.
-    sandbox.write("root-3/reads/.sluice-not-mounted", "");
+    sandbox.ok("admin forget worker-3 --storage");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
 }
 
@@ -422,10 +477,14 @@ fn a_disk_that_was_given_up_and_mounted_again_is_missed_again() {
     }
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");
-    sandbox.write("root-3/reads/.sluice-not-mounted", "");
     with_a_mount(&sandbox, "true");
-    sandbox.fails("data adopt reads reads", "nothing is mounted there");
-    sandbox.shell("touch root-3/reads/.sluice-not-mounted");
+    sandbox.ok("admin forget worker-3 --storage");
+    sandbox.signal("worker-3", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 2);
+    sandbox.write("disk/b", "b");
+    with_a_mount(&sandbox, "sluice data adopt before reads");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
+    sandbox.ok("admin forget worker-3 --storage");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
 }
 
@@ -439,7 +498,7 @@ fn a_snapshot_that_was_mounted_in_a_hidden_folder_is_not_missed() {
     sandbox.shell("mkdir -p root-3/reads/.snapshot/monday");
     with_a_mount_on(&sandbox, "reads/.snapshot/monday", "true");
     assert_eq!(sandbox.ok("data adopt reads reads")["files"], 1);
-    sandbox.fails("data adopt monday reads/.snapshot/monday", "nothing is mounted there");
+    sandbox.fails("data adopt monday reads/.snapshot/monday", "no longer mounted");
 }
 
 #[test]
@@ -453,12 +512,12 @@ fn a_mount_that_came_after_its_worker_had_started_is_remembered() {
         trap "kill $!" EXIT
         until grep -qs 'in session' mounted.log; do sleep 0.05; done
         mount -t tmpfs none root-3/reads
-        timeout 60 sh -c 'until grep -qs root-3/reads cluster/worker-3/sluice-mounts; do sleep 0.1; done' || :"#;
-    sandbox.write("script", script);
+        "#;
+    sandbox.write("script", script.to_owned() + &until_on_the_roster("root-3/reads"));
     sandbox.shell("unshare --map-root-user --mount sh -e script");
     until("it has left", || sandbox.workers_up() == 2);
     sandbox.restart();
-    sandbox.fails("data adopt reads reads", "nothing is mounted there");
+    sandbox.fails("data adopt reads reads", "no longer mounted");
 }
 
 #[test]
@@ -481,26 +540,6 @@ fn a_file_does_not_hide_a_mount_point_that_fstab_names_and_that_was_never_listed
         : >fstab; sluice data adopt reads reads >&2"#,
     );
     assert_eq!(said.matches("is to be mounted at boot").count(), 2, "{said}");
-}
-
-#[test]
-fn the_memory_of_mounts_is_synced_before_it_replaces_the_old_one() {
-    if !crate::sandbox::has_tool("strace -o /dev/null true") {
-        return;
-    }
-    let sandbox = cluster_without(&[3]);
-    let trace = sandbox.shell(
-        r#"trap 'kill $(jobs -p)' EXIT; cd cluster
-        strace -D -f -y -e trace=fsync,/^rename -o ../trace \
-            sluice worker --config worker-3.toml >../traced.log 2>&1 &
-        until grep -qs 'in session' ../traced.log; do sleep 0.05; done
-        cat ../trace"#,
-    );
-    let (before, after) = trace.split_once("sluice-mounts").expect(&trace);
-    let (before, rename) = before.rsplit_once('\n').unwrap_or(("", before));
-    let draft = rename.split('"').nth(1).and_then(|it| it.rsplit('/').next()).expect(&trace);
-    assert!(before.contains(&format!("{draft}>")), "{trace}");
-    assert!(after.lines().any(|it| it.contains("fsync(") && it.contains("/worker-3>")), "{trace}");
 }
 
 #[test]
@@ -607,7 +646,9 @@ fn a_job_gives_a_holder_whose_connection_has_broken_time_to_come_back() {
 fn a_token_does_not_pass_a_lax_adoption_off_as_a_strict_one() {
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");
-    for (strict, lax) in [("trusted reads a", "--trust-copies"), ("some reads", "--allow-absent")] {
+    for (strict, lax) in
+        [("trusted reads a", "--trust-copies"), ("some reads", "--without worker-3")]
+    {
         let strict = format!("data adopt {strict} --token t");
         (0..2).for_each(|_| _ = sandbox.ok(&format!("{strict} {lax}")));
         sandbox.fails(&strict, "other files or options");

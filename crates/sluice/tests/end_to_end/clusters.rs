@@ -241,8 +241,8 @@ fn an_adoption_waits_for_a_worker_that_this_leader_has_never_seen() {
     let adopt = |options| format!("data adopt {options} {}", sandbox.path("texts").display());
     let refusal = sandbox.start(&adopt("--timeout 3s all")).ends_with(3);
     assert!(refusal["error"].as_str().unwrap().contains("(worker-2)"), "{refusal}");
-    sandbox.ok(&adopt("--allow-absent some"));
-    sandbox.ok("admin drain worker-2");
+    sandbox.ok(&adopt("--without worker-2 some"));
+    sandbox.ok("admin forget worker-2");
     // Another worker is expected in its place, until the schedulers are told otherwise.
     sandbox.exits(3, &adopt("--timeout 3s all"), "(1 of --expect-workers");
     let cluster = sandbox.cluster();

@@ -99,7 +99,8 @@ fn an_adopted_copy_that_is_gone_or_changed_neither_counts_nor_lets_the_other_be_
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     for worker in 1..=3 {
         let root = sandbox.path(&format!("root-{worker}"));
-        fs::create_dir_all(root.join("reads")).unwrap();
+        // An index is no input, and shows that its folder is no bare mount point.
+        sandbox.write(&format!("root-{worker}/reads/old.bai"), "");
         sandbox.shell(&format!(
             "sed -i 's|^root = .*|root = [{root:?}]|' cluster/worker-{worker}.toml"
         ));

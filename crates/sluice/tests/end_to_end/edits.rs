@@ -204,7 +204,7 @@ fn a_lazy_adoption_is_confirmed_again_after_edits_and_undoes_none() {
         sandbox.write(name, word);
     }
     let folder = sandbox.path("in");
-    let adopt = format!("data adopt text {} --lazy --allow-absent --token once", folder.display());
+    let adopt = format!("data adopt text {} --lazy --shared --token once", folder.display());
     sandbox.ok(&adopt);
     assert_eq!(words(&sandbox), "a b c ");
     for (edit, left) in [("drop text b", "a c "), ("add text newer/c --replace", "C a ")] {

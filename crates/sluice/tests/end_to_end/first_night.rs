@@ -11,10 +11,11 @@ pub const COUNT: &str = "run wordcount -o out --overwrite data:reads";
 pub fn cluster_without(down: &[u32]) -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.up("--threads 1 --workers 3");
-    fs::create_dir(sandbox.path("cohort")).unwrap();
+    // An index is no input, and shows that its folder is no bare mount point.
+    sandbox.write("cohort/old.bai", "");
     for worker in 1..=3 {
         let root = sandbox.path(&format!("root-{worker}"));
-        fs::create_dir_all(root.join("reads")).unwrap();
+        lay(&sandbox, &[worker], "old.bai", "");
         let root = format!("root = {:?}", [root, sandbox.path("cohort")]);
         sandbox.shell(&format!("sed -i 's|^root = .*|{root}|' cluster/worker-{worker}.toml"));
     }
@@ -211,8 +212,8 @@ fn a_job_that_may_leave_out_the_files_of_absent_workers_names_those_workers() {
     let sandbox = cluster_without(&[3]);
     lay(&sandbox, &[1], "a", "a");
     lay(&sandbox, &[3], "b", "b");
-    let mut running = sandbox.start(&format!("{COUNT} --adopt reads --allow-absent"));
-    running.until_it_says("as they are down: worker-3");
+    let mut running = sandbox.start(&format!("{COUNT} --adopt reads --without worker-3"));
+    running.until_it_says("left out: worker-3");
     running.ends_with(0);
     assert_eq!(sandbox.parts("out"), b"a\t1\n");
 }

@@ -28,7 +28,8 @@ pub fn cluster_with_own_disks() -> Sandbox {
         let root = sandbox.path(&format!("root-{worker}"));
         let config = sandbox.path(&format!("cluster/worker-{worker}.toml"));
         let text = fs::read_to_string(&config).unwrap().replace(r#""/""#, &format!("{root:?}"));
-        fs::create_dir(root).and_then(|()| fs::write(config, text)).unwrap();
+        // An empty root would pass for a disk that is not mounted.
+        fs::create_dir_all(root.join("mounted")).and_then(|()| fs::write(config, text)).unwrap();
     }
     until("they are missed", || sandbox.workers_up() == 0);
     sandbox.restart();

@@ -149,7 +149,7 @@ fn a_linked_mount_that_goes_and_returns_during_a_listing_is_listed() {
         mount --bind disk point
         {CLUSTER}
         kill -9 $(grep -o '"pid": [0-9]*' inner/sluice-cluster.json | tail -n 1 | cut -d ' ' -f 2)
-        sluice data adopt reads $PWD/reads --allow-absent >&2; test -e gone; sluice data ls reads"#
+        sluice data adopt reads $PWD/reads --without worker-2 >&2; test -e gone; sluice data ls reads"#
     );
     let settings = "ON_OPEN='if mkdir gone 2>/dev/null; then umount point
         elif [ ! -e point/late ]; then mount --bind disk point; fi'";

@@ -1,6 +1,6 @@
 //! Finding the files of a folder that is to be adopted as a data set.
 //!
-//! Only hidden files and indexes are left out. Anything else that cannot be listed fails the
+//! It takes what [is input](is_input), as a job does of a folder. Whatever cannot be listed fails the
 //! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
 //! that fails, the worker reports itself absent, as it does when the folder is not mounted.
 
@@ -10,15 +10,18 @@ use crate::worker::Worker;
 use crate::{files::mounts, lock};
 use rustix::fs::{AtFlags, Dir, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
+use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
 use sluice_mapreduce::{Host, Result, hidden_content};
 use sluice_protocol::{
-    AdoptOptions, ContentHash, Failure, FileId, FoundFile, HashProgress, PlainFile, ToLeader,
+    AdoptOptions, ContentHash, Failure, FileId, FileKind, FoundFile, HashProgress, PlainFile,
+    Subfolders, ToLeader,
 };
 use sluice_wire::{PerUser, Uplink};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::File;
+use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
@@ -29,7 +32,6 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-const INDEX_EXTENSIONS: [&str; 6] = ["bai", "crai", "csi", "fai", "gzi", "tbi"];
 /// What is read at each end of a file if copies are trusted.
 const END_BYTES: u64 = 4096;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -78,8 +80,6 @@ pub struct Listing {
     pub number: u64,
     pub folder: String,
     pub options: AdoptOptions,
-    /// The folders in which the catalog has files of this worker's.
-    pub known: Vec<String>,
     /// What the user may see.
     pub host: Host,
     pub worker: Arc<Worker>,
@@ -101,41 +101,13 @@ impl Listing {
         let warning = uplink.clone();
         let list = move || {
             let _permit = permit;
-            let Listing { folder, known, host, worker, .. } = &self;
-            let top = find(host, folder)?;
-            let doubt = || worker.mounts.doubt(host, folder, top.as_deref(), known);
-            let mut repeats = 0..MAX_REPEATS;
-            let (files, why) = loop {
-                // A mount may come or go during the walk.
-                let (mounts_before, before, mut linked) = (mounts::mounted(), doubt(), Vec::new());
-                let mut read = Vec::new();
-                let files = top.as_ref().map(|top| walk(host, folder, top, &mut linked, &mut read));
-                let doubt_links = || worker.mounts.doubt_links(host, folder, &linked);
-                let why = before.or_else(doubt).or_else(doubt_links);
-                // Where links lead is known only now. The walk itself may have set off an automount.
-                let changed = mounts::changed_near(&mounts_before, &linked);
-                match changed.or_else(|| covered_since(host, read)).filter(|_| why.is_none()) {
-                    None => break (files, why),
-                    Some(point) if repeats.next().is_none() => {
-                        break (
-                            files,
-                            Some(format!("what is mounted at {} keeps changing", point.display())),
-                        );
-                    }
-                    Some(_) => {}
-                }
-            };
-            let is_doubted = why.is_some();
-            if let Some(why) = why {
+            if let Some(storage) = self.worker.mounts.news(&self.worker.host) {
+                warning.send(ToLeader::Storage(storage));
+            }
+            let (files, doubt) = self.find_files()?;
+            if let Some(why) = doubt {
                 warning.send(ToLeader::Unmounted((number, why)));
             }
-            let files = files.transpose()?.unwrap_or_default();
-            worker.mounts.remember(
-                host,
-                top.as_deref(),
-                if is_doubted { &[] } else { &files },
-                known,
-            );
             self.hash_all(files, &counter, &|| is_wanted.strong_count() > 0)
         };
         // It has a thread of its own, so that no number of listings holds up the disk's other work.
@@ -166,14 +138,56 @@ impl Listing {
         uplink.send(ToLeader::Listed(number, found));
     }
 
+    /// The input in the folder, which is not yet hashed, and why there may be more.
+    fn find_files(&self) -> Result<(Vec<FoundFile>, Option<String>)> {
+        let Listing { folder, options, host, worker, .. } = self;
+        let mut repeats = 0..MAX_REPEATS;
+        loop {
+            // A mount may come or go during the walk, which may itself set off an automount.
+            let (mounted, top) = (mounts::mounted(), find(host, folder)?);
+            let walked = top.as_ref().map(|top| walk(host, top, options.is_flat));
+            let walked = walked.transpose()?.unwrap_or_default();
+            let files = top.map_or(Ok(Vec::new()), |top| self.input_among(&top, &walked.files));
+            let covered = covered_since(host, &walked.folders)
+                .map(|point| format!("what is mounted at {} keeps changing", point.display()));
+            let has_changed = covered.is_some() || mounts::mounted() != mounted;
+            let has_files = !walked.files.is_empty();
+            let doubt =
+                worker.mounts.doubt(host, folder, &walked.linked, has_files, &mounted).or(covered);
+            if (files.is_ok() && doubt.is_none()) || !has_changed || repeats.next().is_none() {
+                return Ok((files?, doubt));
+            }
+        }
+    }
+
+    /// Describes the input among the files at these paths below `top`.
+    fn input_among(&self, top: &Path, paths: &[PathBuf]) -> Result<Vec<FoundFile>> {
+        let Listing { options, host, .. } = self;
+        let kind = match &options.kind {
+            _ if !options.only.is_empty() => FileKind::Any,
+            Some(kind) => kind.clone(),
+            None => FileKind::implied_by(paths.iter().filter_map(|below| below.to_str())),
+        };
+        let is_named = |below: &&PathBuf| {
+            options.only.is_empty()
+                || below.to_str().is_some_and(|name| options.only.contains(name))
+        };
+        let mut files = Vec::new();
+        for below in paths.iter().filter(is_named) {
+            let path = top.join(below);
+            if is_input(&kind, Subfolders::Read, top, below, || head(host, &path))? {
+                files.push(describe(host, &path, below)?);
+            }
+        }
+        Ok(files)
+    }
+
     fn hash_all(
         &self,
         mut files: Vec<FoundFile>,
         progress: &Progress,
         is_wanted: &(dyn Fn() -> bool + Sync),
     ) -> Result<Vec<FoundFile>> {
-        let only = &self.options.only;
-        files.retain(|file| only.is_empty() || only.contains(&file.name));
         // The largest first, so that the threads end at about the same time.
         files.sort_by_key(|file| Reverse(file.bytes));
         progress.total_bytes.store(files.iter().map(|file| file.bytes).sum(), Relaxed);
@@ -259,25 +273,28 @@ fn mount_of(folder: &OwnedFd) -> Option<Mount> {
 
 /// A folder that was read on another mount than it is on now. The table of mounts would not show a disk
 /// that went and came back.
-fn covered_since(host: &Host, read: Vec<(PathBuf, Mount)>) -> Option<PathBuf> {
+fn covered_since(host: &Host, read: &[(PathBuf, Mount)]) -> Option<PathBuf> {
     let now = |path| mount_of(&host.open(path, OFlags::PATH | OFlags::DIRECTORY).ok()?.1);
     read.iter().find(|(path, then)| now(path).is_some_and(|it| it != *then)).map(|it| it.0.clone())
 }
 
-/// The files below `folder`, which is at `top`. They are not yet hashed. The places to which links
-/// have led are added to `linked`, and all folders to `read`.
-fn walk(
-    host: &Host,
-    folder: &str,
-    top: &Path,
-    linked: &mut Vec<PathBuf>,
-    read: &mut Vec<(PathBuf, Mount)>,
-) -> Result<Vec<FoundFile>> {
-    let (mut found, mut folders, mut entries) = (Vec::new(), vec![PathBuf::new()], 0);
+/// What lies below a folder, and is not hidden.
+#[derive(Default)]
+struct Walked {
+    /// The path below it of all that is no folder.
+    files: Vec<PathBuf>,
+    /// The places to which links have led.
+    linked: Vec<PathBuf>,
+    /// The folders that were read.
+    folders: Vec<(PathBuf, Mount)>,
+}
+
+fn walk(host: &Host, top: &Path, is_flat: bool) -> Result<Walked> {
+    let (mut walked, mut folders, mut entries) = (Walked::default(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) =
             host.open_to_list(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
-        read.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
+        walked.folders.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
         let failed = |error: Errno| unreadable(&here, error.into());
         for entry in Dir::new(opened).map_err(failed)? {
             let name = OsStr::from_bytes(entry.map_err(failed)?.file_name().to_bytes()).to_owned();
@@ -285,28 +302,27 @@ fn walk(
             entries += 1;
             if entries > MAX_ENTRIES {
                 return Err(Failure::Fatal(format!(
-                    "{folder} has over {MAX_ENTRIES} files; adopt it in parts"
+                    "{} has over {MAX_ENTRIES} files; adopt it in parts",
+                    top.display()
                 )));
-            } else if name.as_bytes().starts_with(b".") || host.is_private(&path) {
+            } else if is_hidden(name.as_ref()) || host.is_private(&path) {
                 continue;
             }
             match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
+                Ok(_) if is_flat => {}
                 Ok((real, _)) => {
-                    linked.extend((real != path).then_some(real));
+                    walked.linked.extend((real != path).then_some(real));
                     folders.push(below);
                 }
                 Err(fault @ Failure::Outage(_)) => return Err(fault),
-                Err(_) if is_index(&path) => {}
                 Err(_) => {
-                    let file = describe(host, &path, &below)?;
-                    let real = Path::new(&file.file.path);
-                    linked.extend((real != path).then(|| real.into()));
-                    found.push(file);
+                    walked.linked.extend(host.admit(&path).ok().filter(|real| *real != path));
+                    walked.files.push(below);
                 }
             }
         }
     }
-    Ok(found)
+    Ok(walked)
 }
 
 /// Where `folder` is on this worker. It is absolute, or below the one root that has it. Roots in which
@@ -337,9 +353,15 @@ fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
     }
 }
 
-fn is_index(path: &Path) -> bool {
-    path.extension()
-        .is_some_and(|extension| INDEX_EXTENSIONS.iter().any(|index| extension == *index))
+/// The first bytes of a file whose name is not that of input. One that cannot be followed is an error,
+/// since it may be a link to a folder.
+fn head(host: &Host, path: &Path) -> Result<Vec<u8>> {
+    let (mut head, (_, place)) = (Vec::new(), host.open_to_list(path, OFlags::PATH)?);
+    if File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
+        let read = open_regular(host, path)?.0.take(HEAD_BYTES).read_to_end(&mut head);
+        read.map_err(|error| unreadable(path, error))?;
+    }
+    Ok(head)
 }
 
 fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {

@@ -312,11 +312,16 @@ impl Node {
             FromLeader::StopExport(number) => self.exports.stop(number),
             FromLeader::Transfer(order) if worker.storage_slots.obey(&order) => {}
             FromLeader::Transfer(order) => self.exchange.order(order),
-            FromLeader::List(number, folder, options, folders, known, user) => {
+            FromLeader::List(number, folder, options, folders, user) => {
                 let (host, worker) = (worker.host.confined_to(&folders), worker.clone());
-                let listing = Listing { number, folder, options, known, host, worker };
+                let listing = Listing { number, folder, options, host, worker };
                 // The number means nothing outside this session, so the answer bypasses the outbox.
                 self.listings.start(listing, &user, session.uplink());
+            }
+            FromLeader::Storage(storage) => {
+                worker.mounts.expect(storage);
+                let worker = worker.clone();
+                spawn_blocking(move || report_mounts(&worker));
             }
             FromLeader::StopList(number) => self.listings.stop(number),
             FromLeader::Hash(copies) => self.unproved.add(copies),
@@ -363,7 +368,13 @@ async fn watch_mounts(worker: &Arc<Worker>) -> Infallible {
     loop {
         sleep(Duration::from_secs(5)).await;
         let worker = worker.clone();
-        _ = spawn_blocking(move || worker.mounts.look(&worker.host)).await;
+        _ = spawn_blocking(move || report_mounts(&worker)).await;
+    }
+}
+
+fn report_mounts(worker: &Arc<Worker>) {
+    if let Some(storage) = worker.mounts.news(&worker.host) {
+        worker.report(ToLeader::Storage(storage));
     }
 }
 

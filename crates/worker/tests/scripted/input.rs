@@ -177,7 +177,7 @@ fn a_worker_whose_storage_fails_in_a_listing_is_absent_like_one_without_the_moun
         let (options, shared) = (AdoptOptions::default(), Some(vec![folder.clone()]));
         let list = async {
             break_call(call);
-            leader.send(FromLeader::List(3, folder, options, shared, vec![], "ada".into()));
+            leader.send(FromLeader::List(3, folder, options, shared, "ada".into()));
             let mut why = String::new();
             loop {
                 match leader.hear().await.unwrap() {

@@ -329,7 +329,6 @@ impl Leader {
             folder.into(),
             AdoptOptions::default(),
             shared,
-            vec![],
             "ada".into(),
         ));
         let mut answer = self.hear().await;

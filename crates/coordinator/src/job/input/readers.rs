@@ -84,8 +84,7 @@ fn are_most(cx: &Context, refusals: usize) -> bool {
         && away.iter().all(|it| now >= it.mounts_due)
 }
 
-/// Names the workers that have not refused a file, and may yet take part in the job. One that has been
-/// told to drain and is down will not.
+/// Names the workers that have not refused a file, and may yet take part in the job.
 fn who_may_have_the_root(cx: &Context, refused: &BTreeSet<NodeId>) -> Option<String> {
     let (workers, meta) = (cx.cluster.workers(), cx.cluster.meta());
     let describe = |name: &String| {
@@ -94,7 +93,6 @@ fn who_may_have_the_root(cx: &Context, refused: &BTreeSet<NodeId>) -> Option<Str
             Some((id, it)) if refused.contains(&id) || it.refuses(&cx.job.program) => return None,
             Some((_, it)) if it.up && it.draining => "draining",
             Some((_, it)) if it.up => "not usable now",
-            _ if meta.draining.contains(name) && !meta.workers.is_doubted(name) => return None,
             _ => "down",
         };
         Some(format!("{name} ({state})"))
