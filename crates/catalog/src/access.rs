@@ -318,7 +318,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             datasets.map(|dataset| of(Action::Read, dataset, &by)).chain(files).collect()
         }
         Request::Plan(spec) => datasets_of(spec).map(|it| of(Action::List, it, "")).collect(),
-        Request::Status { job, .. } | Request::Trace(job) | Request::Hashed((job, _)) => {
+        Request::Status { job, .. } | Request::Trace(job) => {
             vec![of(Action::Inspect, Resource::Job(*job), "")]
         }
         Request::RenderAhead { job, .. } | Request::FinishedParts { job, .. } => {
@@ -376,6 +376,8 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         // The replies to these hold only what the caller may see.
         Request::Jobs | Request::Datasets | Request::Sharings | Request::Audit { .. } => vec![],
         Request::InputPaths(_) => vec![],
+        // Workers look only in the folders that are shared with the caller.
+        Request::Examine(_) => vec![],
         Request::Cluster | Request::Revoked => vec![],
     })
 }

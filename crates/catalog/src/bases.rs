@@ -244,7 +244,7 @@ mod tests {
 
         let mut touched = file("c");
         let Location::Shared(plain) = &mut touched.location else { unreachable!() };
-        plain.changed_ns += 1;
+        plain.stamp = Stamp::File { changed_ns: 1, modified_ns: 0, inode: None };
         assert!(base.compare(JobId(1), &FileKeys::of([keyed(&touched)])).intact.is_empty());
     }
 

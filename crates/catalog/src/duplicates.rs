@@ -1,22 +1,33 @@
 //! Finding a file that a job would count twice.
 //!
-//! Two files are one if some machine has both at one path or in one inode, or if they are what a data
-//! set would take for copies of each other. An upload stands for the inode that it was read from. Equal
-//! content alone proves nothing, and neither do equal inode numbers on different machines.
+//! Every job refuses two inputs that are *one file*: some machine has both at one path or in one inode,
+//! or a data set would take them for copies of each other, or one is an upload of the other. A job that
+//! counts reads also refuses two with *equal content*, unless they have no reads.
 //!
-//! The leader asks this before it accepts a job or an adoption, and again whenever a job's input
-//! gains files, copies or hashes. Applying the log never does, so an old log means what it meant.
+//! The leader asks this before it accepts a job or an adoption. What only the files can tell comes back
+//! as [`Doubts`], which the running job has workers settle. Applying the log never asks, so an old log
+//! means what it meant.
 
 use super::{MetaState, Origin};
 use rustc_hash::FxHashMap;
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 
-/// A client could claim one [`Version`] for any number of files, and have each compared with all others.
-const MAX_OF_ONE_VERSION: usize = 8;
-
 /// A file, and the data set that it comes from, if any.
 pub type Named<'a> = (Option<&'a str>, &'a DataFile);
+
+/// What a list of files leaves open. Each is given by its place in the list.
+#[derive(Debug, Default, PartialEq)]
+pub struct Doubts {
+    /// Files without a hash, each of which is the source of an upload if it has its content.
+    pub to_hash: Vec<usize>,
+    /// Groups of one length that must differ, and of which some have no hash.
+    pub alike: Vec<Vec<usize>>,
+    /// Groups of equal files that are small enough to have no reads.
+    pub equal: Vec<Vec<usize>>,
+    /// Adopted files that may have another's content, and so may have become one file with it.
+    pub movable: Vec<usize>,
+}
 
 /// One place where a file lies.
 #[derive(Clone, Copy)]
@@ -32,153 +43,185 @@ struct Place<'a> {
 enum Clue<'a> {
     Path(&'a str),
     Inode(u64),
-    Times(i64, i64),
+    Times((i64, i64)),
     Name(&'a str),
-    Version(Version),
 }
 
-/// What an upload still has in common with its source after a `touch`. Without a hash it is less.
-#[derive(PartialEq, Eq, Hash)]
-enum Trace<'a> {
-    Inode(u64, Option<ContentHash>),
-    /// These two serve if an earlier release has listed either file, and say whether it made the upload.
-    Content(ContentHash, bool),
-    Name(&'a str, bool),
+/// What an upload was read from.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Source {
+    Inode(u64),
+    /// Version 4 has made it, and did not say.
+    Unknown,
+    Any,
 }
-
-/// A file in one state: its inode and time of writing, and when it was made or else its device.
-type Version = (u64, i64, Result<i64, u64>);
 
 impl MetaState {
-    /// Refuses input in which one file appears twice.
+    /// Refuses input that is known to have a duplicate.
     pub fn check_distinct(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        let files =
+            Vec::from_iter(self.comparable_input(job, spec)?.into_iter().map(|file| file.1));
+        compare(&files, spec.refuses_equal_inputs).map(drop)
+    }
+
+    /// A job's files with their numbers. The parts of outputs are left out, since they may well be equal.
+    pub fn comparable_input<'a>(
+        &'a self,
+        job: Option<JobId>,
+        spec: &'a JobSpec,
+    ) -> Result<Vec<(u32, Named<'a>)>, Refusal> {
         let mut files = Vec::new();
         for input in &spec.inputs {
             match input {
-                Input::File(file) => files.push((None, file)),
+                Input::File(file) => files.push(Some((None, file))),
                 Input::Dataset(name) => {
                     let entry = self.entry(name)?;
-                    // The parts of all outputs have the same names, and may well be equal.
-                    if let Origin::Client { .. } = entry.origin {
-                        files.extend(entry.files_for(job).iter().map(|it| (Some(&**name), *it)));
-                    }
+                    let is_output = !matches!(entry.origin, Origin::Client { .. });
+                    let name = |file| (!is_output).then_some((Some(name.as_str()), file));
+                    files.extend(entry.files_for(job).into_iter().map(name));
                 }
             }
         }
-        check_distinct(files)
+        Ok((0..).zip(files).filter_map(|(number, file)| Some((number, file?))).collect())
     }
 }
 
-/// Refuses a list in which one file appears twice. Shared files are not compared with each other,
-/// since the client that lists them has done that.
-pub fn check_distinct(mut files: Vec<Named>) -> Result<(), Refusal> {
-    files.sort_by_key(|(dataset, file)| (file.bytes, dataset.is_none()));
-    for alike in files.chunk_by(|a, b| a.1.bytes == b.1.bytes).filter(|it| it.len() > 1) {
-        let mut seen = FxHashMap::<Clue, Vec<(Named, Option<Place>)>>::default();
-        for &named @ (dataset, file) in alike {
-            let clues = clues(file);
-            for (clue, place) in &clues {
-                let is_it = |((_, other), other_place): &&(Named, Option<Place>)| {
-                    file.hash.zip(other.hash).is_none_or(|(one, other)| one == other)
-                        && match place.zip(*other_place) {
-                            Some((one, another)) if one.is(another) => true,
-                            Some(_) => matches!(clue, Clue::Path(_)) && are_copies(file, other),
-                            None if let Clue::Version(_) = clue => {
-                                [file, other].iter().any(is_upload)
-                            }
-                            None => are_copies(file, other),
-                        }
-                };
-                if let Some((first, _)) = seen.get(clue).and_then(|all| all.iter().find(is_it)) {
-                    return Err(Refusal::invalid(format!(
-                        "{} is given twice, also as {}; leave one of them out, or remove the link",
-                        describe(*first),
-                        describe(named)
-                    )));
-                }
+/// Refuses a list in which one file is known to appear twice.
+pub fn check_distinct(files: Vec<Named>) -> Result<(), Refusal> {
+    compare(&files, false).map(drop)
+}
+
+/// Refuses a list that is known to have a duplicate, and says what is not known.
+pub fn compare(files: &[Named], refuses_equal: bool) -> Result<Doubts, Refusal> {
+    let (mut doubts, file) = (Doubts::default(), |at: &usize| files[*at].1);
+    let mut order = Vec::from_iter(0..files.len());
+    order.sort_by_key(|at| (file(at).bytes, file(at).hash));
+    for alike in order.chunk_by(|a, b| file(a).bytes == file(b).bytes) {
+        if alike.len() == 1 {
+            continue;
+        }
+        check_places(alike.iter().map(|at| files[*at]).collect())?;
+        let DataFile { bytes: bytes @ 1.., hash: first_hash, .. } = *file(&alike[0]) else {
+            continue;
+        };
+        doubts.to_hash.extend(check_sources(files, alike)?);
+        // A file without a hash comes first, and may be any of the others.
+        if first_hash.is_none() && refuses_equal {
+            doubts.alike.push(alike.to_vec());
+        }
+        for same in alike.chunk_by(|a, b| file(a).hash == file(b).hash) {
+            if same.len() > 1 || first_hash.is_none() {
+                doubts
+                    .movable
+                    .extend(same.iter().filter(|at| !file(at).proved_copies().is_empty()));
             }
-            for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
-                let most = match clue {
-                    Clue::Version(_) => MAX_OF_ONE_VERSION,
-                    _ => usize::MAX,
-                };
-                let all = seen.entry(clue).or_default();
-                all.extend((all.len() < most).then_some((named, place)));
+            if let [one, other, ..] = *same
+                && refuses_equal
+                && file(&one).hash.is_some()
+            {
+                if bytes > MAX_HEADER_BYTES {
+                    let [one, other] = [one, other].map(|at| describe(files[at]));
+                    return Err(Refusal::invalid(equal_inputs(&one, &other)));
+                }
+                doubts.equal.push(same.to_vec());
             }
         }
-        check_sources(alike)?;
+    }
+    Ok(doubts)
+}
+
+/// Refuses files of one length if two lie in one place. Shared files are not compared with each other,
+/// since the client that lists them has done that.
+fn check_places(mut alike: Vec<Named>) -> Result<(), Refusal> {
+    alike.sort_by_key(|(dataset, _)| dataset.is_none());
+    let mut seen = FxHashMap::<Clue, Vec<(Named, Option<Place>)>>::default();
+    for named @ (dataset, file) in alike {
+        let clues = clues(file);
+        for (clue, place) in &clues {
+            let is_it = |((_, other), other_place): &&(Named, Option<Place>)| {
+                file.hash.zip(other.hash).is_none_or(|(one, other)| one == other)
+                    && match place.zip(*other_place) {
+                        Some((one, another)) if one.is(another) => true,
+                        Some(_) => matches!(clue, Clue::Path(_)) && are_copies(file, other),
+                        None => are_copies(file, other),
+                    }
+            };
+            if let Some((first, _)) = seen.get(clue).and_then(|all| all.iter().find(is_it)) {
+                return Err(Refusal::invalid(format!(
+                    "{} is given twice, also as {}; leave one of them out, or remove the link",
+                    describe(*first),
+                    describe(named)
+                )));
+            }
+        }
+        for (clue, place) in clues.into_iter().filter(|_| dataset.is_some()) {
+            seen.entry(clue).or_default().push((named, place));
+        }
     }
     Ok(())
 }
 
-/// Refuses an upload beside a file of its length that may be its source, if nothing tells them apart.
-fn check_sources(alike: &[Named]) -> Result<(), Refusal> {
-    let mut files = Vec::from_iter(alike.iter().filter(|it| it.1.bytes > 0));
-    files.sort_by_key(|(_, file)| (!is_upload(file), !file.ids.is_empty()));
-    // The uploads that have left each trace, by their sources' times of birth.
-    let mut uploads = FxHashMap::<Trace, BTreeMap<Option<i64>, Named>>::default();
-    for &named @ (_, file) in files {
-        for (trace, born) in traces_to_seek(file) {
-            let found = uploads.get(&trace).and_then(|all| match born {
-                Some(_) => all.get_key_value(&born).or(all.get_key_value(&None)),
-                None => all.first_key_value(),
+/// Refuses an upload beside a file that has its content, unless that is known not to be its source.
+/// Returns the files that lack only a hash for that.
+fn check_sources(files: &[Named], alike: &[usize]) -> Result<Vec<usize>, Refusal> {
+    let (mut order, mut to_hash) = (alike.to_vec(), Vec::new());
+    order.sort_by_key(|at| (!is_upload(files[*at].1), !files[*at].1.ids.is_empty()));
+    // By their sources, by their hashes or for any content, and by their sources' times of birth.
+    let mut uploads = FxHashMap::<_, BTreeMap<Option<i64>, Named>>::default();
+    for at in order {
+        let named @ (dataset, file) = files[at];
+        let inodes =
+            Vec::from_iter(file.ids.values().map(|id| (Source::Inode(id.inode), id.born_ns)));
+        let others = match (&file.location, inodes.is_empty()) {
+            (Location::Shared(PlainFile { stamp: Stamp::Object { .. }, .. }), _) => continue,
+            (_, true) => Source::Any,
+            (_, false) => Source::Unknown,
+        };
+        let mut suspects =
+            inodes.iter().copied().chain([(others, None)]).filter_map(|(source, born)| {
+                let all = uploads.get(&(source, file.hash))?;
+                let (source_born, upload) = match born {
+                    Some(_) => all.get_key_value(&born).or(all.get_key_value(&None))?,
+                    None => all.first_key_value()?,
+                };
+                // Version 4 has refused a link among the files of one upload.
+                let were_compared = is_upload(file) && inodes.is_empty() && upload.0 == dataset;
+                (!were_compared).then_some((*upload, born.and(*source_born).is_some()))
             });
-            if let Some((source_born, upload)) = found {
-                let (upload, other) = (describe(*upload), describe(named));
-                return Err(Refusal::invalid(match born.and(*source_born).and(file.hash) {
-                    Some(_) => {
+        match suspects.next() {
+            Some(_) if file.hash.is_none() => to_hash.push(at),
+            Some((upload, is_certain)) => {
+                let (upload, other) = (describe(upload), describe(named));
+                return Err(Refusal::invalid(match is_certain {
+                    true => {
                         format!("{upload} is given twice, also as {other}; leave one of them out")
                     }
-                    None => format!(
+                    false => format!(
                         "{upload} may be given twice, also as {other}; leave one of them out, or if \
-                         they are two, add both again from new copies and without --trust-copies"
+                         they are two, add both again from new copies"
                     ),
                 }));
             }
-        }
-        if let Some(hash) = file.hash.filter(|_| is_upload(&file)) {
-            let source = file.ids.get(FileId::CLIENT);
-            let mut leave = |trace, born| uploads.entry(trace).or_default().insert(born, named);
-            leave(Trace::Content(hash, source.is_none()), None);
-            leave(Trace::Name(last_name(file), source.is_none()), None);
-            if let Some(id) = source {
-                leave(Trace::Inode(id.inode, Some(hash)), id.born_ns);
-                leave(Trace::Inode(id.inode, None), id.born_ns);
+            None if is_upload(file) => {
+                let own = inodes.first().copied().unwrap_or((Source::Unknown, None));
+                for (source, born) in [own, (Source::Any, None)] {
+                    for hash in [file.hash, None] {
+                        uploads.entry((source, hash)).or_default().entry(born).or_insert(named);
+                    }
+                }
             }
+            None => {}
         }
     }
-    Ok(())
+    Ok(to_hash)
 }
 
-/// The traces that an upload of this file would have left, each with the file's time of birth.
-fn traces_to_seek(file: &DataFile) -> Vec<(Trace<'_>, Option<i64>)> {
-    let is_old = file.ids.is_empty();
-    let is_due = match &file.location {
-        // A client of this release hashes its own files, and no upload is read from S3.
-        Location::Shared(it) => is_old && !it.path.starts_with("s3://"),
-        // One that is yet to be hashed is looked at again then.
-        Location::Adopted(_) => file.hash.is_some() || file.unproved.copies.is_empty(),
-        // Equal uploads of an earlier release stay two, as they have been.
-        Location::Blocks(_) => !is_old,
-    };
-    let without_inode = |is_upload_old| match file.hash {
-        Some(hash) => (Trace::Content(hash, is_upload_old), None),
-        None => (Trace::Name(last_name(file), is_upload_old), None),
-    };
-    let by_inode = file.ids.values().map(|id| (Trace::Inode(id.inode, file.hash), id.born_ns));
-    let all = by_inode.chain([without_inode(true)]).chain(is_old.then(|| without_inode(false)));
-    all.filter(|_| is_due).collect()
-}
-
-fn last_name(file: &DataFile) -> &str {
-    file.name.rsplit('/').next().unwrap_or_default()
-}
-
-fn describe((dataset, file): Named) -> String {
+/// What a refusal calls a file.
+pub fn describe((dataset, file): Named) -> String {
     dataset.map_or(file.name.clone(), |dataset| format!("{} of data:{dataset}", file.name))
 }
 
-fn is_upload(file: &&DataFile) -> bool {
+fn is_upload(file: &DataFile) -> bool {
     matches!(file.location, Location::Blocks(_))
 }
 
@@ -186,21 +229,13 @@ fn clues(data: &DataFile) -> Vec<(Clue<'_>, Option<Place<'_>>)> {
     let shared = if let Location::Shared(file) = &data.location { Some(file) } else { None };
     let adopted = data.adopted_copies().map(|(worker, file)| (Some(&**worker), file));
     let mut clues = vec![(Clue::Name(&data.name), None)];
-    let version = |id: &FileId, modified_ns| {
-        let version = (id.inode, modified_ns, id.born_ns.ok_or(id.device));
-        (data.bytes > 0).then_some((Clue::Version(version), None))
-    };
-    let source = data.ids.get(FileId::CLIENT).filter(|_| is_upload(&data));
-    clues.extend(source.and_then(|id| version(id, id.uploaded_as_of())));
     for (worker, file) in adopted.chain(shared.map(|file| (None, file))) {
         let place = Place { worker, file, id: data.ids.get(worker.unwrap_or(FileId::CLIENT)) };
         let inode = place.id.map(|id| Clue::Inode(id.inode));
         // Empty files are often made within one tick of the clock, and have nothing to count.
-        let times = place.times().filter(|_| data.bytes > 0);
-        let times = times.map(|(modified, changed)| Clue::Times(modified, changed));
+        let times = place.times().filter(|_| data.bytes > 0).map(Clue::Times);
         let all = place.paths().map(Clue::Path).chain(inode).chain(times);
         clues.extend(all.map(|clue| (clue, Some(place))));
-        clues.extend(place.id.and_then(|id| version(id, file.modified_ns)));
     }
     clues
 }
@@ -224,15 +259,15 @@ impl<'a> Place<'a> {
     }
 
     fn times(self) -> Option<(i64, i64)> {
-        Some((self.file.modified_ns, self.file.changed_ns)).filter(|(_, changed)| *changed != 0)
+        Some(self.file.stamp).filter(|stamp| *stamp != Stamp::default()).map(Stamp::numbers)
     }
 
     fn is(self, other: Place) -> bool {
         let ids = self.id.zip(other.id);
         let is_on_one_machine = self.worker.zip(other.worker).is_none_or(|(a, b)| a == b)
-            || ids.is_some_and(|(a, b)| a.machine == b.machine);
+            || ids.is_some_and(|(a, b)| a.machine.is_some() && a.machine == b.machine);
         let has_same_times = self.times().is_some() && self.times() == other.times();
-        let is_as_old = self.file.modified_ns == other.file.modified_ns;
+        let is_as_old = self.file.stamp.modified_ns() == other.file.stamp.modified_ns();
         // An inode's number is used again once it is free, and a device's changes with a new mount.
         let is_one_inode = match ids {
             Some((a, b)) if a.inode != b.inode => false,
@@ -253,10 +288,11 @@ mod tests {
 
     /// A file of one byte that a worker, which is a machine of its own, has in this inode.
     fn adopted(worker: &str, path: &str, inode: u64) -> DataFile {
-        let plain = PlainFile { path: path.into(), modified_ns: 1, changed_ns: 1 };
+        let stamp = Stamp::File { modified_ns: 1, changed_ns: 1, inode: None };
+        let plain = PlainFile { path: path.into(), stamp };
         let name = path.rsplit('/').next().unwrap().into();
         let copies = Location::Adopted(vec![(worker.into(), plain)]);
-        let machine = FileId::machine(worker);
+        let machine = Some(FileId::machine(worker));
         let id = FileId { machine, device: 1, inode, born_ns: Some(1), real_path: None };
         let hash = Some(ContentHash::of(b"x"));
         DataFile { ids: [(worker.into(), id)].into(), ..DataFile::new(name, 1, hash, copies) }
@@ -281,7 +317,7 @@ mod tests {
         assert!(is_same(adopted("b", "/in/one", 8)), "it is another worker's copy");
         let renamed = DataFile { name: "in/one".into(), ..adopted("b", "/in/one", 8) };
         assert!(is_same(renamed), "that copy was adopted from the folder above");
-        let neighbour = |id: &mut FileId| id.machine = FileId::machine("a");
+        let neighbour = |id: &mut FileId| id.machine = Some(FileId::machine("a"));
         assert!(is_same(with_id(adopted("b", "/in/two", 7), neighbour)));
 
         assert!(!is_same(adopted("a", "/in/two", 8)));
@@ -295,8 +331,7 @@ mod tests {
     fn a_touched_source_is_its_upload_but_an_inode_that_was_used_again_is_not() {
         let file = adopted("a", "/in/one", 7);
         let is_its_upload = |born_ns, content: &[u8]| {
-            // The field `machine` has its time of writing, which is not that of the file.
-            let id = FileId { machine: 2, device: 1, inode: 7, born_ns, real_path: None };
+            let id = FileId { machine: None, device: 1, inode: 7, born_ns, real_path: None };
             let (hash, blocks) = (Some(ContentHash::of(content)), Location::Blocks(Vec::new()));
             let ids = [(FileId::CLIENT.into(), id)].into();
             let upload = DataFile { ids, ..DataFile::new("two".into(), 1, hash, blocks) };
@@ -312,15 +347,22 @@ mod tests {
     /// An upload of the byte `x`, from this inode unless an earlier release has made it.
     fn upload(name: &str, source: Option<(u64, Option<i64>)>) -> DataFile {
         let id =
-            |(inode, born_ns)| FileId { machine: 2, device: 9, inode, born_ns, real_path: None };
+            |(inode, born_ns)| FileId { machine: None, device: 9, inode, born_ns, real_path: None };
         let ids = source.map(|it| (FileId::CLIENT.into(), id(it))).into_iter().collect();
         let (hash, blocks) = (Some(ContentHash::of(b"x")), Location::Blocks(Vec::new()));
         DataFile { ids, ..DataFile::new(name.into(), 1, hash, blocks) }
     }
 
+    /// Whether they are refused, at once or as soon as a worker has found the content `x` in both.
     fn are_one(one: &DataFile, other: &DataFile) -> bool {
-        let is_refused =
-            |a, b| check_distinct(vec![(Some("first"), a), (Some("second"), b)]).is_err();
+        let is_refused = |a: &DataFile, b: &DataFile| {
+            let mut files = [a.clone(), b.clone()];
+            let judge =
+                |[a, b]: &[DataFile; 2]| compare(&[(Some("first"), a), (Some("second"), b)], false);
+            let Ok(doubts) = judge(&files) else { return true };
+            doubts.to_hash.iter().for_each(|at| files[*at].hash = Some(ContentHash::of(b"x")));
+            judge(&files).is_err()
+        };
         assert_eq!(is_refused(one, other), is_refused(other, one));
         is_refused(one, other)
     }
@@ -357,20 +399,42 @@ mod tests {
         assert!(!are_one(&old, &DataFile { hash: Some(ContentHash::of(b"y")), ..below() }));
     }
 
-    /// This is expected to fail: see the README's known issues.
     #[test]
-    #[should_panic = "a link is counted beside its file"]
     fn two_uploads_that_an_earlier_release_made_of_one_file_are_one() {
         let (file, link) = (upload("file", None), upload("link", None));
         assert!(are_one(&file, &link), "a link is counted beside its file");
+        let together = vec![(Some("set"), &file), (Some("set"), &link)];
+        assert_eq!(check_distinct(together), Ok(()), "its client has told these apart");
     }
 
-    /// This is expected to fail: see the README's known issues.
+    /// This is expected to fail: see the known issues.
     #[test]
     #[should_panic = "a copy is refused"]
     fn an_upload_of_an_earlier_release_and_an_equal_copy_are_two() {
         let (file, copy) = (upload("file", None), adopted("a", "/in/copy", 7));
         assert!(!are_one(&file, &copy), "a copy is refused");
+    }
+
+    #[test]
+    fn equal_content_matters_only_to_a_job_that_counts_reads() {
+        let files = [adopted("a", "/disk1/one", 7), upload("two", Some((8, Some(1))))];
+        let judge = |bytes, hash, refuses_equal| {
+            let [one, other] = files.clone().map(|file| DataFile { bytes, ..file });
+            compare(
+                &[(Some("set"), &DataFile { hash, ..one }), (Some("set"), &other)],
+                refuses_equal,
+            )
+        };
+        let (same, large) = (files[0].hash, MAX_HEADER_BYTES + 1);
+        assert!(judge(large, same, true).unwrap_err().reason.contains("--allow-duplicates"));
+        assert_eq!(judge(9, same, true).unwrap().equal, [[0, 1]], "they may have no reads");
+        assert_eq!(judge(large, None, true).unwrap().alike, [[0, 1]]);
+        assert_eq!(judge(0, same, true), Ok(Doubts::default()));
+        assert_eq!(judge(large, Some(ContentHash::of(b"y")), true), Ok(Doubts::default()));
+        for hash in [same, None] {
+            let only_places = Doubts { movable: vec![0], ..Doubts::default() };
+            assert_eq!(judge(large, hash, false), Ok(only_places));
+        }
     }
 
     #[test]

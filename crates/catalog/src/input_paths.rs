@@ -27,8 +27,9 @@ impl MetaState {
         // A copy can have its original's name, length and time of writing, but it was changed later.
         let is_doomed = |(bytes, file): (u64, &PlainFile)| {
             let name = file.path.rsplit('/').next().unwrap_or_default();
-            let changed_ns = stamps.get(&(file.modified_ns, bytes, name));
-            is_within(&file.path) || changed_ns.is_some_and(|it| file.changed_ns <= *it)
+            let (modified_ns, own_ns) = file.stamp.numbers();
+            let changed_ns = stamps.get(&(modified_ns, bytes, name));
+            is_within(&file.path) || changed_ns.is_some_and(|it| own_ns <= *it)
         };
         let (mut others, mut is_read) = (Vec::new(), false);
         for (id, record) in self.jobs.iter().filter(|(_, record)| record.end.is_none()) {

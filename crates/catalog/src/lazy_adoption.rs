@@ -153,13 +153,13 @@ impl Entry {
 
 /// Compares a copy with the others, now that it is hashed.
 fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
-    let HashedCopy { listed, found, bytes, hash, id, has_other_bytes } = copy;
+    let HashedCopy { listed, found, bytes, hash, id, may_be_written } = copy;
     let before = id.clone().and_then(|id| file.ids.insert(worker.clone(), id));
     let is_replaced = before.zip(id.as_ref()).is_some_and(|(old, new)| old.inode != new.inode);
     // What a copy held before it was written is lost. That is harmless if no job has counted it, and
     // another copy can vouch for what it holds now.
-    let is_written = found.modified_ns != listed.modified_ns
-        || (found != listed && (is_replaced || *has_other_bytes));
+    let is_written = found.stamp.modified_ns() != listed.stamp.modified_ns()
+        || (found != listed && (is_replaced || *may_be_written));
     // A full list may have lost the only job that read this copy. Old logs, whose hashes have no id,
     // took no account of that, and must replay as they did.
     let readers = &file.unproved.readers;
@@ -401,7 +401,14 @@ mod tests {
     }
 
     fn inode(inode: u64) -> FileId {
-        FileId { machine: 0, device: 0, inode, born_ns: None, real_path: None }
+        FileId { machine: None, device: 0, inode, born_ns: None, real_path: None }
+    }
+
+    fn stamped(changed_ns: i64, modified_ns: i64) -> PlainFile {
+        PlainFile {
+            path: String::new(),
+            stamp: Stamp::File { changed_ns, modified_ns, inode: None },
+        }
     }
 
     /// A sealed data set, whose one file is on the workers `a` and `b`.
@@ -440,9 +447,9 @@ mod tests {
             meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
         }
         for worker in ["a", "b"] {
-            let (listed, found, bytes, has_other_bytes) = Default::default();
+            let (listed, found, bytes, may_be_written) = Default::default();
             let (hash, id) = (ContentHash::of(worker.as_bytes()), Some(inode(1)));
-            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written };
             take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
         }
         for (job, record) in &meta.jobs {
@@ -465,9 +472,9 @@ mod tests {
             meta.end(job, &crate::Ending::Committed(vec![]), &JobReport::default(), 0, &None);
         }
         for (worker, modified_ns) in [("a", 1), ("b", 0)] {
-            let (listed, bytes, hash, has_other_bytes) = Default::default();
-            let (found, id) = (PlainFile { modified_ns, ..PlainFile::default() }, id.clone());
-            let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes };
+            let (listed, bytes, hash, may_be_written) = Default::default();
+            let (found, id) = (stamped(0, modified_ns), id.clone());
+            let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written };
             take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
         }
         meta.jobs[&JobId(1)].end.as_ref().unwrap().2.differing_files.len()
@@ -485,17 +492,17 @@ mod tests {
 
     #[test]
     fn a_copy_that_was_written_is_compared_as_it_is_unless_a_job_has_counted_it() {
-        let written = PlainFile { changed_ns: 1, modified_ns: 1, ..PlainFile::default() };
+        let written = stamped(1, 1);
         for (bytes, reader, differing) in
             [(0, "b", vec![]), (0, "a", vec!["a"]), (1, "b", vec!["a"])]
         {
             let (mut meta, hash) = (sealed(), ContentHash::of(b"same"));
             let files = meta.datasets.values_mut().flat_map(Entry::kept_files_mut);
             files.for_each(|file| file.unproved.readers.push((JobId(1), reader.into())));
-            let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
+            let touched = stamped(1, 0);
             for (worker, found, bytes) in [("a", written.clone(), bytes), ("b", touched, 0)] {
                 let (listed, id) = (PlainFile::default(), Some(inode(1)));
-                let copy = HashedCopy { listed, found, bytes, hash, id, has_other_bytes: false };
+                let copy = HashedCopy { listed, found, bytes, hash, id, may_be_written: false };
                 take(&mut meta, AdoptionStep::Hashed(vec![(worker.into(), copy)]));
             }
             let file = &meta.datasets["reads"].dataset.files[0];
@@ -508,15 +515,15 @@ mod tests {
 
     #[test]
     fn a_copy_that_was_rewritten_counts_only_if_one_that_was_not_is_equal() {
-        let touched = PlainFile { changed_ns: 1, ..PlainFile::default() };
-        let (listed, bytes, hash, has_other_bytes) = Default::default();
+        let touched = stamped(1, 0);
+        let (listed, bytes, hash, may_be_written) = Default::default();
         let sound =
-            HashedCopy { listed, found: touched, bytes, hash, id: Some(inode(1)), has_other_bytes };
-        let later = PlainFile { modified_ns: 1, ..sound.found.clone() };
+            HashedCopy { listed, found: touched, bytes, hash, id: Some(inode(1)), may_be_written };
+        let later = stamped(1, 1);
         for rewritten in [
             HashedCopy { found: later, ..sound.clone() },
             HashedCopy { id: Some(inode(2)), ..sound.clone() },
-            HashedCopy { has_other_bytes: true, ..sound.clone() },
+            HashedCopy { may_be_written: true, ..sound.clone() },
         ] {
             for (other, proved) in [(&sound, 2), (&rewritten, 0)] {
                 let mut meta = sealed();

@@ -92,6 +92,10 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         Request::Adopt { folder, .. } => check_path(folder),
         Request::Share(sharing) | Request::Unshare(sharing) => check_sharing(sharing),
         Request::RenderAhead { format, .. } => check_name("a format's name", format),
+        Request::Examine(paths) if paths.len() > sluice_protocol::MAX_PATHS_TO_EXAMINE => {
+            Err(Refusal::too_large("ask about fewer paths at a time"))
+        }
+        Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
         Request::Export(export) => check_export(export),
         _ => Ok(()),
     }
@@ -129,20 +133,20 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
     Ok(())
 }
 
-/// A client names a shared file by its path, length and times. All else that a [`DataFile`] can say
+/// A client names a shared file by its path, length and stamp, and perhaps its hash. All else that a [`DataFile`] can say
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
-    let Input::File(DataFile { name, bytes: _, hash, location, unproved, ids }) = input else {
+    let Input::File(DataFile { name, bytes: _, hash: _, location, unproved, ids }) = input else {
         return Ok(());
     };
     check_path(name)?;
-    // A false id can only have the client's own job refused.
+    // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
     ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {
-        Location::Shared(plain) if hash.is_none() && !has_copies => check_path(&plain.path),
+        Location::Shared(plain) if !has_copies => check_path(&plain.path),
         _ => Err(Refusal::invalid(format!(
-            "{name} is not a shared file: those have neither a hash nor copies on workers"
+            "{name} is not a shared file: those have no copies on workers"
         ))),
     }
 }
@@ -202,6 +206,7 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         priority: _,
         bound_hints: _,
         delivered_inputs: _,
+        refuses_equal_inputs: _,
         selectivity: _,
         series: _,
         reuse: _,

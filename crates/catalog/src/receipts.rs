@@ -83,7 +83,7 @@ impl MadeEdit {
 
 /// Stands for a copy's name and content or, if it was not hashed, for its name and its times.
 fn mark(name: &str, bytes: u64, hash: Option<ContentHash>, copy: &PlainFile) -> ContentId {
-    let times = (&copy.path, copy.modified_ns, copy.changed_ns);
+    let times = (&copy.path, copy.stamp.numbers());
     hash_of(&(name, bytes, hash.ok_or(times))).id()
 }
 

@@ -6,9 +6,12 @@
 //! such a write need never move the `ctime`, and on a network file system the writer may be on another
 //! machine, which no lease or sync of ours reaches. Nothing is cached from those, or from an unknown kind.
 
+use sluice_protocol::ContentHash;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 
 /// The `fcntl` command that chooses the signal by which a lease's holder hears of a writer.
 const F_SETSIG: libc::c_int = 10;
@@ -24,9 +27,18 @@ const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 /// Whether a file is on this machine's own disk or in its memory, and yet may be written without a trace.
 /// An overlay counts as this machine's, since no other has the same one.
 pub fn is_local_and_may_hide_writes(file: &File) -> bool {
-    let is_local =
-        |it: u32| it == OVERLAY || LOCAL_FILE_SYSTEMS.contains(&it) || IN_MEMORY.contains(&it);
-    file_system(file).is_some_and(is_local) && !shows_next_write(file)
+    local_disk(file).is_some() && !shows_next_write(file)
+}
+
+/// A name for the file system of such a file, which no other machine has.
+pub fn local_disk(file: &File) -> Option<u64> {
+    static BOOT: LazyLock<String> = LazyLock::new(|| {
+        std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+    });
+    let kinds = [&[OVERLAY][..], &LOCAL_FILE_SYSTEMS, &OTHER_LOCAL_FILE_SYSTEMS, &IN_MEMORY];
+    file_system(file).filter(|kind| kinds.iter().any(|some| some.contains(kind)))?;
+    let name = format!("{} {}", *BOOT, file.metadata().ok()?.dev());
+    Some(ContentHash::of(name.as_bytes()).id().0)
 }
 
 /// Makes sure that the next write to a file moves its `ctime`, or returns false. Call it before the

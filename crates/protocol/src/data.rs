@@ -1,7 +1,7 @@
 //! Data sets: named files whose bytes lie on the workers' disks. A job's committed output is one
 //! too.
 
-use crate::{BlobId, ContentHash, JobId};
+use crate::{BlobId, ContentHash, FileVersion, JobId, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -57,8 +57,8 @@ pub struct DataFile {
     pub name: String,
     /// Its length.
     pub bytes: u64,
-    /// The hash of its content, however it is stored. Only a file on shared storage, or one that
-    /// was adopted without being read, has none.
+    /// The hash of its content, however it is stored. One that was adopted without being read has
+    /// none. A file on shared storage has one only if its client has hashed it.
     pub hash: Option<ContentHash>,
     /// Where its bytes lie.
     pub location: Location,
@@ -74,8 +74,8 @@ pub struct DataFile {
 /// What tells one file of a machine from another, whatever they are called.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId {
-    /// See [`FileId::machine`] and [`FileId::of_upload`].
-    pub machine: u64,
+    /// Its [machine](FileId::machine), if a worker has found it.
+    pub machine: Option<u64>,
     /// The number of its file system, which may change when that is mounted again.
     pub device: u64,
     /// Its number there.
@@ -96,22 +96,11 @@ impl FileId {
     }
 
     /// That of a file on this machine.
-    pub fn of(machine: u64, file: &std::fs::Metadata) -> FileId {
+    pub fn of(machine: Option<u64>, file: &std::fs::Metadata) -> FileId {
         use std::os::unix::fs::MetadataExt;
         let born = file.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
         let born_ns = born.and_then(|it| i64::try_from(it.as_nanos()).ok()).filter(|it| *it > 0);
         FileId { machine, device: file.dev(), inode: file.ino(), born_ns, real_path: None }
-    }
-
-    /// That of a file which is uploaded. It may be written again while the upload stays as it was, so
-    /// its time of writing takes the place of the machine, which is not known for a client.
-    pub fn of_upload(file: &std::fs::Metadata, modified_ns: i64) -> FileId {
-        FileId::of(modified_ns.cast_unsigned(), file)
-    }
-
-    /// The time that was given to [`FileId::of_upload`].
-    pub fn uploaded_as_of(&self) -> i64 {
-        self.machine.cast_signed()
     }
 }
 
@@ -158,7 +147,7 @@ impl DataFile {
 
     /// What stands for the content of one adopted copy, for as long as nothing touches it.
     pub fn identity_of_copy(&self, (worker, file): &(String, PlainFile)) -> ContentHash {
-        let PlainFile { path, modified_ns, changed_ns } = file;
+        let (path, (modified_ns, changed_ns)) = (&file.path, file.stamp.numbers());
         let described =
             format!("{} copy {:?}", self.bytes, (worker, path, modified_ns, changed_ns));
         ContentHash::of(described.as_bytes())
@@ -186,24 +175,29 @@ impl DataFile {
         })
     }
 
-    /// A value that differs whenever the content does, and so can serve as the key of a cache. It
-    /// is the content hash if there is one, and otherwise stands for the file's paths, length and
-    /// times as they were when it was listed.
+    /// The [key](FileVersion::key) of its version.
     pub fn identity(&self) -> ContentHash {
-        let stamp = |file: &PlainFile| (file.path.clone(), file.modified_ns, file.changed_ns);
-        self.hash.unwrap_or_else(|| {
-            let described = match &self.location {
-                Location::Shared(file) => format!("shared {:?}", stamp(file)),
-                Location::Adopted(_) => {
-                    let copies = self.adopted_copies().map(|(worker, file)| (worker, stamp(file)));
-                    format!("adopted {:?}", Vec::from_iter(copies))
-                }
-                Location::Blocks(blocks) => {
-                    format!("blocks {:?}", Vec::from_iter(blocks.iter().map(|block| block.hash)))
-                }
-            };
-            ContentHash::of(format!("{} {described}", self.bytes).as_bytes())
-        })
+        self.version().key()
+    }
+
+    /// What stands for its content. A hash that only a client has given does not count.
+    pub fn version(&self) -> FileVersion {
+        let stamp = |file: &PlainFile| {
+            let (modified_ns, changed_ns) = file.stamp.numbers();
+            (file.path.clone(), modified_ns, changed_ns)
+        };
+        let described = match (&self.location, self.hash) {
+            (Location::Shared(file), _) => format!("shared {:?}", stamp(file)),
+            (_, Some(hash)) => return FileVersion::Hashed(hash),
+            (Location::Adopted(_), None) => {
+                let copies = self.adopted_copies().map(|(worker, file)| (worker, stamp(file)));
+                format!("adopted {:?}", Vec::from_iter(copies))
+            }
+            (Location::Blocks(blocks), None) => {
+                format!("blocks {:?}", Vec::from_iter(blocks.iter().map(|block| block.hash)))
+            }
+        };
+        FileVersion::Stamped(ContentHash::of(format!("{} {described}", self.bytes).as_bytes()))
     }
 }
 
@@ -224,11 +218,8 @@ pub enum Location {
 pub struct PlainFile {
     /// Its absolute path, or its `s3://` URL.
     pub path: String,
-    /// When it was last written, in nanoseconds since 1970.
-    pub modified_ns: i64,
-    /// When its content or its attributes last changed (`ctime`). Unlike the time of writing, no
-    /// program can set this back. For an object on S3, it is a hash of the ETag.
-    pub changed_ns: i64,
+    /// Its state then.
+    pub stamp: Stamp,
 }
 
 /// A range of a file, stored as one blob.
@@ -266,8 +257,9 @@ pub fn with_margins(range: &Range<u64>, file_bytes: u64) -> Vec<Range<u64>> {
 /// What one worker reads a file from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
-    /// All of a file on shared storage, at a path under one of the worker's roots.
-    Plain(PlainFile),
+    /// All of a file on shared storage, at a path under one of the worker's roots. With a hash
+    /// any equal file will do, and without one only that which was listed.
+    Plain(PlainFile, Option<ContentHash>),
     /// The worker's own copy of an adopted file, and the file's [`DataFile::hash`].
     Adopted(PlainFile, Option<ContentHash>),
     /// These blobs of its store, each with its hash and the ranges of the file that it holds. May
@@ -289,7 +281,7 @@ pub struct UploadFile {
     pub hash: ContentHash,
     /// The [`Block::hash`] of each of its [`block_ranges`].
     pub block_hashes: Vec<ContentHash>,
-    /// The file that it is read from, by [`FileId::of_upload`].
+    /// The file that it is read from.
     #[serde(default)]
     pub source: Option<FileId>,
 }
@@ -339,7 +331,8 @@ pub struct HashedCopy {
     /// Which file it was, unless maps have hashed it, for which it must be untouched.
     #[serde(default)]
     pub id: Option<FileId>,
-    /// Whether the worker has read other bytes from it, while it was as listed.
+    /// Whether a `ctime` that has moved may stand for a write. It always may, but before version 6
+    /// workers ruled that out if all that they had read was unchanged.
     #[serde(default)]
-    pub has_other_bytes: bool,
+    pub may_be_written: bool,
 }

@@ -23,6 +23,22 @@ impl ContentHash {
         hasher.finish()
     }
 
+    /// The hash of the first so many `bytes` of a file, or of all that it has. `read_at` may fill less
+    /// than its buffer, and returns 0 at the end.
+    pub fn of_reads<E>(
+        bytes: u64,
+        mut read_at: impl FnMut(u64, &mut [u8]) -> Result<usize, E>,
+    ) -> Result<ContentHash, E> {
+        let room = |done: u64| (bytes - done).min(4 * HASH_CHUNK_BYTES as u64) as usize;
+        let (mut hasher, mut buffer) = (ContentHasher::default(), vec![0; room(0)]);
+        while hasher.bytes < bytes
+            && let read @ 1.. = read_at(hasher.bytes, &mut buffer[..room(hasher.bytes)])?
+        {
+            hasher.update(&buffer[..read]);
+        }
+        Ok(hasher.finish())
+    }
+
     /// Encrypts or decrypts `content`, with this as the key. A key must serve only one content.
     pub fn mask(&self, content: &mut [u8]) {
         let (mut stream, mut mask) = (blake3::Hasher::new_keyed(&self.0).finalize_xof(), [0; 4096]);

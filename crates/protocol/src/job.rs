@@ -231,6 +231,9 @@ pub struct JobSpec {
     /// delivery of its output must not replace those.
     #[serde(default)]
     pub delivered_inputs: Arc<Vec<String>>,
+    /// Whether it fails if two of its inputs have equal content, and give records.
+    #[serde(default)]
+    pub refuses_equal_inputs: bool,
 }
 
 impl JobSpec {
@@ -255,6 +258,7 @@ impl JobSpec {
             legend: Box::default(),
             reuse: Reuse::default(),
             delivered_inputs: Arc::default(),
+            refuses_equal_inputs: false,
         }
     }
 }
@@ -307,10 +311,6 @@ pub struct JobStatus {
     /// What it calls its steps.
     #[serde(default)]
     pub names: crate::Names,
-    /// Some shared files, by their numbers, that no worker has as they were submitted. The job waits for
-    /// [their hashes](crate::Request::Hashed).
-    #[serde(default)]
-    pub to_hash: Vec<(u32, DataFile)>,
 }
 
 /// A worker that is given less work, because it is far slower than the others.

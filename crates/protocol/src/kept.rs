@@ -32,7 +32,7 @@ impl FileKey {
     /// The key of a file on shared storage. Any hash that the client gave is ignored.
     pub fn of_shared(file: &DataFile) -> FileKey {
         debug_assert!(matches!(file.location, Location::Shared(_)));
-        FileKey::of(&DataFile { hash: None, ..file.clone() }.identity().0, false)
+        FileKey::of(&file.identity().0, false)
     }
 
     /// A key under which a worker also lists the file, if it has runs of it for this audience.

@@ -94,21 +94,13 @@ pub enum Request {
     /// the destination, which is the text, if a file there is read by a data set or a job that she may
     /// not see, or if one of the files that she describes is read under another path.
     InputPaths((Option<JobId>, String, Vec<FileStamp>)),
-    /// Tell a job what has become of its [`JobStatus::to_hash`]. Answered at once by [`Reply::Done`]. A new
-    /// leader asks again.
-    Hashed((JobId, Vec<(u32, OwnFile)>)),
+    /// Ask some workers what they have at these paths, [of which there may be few](MAX_PATHS_TO_EXAMINE).
+    /// Answered by [`Reply::Sightings`].
+    Examine(Vec<String>),
 }
 
-/// What a client has at the path of a job's shared file.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OwnFile {
-    /// The file that was submitted, which it is reading.
-    BeingHashed,
-    /// That file, with this hash.
-    Hashed(crate::ContentId),
-    /// Another file, or none that it can read.
-    Lacking,
-}
+/// See [`Request::Examine`].
+pub const MAX_PATHS_TO_EXAMINE: usize = 64;
 
 /// What a file looks like under every mount of its file system.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,7 +109,7 @@ pub struct FileStamp {
     pub name: String,
     /// Its length.
     pub bytes: u64,
-    /// As in a [`PlainFile`](crate::PlainFile).
+    /// As in a [`Stamp`](crate::Stamp).
     pub modified_ns: i64,
     /// Likewise.
     pub changed_ns: i64,
@@ -154,7 +146,7 @@ impl Request {
             | Backup { .. }
             | Sharings
             | InputPaths(_)
-            | Hashed(_)
+            | Examine(_)
             | Revoked
             | Audit { .. }
             | Trace(_) => false,
@@ -283,6 +275,8 @@ pub enum Reply {
     Revoked(Vec<Serial>),
     /// Paths of files, or URLs of objects.
     Paths(Vec<String>),
+    /// For each worker that has answered, the file at each path, if it can open one.
+    Sightings(Vec<Vec<Option<crate::Sighting>>>),
 }
 
 /// A piece of a backup of the schedulers' metadata, which can be larger than one message.

@@ -160,10 +160,8 @@ pub enum ToLeader {
     Storage(crate::Storage),
     /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
     Hashing(()),
-    /// The answer to [`FromLeader::Identify`]. A copy that cannot be opened has no id.
-    Identified((JobId, Vec<(u32, Option<FileId>)>)),
-    /// Some of the answers to [`FromLeader::Witness`]. One without any says that hashing goes on.
-    Witnessed((JobId, Vec<Testimony>)),
+    /// The next findings of the [`Examination`] with this number. Without any, it says that work goes on.
+    Examined(u64, Vec<Finding>),
     /// The answer to [`FromLeader::ReadBlobs`]: its number, and the blobs that were sound.
     BlobsRead((u64, Vec<BlobId>)),
 }
@@ -209,9 +207,8 @@ pub enum FromLeader {
     Transfer(TransferOrder),
     /// What became of the [`Borrow`] with this number.
     Loan(u64, Loan),
-    /// Comes before the job's first task or transfer in each session. The last field says how long
-    /// ago any worker may first have read its input.
-    Open(JobId, Arc<Program>, Duration),
+    /// Comes before the job's first task or transfer in each session.
+    Open(JobId, Arc<Program>),
     /// Comes before the job's first flush or reduce in each session, and again whenever the plan
     /// gains a division.
     Plan(JobId, Arc<JobPlan>),
@@ -282,12 +279,10 @@ pub enum FromLeader {
     HashNow(Vec<PlainFile>),
     /// To a worker: keep these, and show them to every later leader.
     Memos(Vec<Memo>),
-    /// Say which files these paths lead to now. They are adopted copies of a job's files of these numbers.
-    Identify((JobId, Vec<(u32, String)>)),
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
     StopList(u64),
-    /// Say which files lie at the paths of these shared files of an open job.
-    Witness((JobId, Vec<WitnessQuery>)),
+    /// Answer these questions about files.
+    Examine(Examination),
     /// Move these blobs to the trash.
     Trash(Vec<BlobId>),
     /// Take these blobs out of the trash if they have these hashes, and say [`ToLeader::FoundBlob`] of each.

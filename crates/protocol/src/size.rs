@@ -66,7 +66,7 @@ impl Failure {
             | Failure::Unreadable(why)
             | Failure::Outage(why)
             | Failure::Damaged(why)
-            | Failure::TooNew(why)
+            | Failure::OtherFile(why)
             | Failure::OutsideRoots(why)
             | Failure::LacksFile(_, why) => shorten(why),
             // These are paths, which must stay as they are.
@@ -87,8 +87,12 @@ impl ToLeader {
             | ToLeader::Exported(_, Err(failure))
             | ToLeader::Transfer(_, TransferEvent::Failed(failure)) => failure.shorten(),
             ToLeader::Checked(_, failures) => failures.iter_mut().for_each(|it| it.1.shorten()),
-            ToLeader::Witnessed((_, all)) => {
-                all.iter_mut().filter_map(|it| it.1.as_mut().err()).for_each(Failure::shorten)
+            ToLeader::Examined(_, findings) => {
+                for finding in findings {
+                    if let Finding::Failed(failure) = finding {
+                        failure.shorten();
+                    }
+                }
             }
             ToLeader::Listed(_, Err(why)) | ToLeader::Transfer(_, TransferEvent::Broken(why)) => {
                 shorten(why)
@@ -116,8 +120,7 @@ impl ToLeader {
                 let why = too_large_to_send("the list of the folder's files");
                 send(ToLeader::Listed(number, Err(why + "; adopt its subfolders one at a time")))
             }
-            ToLeader::Identified((job, ids)) => halves(ids, |it| ToLeader::Identified((job, it))),
-            ToLeader::Witnessed((job, all)) => halves(all, |it| ToLeader::Witnessed((job, it))),
+            ToLeader::Examined(number, all) => halves(all, |some| ToLeader::Examined(number, some)),
             ToLeader::Unmounted((number, mut why)) => {
                 shorten(&mut why);
                 send(ToLeader::Unmounted((number, why)))
@@ -202,8 +205,8 @@ impl FromLeader {
             FromLeader::Trash(blobs) => halves(blobs, FromLeader::Trash),
             FromLeader::Recover(blobs) => halves(blobs, FromLeader::Recover),
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
-            FromLeader::Identify((job, all)) => halves(all, |it| FromLeader::Identify((job, it))),
-            FromLeader::Witness((job, all)) => halves(all, |it| FromLeader::Witness((job, it))),
+            // An examination that is not answered is given up.
+            FromLeader::Examine(_) => Instead::Send(Vec::new()),
             FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),
             FromLeader::DropKept(files, user) => {
                 halves(files, |files| FromLeader::DropKept(files, user.clone()))

@@ -82,41 +82,10 @@ pub struct Accumulators {
     /// this job's.
     #[serde(default)]
     pub has_foreign_counters: bool,
-    /// For a run of a shared file, which file at that path it was read from. It is not
-    /// [absorbed](Self::absorb).
-    #[serde(default)]
-    pub witness: Option<Witness>,
     /// Hashes of names that the input has, for the job's [cautions](crate::Cautions::marks).
     #[serde(default)]
     pub marks: BTreeSet<u64>,
 }
-
-/// What shows that two runs of one path were read from the same bytes: an equal view or an equal hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
-    /// A hash of the file system's name, and of the file's inode, length and times.
-    pub view: u64,
-    /// The hash of all of the file, if the leader has asked for it.
-    pub hash: Option<ContentId>,
-    /// The file's inode and `ctime`, which tell whether it is the one that the client listed.
-    pub stamp: (u64, i64),
-}
-
-/// Asks a worker for the [`Witness`] of what it has at the path of a shared file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WitnessQuery {
-    /// The file's number in the job's input.
-    pub file: u32,
-    /// The file as the client listed it.
-    pub listed: crate::PlainFile,
-    /// Its length.
-    pub bytes: u64,
-    /// If present, the witness needs a hash unless it has this view.
-    pub known_view: Option<u64>,
-}
-
-/// The number of a file, and what a worker found at its path.
-pub type Testimony = (u32, Result<Witness, Failure>);
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
 /// any other labels or premises has changed.
@@ -218,8 +187,6 @@ pub struct MapTask {
     pub wants_trial: bool,
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
-    /// Whether the [`Witness`] of its run needs a hash.
-    pub wants_hash: bool,
 }
 
 impl MapTask {
@@ -249,8 +216,6 @@ pub struct InputCheck {
     pub content: ContentId,
     /// Where to read its end.
     pub source: Source,
-    /// Whether the [`Witness`] of each kept run that is offered for it needs a hash.
-    pub wants_hash: bool,
 }
 
 /// Which of two splits goes first on a worker.
@@ -334,8 +299,8 @@ pub struct FlushedSplit {
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
-    /// Its [`Accumulators::witness`].
-    pub witness: Option<Witness>,
+    /// Whether its run has any.
+    pub has_records: bool,
 }
 
 /// The sorted records of one map output for one partition.
@@ -469,10 +434,10 @@ pub enum Failure {
     /// it has been dropped. A retry can help, even here.
     #[error("{0}")]
     Damaged(String),
-    /// This worker first saw a file that had been touched since the job began. Either it has changed,
-    /// or it is a copy of the worker's own that was made late, and other workers can read theirs.
+    /// This worker has another file than the listed one at its path. Either that has changed, or this is
+    /// a copy of the worker's own, and other workers can read the right one.
     #[error("{0}")]
-    TooNew(String),
+    OtherFile(String),
     /// This file on shared storage is outside this worker's roots. Other workers may have other roots.
     #[error("{0}")]
     OutsideRoots(String),
@@ -496,7 +461,7 @@ impl Failure {
     pub fn blame(&self) -> Blame {
         use Failure::*;
         match self {
-            Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | TooNew(_) => Blame::Job,
+            Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | OtherFile(_) => Blame::Job,
             Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
             Unreadable(_) | Outage(_) | OutsideRoots(_) => Blame::Storage,
             UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) => Blame::Nobody,

@@ -29,7 +29,7 @@ impl World {
         match order {
             // An order that was on its way when the history was lost says nothing of this one.
             _ if term.is_some_and(|term| term <= self.checker.lost_term) => {}
-            FromLeader::Open(job, program, _) if !program.attachments.is_empty() => {
+            FromLeader::Open(job, program) if !program.attachments.is_empty() => {
                 self.checker.attachments.insert(*job, program.attachments.clone());
             }
             FromLeader::Check(job, _) | FromLeader::Map(job, _) | FromLeader::Reduce(job, _) => {

@@ -60,7 +60,8 @@ impl World {
                     file.name = format!("f{index}.{night}{}", String::from_iter(labels));
                     if let Location::Shared(plain) = &mut file.location {
                         // Its labels are part of its content, which no other client's file has.
-                        plain.changed_ns = i64::from(night) + 1;
+                        let changed_ns = i64::from(night) + 1;
+                        plain.stamp = Stamp::File { changed_ns, modified_ns: 0, inode: None };
                     }
                 }
             }

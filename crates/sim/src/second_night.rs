@@ -31,8 +31,10 @@ impl NightlyJob {
         assert!(world.run(ms(100_000), |world| world.client(editor).is_done()));
 
         let new_file = |(number, bytes): (usize, &u64)| {
-            let plain =
-                PlainFile { path: SHARED_PATH.into(), modified_ns: number as i64, changed_ns: 0 };
+            let plain = PlainFile {
+                path: SHARED_PATH.into(),
+                stamp: Stamp::File { modified_ns: number as i64, changed_ns: 0, inode: None },
+            };
             Input::File(DataFile {
                 hash: None,
                 ..known_file(number, *bytes, Location::Shared(plain))

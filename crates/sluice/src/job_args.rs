@@ -367,6 +367,7 @@ impl Submission {
         let paths = files.chain(self.paths().map(PathBuf::as_path));
         let spec = JobSpec {
             delivered_inputs: sluice_client::delivered_among(paths).into(),
+            refuses_equal_inputs: job.refuses_equal_inputs(),
             legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),

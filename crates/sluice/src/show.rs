@@ -488,7 +488,6 @@ mod tests {
             output: None,
             report,
             wanted: Vec::new(),
-            to_hash: Vec::new(),
             names: Names { preparation: "the reference".into(), ..Names::default() },
         }
     }

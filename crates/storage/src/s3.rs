@@ -88,10 +88,12 @@ pub struct ObjectInfo {
 }
 
 impl ObjectInfo {
-    /// A number that stands for the ETag.
-    pub fn version(&self) -> i64 {
+    /// What stands for its ETag.
+    pub fn stamp(&self) -> sluice_protocol::Stamp {
         let ContentHash(hash) = ContentHash::of(self.etag.as_deref().unwrap_or("").as_bytes());
-        i64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+        sluice_protocol::Stamp::Object {
+            etag: i64::from_le_bytes(std::array::from_fn(|at| hash[at])),
+        }
     }
 }
 

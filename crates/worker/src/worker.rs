@@ -9,7 +9,6 @@ use crate::disk::kept::KeptFolder;
 use crate::files::chunk_hashes::HashFolder;
 use crate::files::file_hashes::FileHashes;
 use crate::files::mounts::Mounts;
-use crate::files::witness::ViewHashes;
 use crate::input::attachments::Arrivals;
 use crate::input::storage_slots::StorageSlots;
 use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
@@ -37,7 +36,6 @@ pub struct Worker {
     pub host: Host,
     pub mounts: Mounts,
     pub hashes: FileHashes,
-    pub view_hashes: ViewHashes,
     /// See [`FileId::machine`].
     pub machine: u64,
     pub budget: Budget,
@@ -76,7 +74,6 @@ impl Worker {
             hashes: FileHashes::new(HashFolder::open(
                 store.scratch().with_file_name("chunk-hashes"),
             )),
-            view_hashes: ViewHashes::default(),
             machine: FileId::machine(&config.machine()),
             store,
             kept,

@@ -41,13 +41,21 @@ impl Migrate for DataFile {
     type Live = protocol::DataFile;
 
     fn migrate(self) -> Self::Live {
+        let (mut location, mut ids) = (self.location.migrate(), self.ids.migrate());
+        if let Some(id) = ids.get_mut(protocol::FileId::CLIENT) {
+            // It was zero, or an upload's time of writing.
+            id.machine = None;
+            if let protocol::Location::Shared(file) = &mut location {
+                set_inode(file, id.inode);
+            }
+        }
         Self::Live {
             name: self.name,
             bytes: self.bytes,
             hash: self.hash,
-            location: self.location.migrate(),
+            location,
             unproved: self.unproved.migrate(),
-            ids: self.ids.migrate(),
+            ids,
         }
     }
 }
@@ -82,7 +90,19 @@ impl Migrate for PlainFile {
     type Live = protocol::PlainFile;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { path: self.path, modified_ns: self.modified_ns, changed_ns: self.changed_ns }
+        let PlainFile { path, modified_ns, changed_ns } = self;
+        let stamp = match path.starts_with("s3://") {
+            true => protocol::Stamp::Object { etag: changed_ns },
+            false => protocol::Stamp::File { changed_ns, modified_ns, inode: None },
+        };
+        Self::Live { path, stamp }
+    }
+}
+
+/// Completes the stamp of a file whose inode was stored beside it.
+pub fn set_inode(file: &mut protocol::PlainFile, number: u64) {
+    if let protocol::Stamp::File { inode, .. } = &mut file.stamp {
+        *inode = Some(number);
     }
 }
 
@@ -100,7 +120,7 @@ impl Migrate for FileId {
 
     fn migrate(self) -> Self::Live {
         Self::Live {
-            machine: self.machine,
+            machine: Some(self.machine),
             device: self.device,
             inode: self.inode,
             born_ns: self.born_ns,
@@ -181,7 +201,7 @@ impl Migrate for HashedCopy {
             bytes: self.bytes,
             hash: self.hash,
             id: self.id.migrate(),
-            has_other_bytes: self.has_other_bytes,
+            may_be_written: self.has_other_bytes,
         }
     }
 }

@@ -27,11 +27,13 @@ pub fn of_job(JobSpec { program, inputs, copies, .. }: &JobSpec) -> ContentHash 
         Input::File(file) => {
             let location = match &file.location {
                 Location::Shared(at) => {
-                    HashedLocation::Shared(&at.path, at.modified_ns, at.changed_ns)
+                    let (modified_ns, changed_ns) = at.stamp.numbers();
+                    HashedLocation::Shared(&at.path, modified_ns, changed_ns)
                 }
                 _ => HashedLocation::Other,
             };
-            HashedInput::File(&file.name, file.bytes, file.hash, location)
+            // Whether the client has hashed it depends on which workers were up.
+            HashedInput::File(&file.name, file.bytes, None, location)
         }
     });
     let code = (&program.kind, program.revision, &program.options);
@@ -57,7 +59,7 @@ pub fn adopt_options(options: &AdoptOptions) -> impl Serialize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::{Attachment, DataFile, OnDemand, PlainFile, Program};
+    use sluice_protocol::{Attachment, DataFile, OnDemand, PlainFile, Program, Stamp};
 
     #[test]
     fn a_job_has_the_hash_that_it_had_in_version_3() {
@@ -65,7 +67,8 @@ mod tests {
         program.attachments.push(Attachment::new("n", "d"));
         program.on_demand.push(OnDemand { hash: ContentHash([7; 32]), dataset: "o".into() });
         (program.user, program.folders) = ("ada".into(), Some(vec!["/".into()]));
-        let at = PlainFile { path: "/a".into(), modified_ns: 1, changed_ns: 2 };
+        let stamp = Stamp::File { modified_ns: 1, changed_ns: 2, inode: Some(3) };
+        let at = PlainFile { path: "/a".into(), stamp };
         let file = DataFile::new("a".into(), 9, None, Location::Shared(at));
         let inputs = vec![Input::File(file), Input::Dataset("b".into())];
         let then = [

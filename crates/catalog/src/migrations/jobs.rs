@@ -88,6 +88,7 @@ impl Migrate for JobSpec {
             legend: self.legend.migrate(),
             reuse: self.reuse,
             delivered_inputs: self.delivered_inputs,
+            refuses_equal_inputs: false,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What workers of versions 3 to 5 kept in files of their own.
 
 use super::Migrate;
-use super::data::PlainFile;
+use super::data::{PlainFile, set_inode};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{self as protocol, ContentId, RecordBoundaries};
@@ -28,8 +28,8 @@ pub struct KeptTrailer<Contents> {
     pub took: Duration,
     pub reading: Duration,
     pub accumulators: protocol::Accumulators,
-    /// The file as the worker found it, and its inode.
-    pub stamp: Option<(protocol::PlainFile, u64)>,
+    /// The file as the worker found it.
+    pub stamp: Option<protocol::PlainFile>,
 }
 
 impl<Contents> Migrate for Trailer<Contents> {
@@ -38,7 +38,11 @@ impl<Contents> Migrate for Trailer<Contents> {
     fn migrate(self) -> Self::Live {
         let Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp } = self;
         let accumulators = accumulators.migrate();
-        let stamp = stamp.map(|(file, inode)| (file.migrate(), inode));
+        let stamp = stamp.map(|(file, inode)| {
+            let mut file = file.migrate();
+            set_inode(&mut file, inode);
+            file
+        });
         KeptTrailer { contents, boundaries, watermark, took, reading, accumulators, stamp }
     }
 }
@@ -66,7 +70,6 @@ impl Migrate for Accumulators {
             labels: self.labels,
             premises: self.premises,
             has_foreign_counters: self.has_foreign_counters,
-            witness: self.witness.migrate(),
             marks: self.marks,
         }
     }
@@ -77,12 +80,4 @@ pub struct Witness {
     view: u64,
     hash: Option<ContentId>,
     stamp: (u64, i64),
-}
-
-impl Migrate for Witness {
-    type Live = protocol::Witness;
-
-    fn migrate(self) -> Self::Live {
-        Self::Live { view: self.view, hash: self.hash, stamp: self.stamp }
-    }
 }

@@ -1,13 +1,13 @@
 //! The files that a user names, checked before anything is asked of the cluster.
 
 pub(crate) mod attachments;
-pub(crate) mod originals;
+mod hashes;
 pub(crate) mod s3;
 
 use crate::error::{Error, Result, at};
 use sluice_mapreduce::hidden_content;
 use sluice_protocol::{
-    DataFile, FileId, FileKind, FileStamp, Input, Location, PlainFile, Subfolders,
+    DataFile, FileId, FileKind, FileStamp, Input, Location, PlainFile, Stamp, Subfolders,
 };
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
@@ -22,16 +22,15 @@ pub struct LocalFile {
     pub path: PathBuf,
     /// Its length.
     pub bytes: u64,
-    modified_ns: i64,
-    changed_ns: i64,
-    inode: (u64, u64),
+    stamp: Stamp,
+    device: u64,
 }
 
 impl LocalFile {
     /// Lists files. Refuses one that is missing, is not an ordinary file, or is given twice under
     /// any name.
     pub fn list(paths: &[impl AsRef<Path>]) -> Result<Vec<LocalFile>> {
-        let mut seen = HashMap::new();
+        let (mut inodes, mut stamps) = (HashMap::new(), HashMap::new());
         let list = paths.iter().map(AsRef::as_ref).map(|given| {
             let refuse = |why: String| Error::Local(format!("{}: {why}", given.display()));
             let metadata =
@@ -45,7 +44,9 @@ impl LocalFile {
                 return Err(refuse(format!("{why}; copy it, and give the copy")));
             }
             let file = LocalFile::new(std::path::absolute(given).map_err(at(given))?, &metadata);
-            match seen.insert(file.inode, given) {
+            // Through an overlay or a second mount, one file has another device but the same stamp.
+            let by_stamp = (file.bytes > 0).then(|| stamps.insert((file.stamp, file.bytes), given));
+            match inodes.insert((file.device, metadata.ino()), given).or(by_stamp.flatten()) {
                 Some(first) if first == given => {
                     Err(refuse("this file is given twice; give it once".into()))
                 }
@@ -60,23 +61,16 @@ impl LocalFile {
     }
 
     pub(crate) fn new(path: PathBuf, metadata: &Metadata) -> LocalFile {
-        let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
         LocalFile {
             path,
             bytes: metadata.len(),
-            modified_ns: ns(metadata.mtime(), metadata.mtime_nsec()),
-            changed_ns: ns(metadata.ctime(), metadata.ctime_nsec()),
-            inode: (metadata.dev(), metadata.ino()),
+            stamp: Stamp::of(metadata),
+            device: metadata.dev(),
         }
     }
 
-    /// What tells later that an upload was read from this file, which is found to be `now`.
-    pub(crate) fn as_source(&self, now: &Metadata) -> FileId {
-        FileId::of_upload(now, self.modified_ns)
-    }
-
     pub(crate) fn stamp(&self) -> Option<FileStamp> {
-        let LocalFile { bytes, modified_ns, changed_ns, .. } = *self;
+        let (bytes, (modified_ns, changed_ns)) = (self.bytes, self.stamp.numbers());
         let name = self.path.file_name()?.to_str()?.into();
         Some(FileStamp { name, bytes, modified_ns, changed_ns })
     }
@@ -89,20 +83,16 @@ impl LocalFile {
     /// Whether `now` shows no sign of a write. This allows for a `chmod` or a new hard link, but
     /// also for a writer that sets the time back, so the content needs a check of its own.
     pub(crate) fn is_unchanged(&self, now: &Metadata) -> bool {
-        *self == LocalFile { changed_ns: self.changed_ns, ..LocalFile::new(self.path.clone(), now) }
+        self.device == now.dev() && seems_unwritten(self.stamp, self.bytes, now)
     }
 
     pub(crate) fn shared(&self) -> Result<DataFile> {
         let name = text(&self.path)?.to_owned();
-        let location = Location::Shared(PlainFile {
-            path: name.clone(),
-            modified_ns: self.modified_ns,
-            changed_ns: self.changed_ns,
-        });
+        let location = Location::Shared(PlainFile { path: name.clone(), stamp: self.stamp });
         // By this the leader can tell that a data set has the same file under another name.
         let real = fs::canonicalize(&self.path).map_err(at(&self.path))?;
         let real_path = real.to_str().filter(|real| *real != name).map(String::from);
-        let id = FileId { real_path, ..FileId::of(0, &real.metadata().map_err(at(&real))?) };
+        let id = FileId { real_path, ..FileId::of(None, &real.metadata().map_err(at(&real))?) };
         let ids = [(FileId::CLIENT.into(), id)].into();
         Ok(DataFile { ids, ..DataFile::new(name, self.bytes, None, location) })
     }
@@ -147,15 +137,14 @@ pub fn inputs_of_kind(
 /// It also fails unless each one's inode `is_read`.
 pub fn check_as_listed(inputs: &[Input], is_read: impl Fn(u64) -> bool) -> Result<()> {
     for input in inputs {
-        let Input::File(file @ DataFile { location: Location::Shared(listed), .. }) = input else {
+        let Input::File(DataFile { location: Location::Shared(listed), bytes, .. }) = input else {
             continue;
         };
         // An object on S3 has none.
-        let Some(id) = file.ids.get(FileId::CLIENT) else { continue };
+        let Some(inode) = listed.stamp.inode() else { continue };
         let path = Path::new(&listed.path);
-        let now = LocalFile::new(path.into(), &path.metadata().map_err(at(path))?);
-        if (now.inode.1, now.bytes, now.modified_ns) != (id.inode, file.bytes, listed.modified_ns)
-            || !is_read(id.inode)
+        if !seems_unwritten(listed.stamp, *bytes, &path.metadata().map_err(at(path))?)
+            || !is_read(inode)
         {
             return Err(Error::Local(format!(
                 "{} changed after the job had listed it; run again once it is complete",
@@ -164,6 +153,11 @@ pub fn check_as_listed(inputs: &[Input], is_read: impl Fn(u64) -> bool) -> Resul
         }
     }
     Ok(())
+}
+
+fn seems_unwritten(listed: Stamp, bytes: u64, now: &Metadata) -> bool {
+    let but_ctime = |stamp: Stamp| (stamp.inode(), stamp.modified_ns());
+    (but_ctime(listed), bytes) == (but_ctime(Stamp::of(now)), now.len())
 }
 
 pub(crate) fn text(path: &Path) -> Result<&str> {

@@ -55,7 +55,7 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
                  If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
             )));
         }
-        let tag = |success: &Option<ObjectInfo>| success.as_ref().map(ObjectInfo::version);
+        let tag = |success: &Option<ObjectInfo>| success.as_ref().map(ObjectInfo::stamp);
         let replaced = || above.filter(|above| tag(&success_of(above)) != tag(&success_above));
         if let Some(folder) = changed_between([&found, &again], is_read).or_else(replaced) {
             return Err(Error::Local(format!(
@@ -114,8 +114,7 @@ pub(crate) fn input_files(
     subfolders: Subfolders,
 ) -> Result<Vec<DataFile>> {
     let file = |object: ObjectInfo| {
-        let listed =
-            PlainFile { path: object.url.clone(), modified_ns: 0, changed_ns: object.version() };
+        let listed = PlainFile { path: object.url.clone(), stamp: object.stamp() };
         let location = Location::Shared(listed);
         DataFile::new(object.url, object.bytes, None, location)
     };

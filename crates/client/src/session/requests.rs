@@ -2,11 +2,9 @@
 
 use crate::error::{Error, Result};
 use crate::input::attachments::detach_options;
-use crate::input::originals::Originals;
 use crate::session::call::Deadline;
 use crate::{Client, Command, EarlyUpload, Notice};
 use sluice_protocol::*;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,22 +38,8 @@ impl Client {
     /// Submits a job as this command, which may [adopt](Proviso::Adopting) its input in the same step.
     /// If the command has submitted it before, the answer is that job, whatever has changed since.
     pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
-        let mut hashes = BTreeMap::new();
-        self.refuse_touched_sources(&spec.inputs, &mut hashes).await?;
-        let status = self.submit_unchecked(command, spec).await?;
-        // An upload may have come in between. The job exists now, so an outage is no reason to give it up.
-        if let Err(twice @ Error::Local(_)) =
-            self.refuse_touched_sources(&spec.inputs, &mut hashes).await
-        {
-            let job = status.job;
-            _ = self.cancel(job).await;
-            return Err(Error::Local(format!("{twice}, and use no output of job {job}")));
-        }
-        Ok(status)
-    }
-
-    async fn submit_unchecked(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
-        let (spec, attached) = detach_options(spec)?;
+        let (mut spec, attached) = detach_options(spec)?;
+        self.hash_where_needed(&mut spec.inputs).await?;
         self.hold(&spec.program.on_demand);
         // The output cannot be fetched without its options, so they need as many copies.
         let (copies, submit) = (spec.copies, Request::Submit(spec));
@@ -94,8 +78,7 @@ impl Client {
     }
 
     /// Waits for a job's end, however long the cluster is without a leader. `progress` hears of it
-    /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them, and hashes
-    /// its shared files, if the workers have only other copies.
+    /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
     ///
     /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
     /// parts are rendered as they are made, for a fetch that will follow. With `upload`, they are
@@ -109,7 +92,7 @@ impl Client {
     ) -> Result<JobStatus> {
         let (mut reports, mut upload_at, mut pause) =
             (0, Instant::now(), Duration::from_millis(500));
-        let (mut last_error, originals) = (String::new(), Originals::default());
+        let mut last_error = String::new();
         loop {
             if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
                 let hint = Request::RenderAhead { job, format: format.into() };
@@ -124,11 +107,6 @@ impl Client {
                 return Ok(status);
             }
             progress(&status);
-            if !status.to_hash.is_empty() {
-                let answer = Request::Hashed((job, originals.answer(&status.to_hash)));
-                // If it is refused, the next status asks again.
-                let _ = self.call(answer, Deadline::Never).await;
-            }
             if let Some(upload) = &mut upload {
                 upload.advance(self, &status).await;
             }

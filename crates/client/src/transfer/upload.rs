@@ -146,7 +146,7 @@ fn hash_once(
     if !listed.is_unchanged(&now) {
         return Err(io::Error::other(CHANGED));
     }
-    let source = Some(listed.as_source(&now));
+    let source = Some(sluice_protocol::FileId::of(None, &now));
     Ok(UploadFile { name, bytes: listed.bytes, hash: whole.finish(), block_hashes, source })
 }
 

@@ -17,6 +17,7 @@
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
 //! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
+//! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `expiry` | how old the outputs are |
@@ -28,6 +29,7 @@ mod adopted;
 mod changes;
 mod copies;
 mod drains;
+pub(crate) mod examinations;
 mod expiry;
 mod flows;
 mod garbage;
@@ -139,6 +141,7 @@ pub(crate) struct Cluster {
     third_copies: third_copies::ThirdCopies,
     joins: joins::Joins,
     adopted: adopted::AdoptedCopies,
+    examinations: examinations::Examinations,
     proofs: proofs::Proofs,
     ages: expiry::Ages,
     kept: KeptFiles,
@@ -202,6 +205,7 @@ impl Cluster {
             third_copies: Default::default(),
             joins: Default::default(),
             adopted: Default::default(),
+            examinations: Default::default(),
             proofs: Default::default(),
             ages: expiry::Ages::new(now),
             kept,

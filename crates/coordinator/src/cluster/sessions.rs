@@ -198,6 +198,7 @@ impl Cluster {
         self.note_arrival(node);
         self.expect_mounts(node);
         self.adopted.worker_joined(node);
+        self.examinations.worker_joined(node);
         self.proofs.worker_joined(node);
         self.workers.join(self.now, node, (machine, self.sessions[node].port), inventory);
         self.recall_health(node);
@@ -322,6 +323,10 @@ impl Cluster {
             }
             ToLeader::BlobsRead((number, sound)) if is_worker => {
                 self.blobs_read(node, number, &sound)
+            }
+            ToLeader::Examined(number, ref findings) if is_worker => {
+                self.examinations.answered(node, number, findings, now);
+                return Some((node, message));
             }
             ToLeader::Looked((number, verdicts)) if is_worker => {
                 self.adopted.answered(node, number, &verdicts)

@@ -437,8 +437,8 @@ impl Adoption {
                 return found.iter().all(|(id, found)| {
                     let mut here = copies.iter().filter(|it| it.0 == cluster.workers()[*id].name);
                     here.all(|(_, adopted)| {
-                        (&adopted.path, adopted.modified_ns, file.bytes)
-                            == (&found.file.path, found.file.modified_ns, found.bytes)
+                        (&adopted.path, adopted.stamp.modified_ns(), file.bytes)
+                            == (&found.file.path, found.file.stamp.modified_ns(), found.bytes)
                     })
                 });
             }

@@ -8,6 +8,7 @@ mod operation;
 mod render_ahead;
 mod repeat;
 mod roll_call;
+mod sightings;
 mod upload;
 
 pub(crate) use adoption::{Adoption, list};
@@ -17,4 +18,5 @@ pub(crate) use lazy_adoption::{LazyAdoptions, unfound_bytes};
 pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use render_ahead::RenderAhead;
 pub(crate) use repeat::Repeat;
+pub(crate) use sightings::Sightings;
 pub(crate) use upload::Upload;

@@ -1,7 +1,7 @@
 //! Long-running requests: uploads, downloads, exports, adoptions and probes. Each ends with its
 //! client's session.
 
-use super::{Adoption, Download, Repeat, RunningExport, Upload};
+use super::{Adoption, Download, Repeat, RunningExport, Sightings, Upload};
 use crate::cluster::{Cluster, RequestId};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -17,6 +17,7 @@ pub(crate) enum Operation {
     Export(RunningExport),
     Adoption(Adoption),
     Probe(Probe),
+    Sightings(Sightings),
 }
 
 /// How an operation ends, unless it is refused.
@@ -39,6 +40,7 @@ impl Operation {
             Operation::Download(download) => download.advance(cluster, request_id),
             Operation::Export(export) => export.advance(cluster, request_id),
             Operation::Adoption(adoption) => adoption.advance(cluster, request_id),
+            Operation::Sightings(sightings) => sightings.advance(cluster),
             Operation::Probe(probe) => Some(
                 probe
                     .advance(cluster, request_id)

@@ -34,8 +34,6 @@ pub(super) struct JobCore {
     pub expected: Option<StagedLoad>,
     /// The workers that have been told of the job in their present sessions.
     pub workers: BTreeMap<NodeId, JobWorker>,
-    /// When this leader first told a worker of the job.
-    pub first_enlisted: Option<Time>,
     pub rank: Rank,
     pub crew: Crew,
     /// When to go over every task, because something out of the ordinary has happened.
@@ -204,11 +202,7 @@ impl Context<'_> {
     pub fn enlist(&mut self, worker: NodeId) {
         let (job, cluster) = (&mut *self.job, &mut *self.cluster);
         job.workers.entry(worker).or_insert_with(|| {
-            let age = match job.is_inherited {
-                true => job.queued_for.saturating_add(cluster.now() - job.started),
-                false => cluster.now() - *job.first_enlisted.get_or_insert(cluster.now()),
-            };
-            cluster.send(worker, FromLeader::Open(job.id, job.program.clone(), age));
+            cluster.send(worker, FromLeader::Open(job.id, job.program.clone()));
             if let Some(plan) = &job.plan {
                 cluster.send(worker, FromLeader::Plan(job.id, plan.clone()));
             }

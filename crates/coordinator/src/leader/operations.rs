@@ -72,6 +72,15 @@ impl Leader {
         }
     }
 
+    /// A client waits for these before it submits, so they do not wait for the next tick.
+    pub(super) fn advance_sightings(&mut self) {
+        let all = self.operations.iter();
+        let sightings = all.filter(|(_, operation)| matches!(operation, Operation::Sightings(_)));
+        for request_id in Vec::from_iter(sightings.map(|(request_id, _)| *request_id)) {
+            self.advance_operation(request_id);
+        }
+    }
+
     pub(super) fn end_operations_of(&mut self, client: NodeId) {
         let request_ids: Vec<_> =
             self.operations.keys().copied().filter(|request_id| request_id.0 == client).collect();

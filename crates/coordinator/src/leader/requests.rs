@@ -226,15 +226,10 @@ impl Leader {
                 self.render_ahead.begin(&self.cluster, job, format);
                 Reply::Done
             }
-            Request::Hashed((job, mut files)) => {
-                if !self.may_hash(caller, job) {
-                    return Err(Refusal::invalid("only a job's owner can vouch for its input"));
-                }
-                // An operator who watches from elsewhere must not end the job while its owner is away.
-                let is_owner = meta.owner(&Resource::Job(job)) == Some(&caller.user);
-                files.retain(|(_, found)| is_owner || *found != OwnFile::Lacking);
-                self.jobs.with(&mut self.cluster, job, |job, cluster| job.hashed(cluster, files));
-                Reply::Done
+            Request::Examine(paths) => {
+                let folders = caller.folders(meta);
+                let sightings = crate::data::Sightings::new(&mut self.cluster, folders, paths);
+                return self.start_operation(request_id, &user, Operation::Sightings(sightings));
             }
             Request::Remove(name) => {
                 meta.entry(&name)?;
@@ -435,17 +430,9 @@ impl Leader {
         caller.may(self.cluster.meta(), Action::Read, &Resource::Job(job))
     }
 
-    /// A wrong hash fails the job, so this takes the right to cancel it.
-    fn may_hash(&self, caller: &Caller, job: JobId) -> bool {
-        caller.may(self.cluster.meta(), Action::Cancel, &Resource::Job(job))
-    }
-
     /// A monitor is not told why a job has failed, nor its warnings, since both may quote the input.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
-        if self.may_hash(caller, job) {
-            status.to_hash = self.jobs.to_hash(job);
-        }
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
             if status.state == JobState::Failed {
@@ -489,7 +476,6 @@ impl Leader {
                 _ => Vec::new(),
             },
             names: record.spec.legend.names_for(record.plan.as_deref()),
-            to_hash: Vec::new(),
         })
     }
 

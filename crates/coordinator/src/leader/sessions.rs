@@ -117,12 +117,7 @@ impl Leader {
             ToLeader::TooLarge(job) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::TooLarge)
             }
-            ToLeader::Identified((job, ids)) if is_worker => {
-                self.jobs.with(cluster, job, |job, cluster| job.identified(cluster, node, ids))
-            }
-            ToLeader::Witnessed((job, all)) if is_worker => {
-                self.jobs.with(cluster, job, |job, cluster| job.witnessed(cluster, node, all))
-            }
+            ToLeader::Examined(..) if is_worker => self.advance_sightings(),
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }

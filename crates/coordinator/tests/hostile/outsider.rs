@@ -29,7 +29,7 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
                     watermark,
                     labelling: Default::default(),
                     is_reused: false,
-                    witness: None,
+                    has_records: true,
                 },
             );
             Some(ToLeader::Mapped(

@@ -115,7 +115,6 @@ fn view(name: String, timing: &NightlyResult) -> JobView {
         output: None,
         report: timing.report.clone(),
         wanted: Vec::new(),
-        to_hash: Vec::new(),
         names: Default::default(),
     };
     JobView::new(status, timing.trace.clone())

@@ -1,8 +1,9 @@
 //! Input files on this machine: each is there, is given once, and does not change while it is read.
 
 use crate::{ContentHash, Failure, ReadAt, Result, shows_next_write};
+use sluice_protocol::Stamp;
 use std::collections::HashMap;
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -13,28 +14,14 @@ pub struct InputFile {
     pub bytes: u64,
     path: PathBuf,
     stamp: Stamp,
+    /// Its device and its inode.
+    identity: (u64, u64),
     /// Present if a write might leave the stamp as it is.
     reads: Option<Reads>,
 }
 
 /// The offset, the length and the hash of all that has been read of a file.
 type Reads = Mutex<Vec<(u64, usize, ContentHash)>>;
-
-#[derive(PartialEq)]
-struct Stamp {
-    identity: (u64, u64),
-    bytes: u64,
-    /// Its time of writing, and its `ctime`, which no writer can set back.
-    times: [i64; 4],
-}
-
-impl Stamp {
-    fn of(metadata: &Metadata) -> Self {
-        let times =
-            [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-        Stamp { identity: (metadata.dev(), metadata.ino()), bytes: metadata.len(), times }
-    }
-}
 
 pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
     let mut seen = HashMap::new();
@@ -46,22 +33,22 @@ pub fn open_all(paths: &[(String, PathBuf)]) -> Result<Vec<InputFile>> {
                 "{name} is not a regular file; give files, not folders or pipes"
             )));
         }
-        let stamp = Stamp::of(&metadata);
-        if let Some(earlier) = seen.insert(stamp.identity, name.clone()) {
+        let (stamp, identity) = (Stamp::of(&metadata), (metadata.dev(), metadata.ino()));
+        if let Some(earlier) = seen.insert(identity, name.clone()) {
             return Err(Failure::Fatal(format!(
                 "{name} is given twice (also as {earlier}); give each file once"
             )));
         }
         let file = File::open(&path).map_err(|error| unreadable(&name, error))?;
         let reads = (!shows_next_write(&file)).then(Reads::default);
-        files.push(InputFile { name, bytes: stamp.bytes, path, stamp, reads });
+        files.push(InputFile { name, bytes: metadata.len(), path, stamp, identity, reads });
     }
     Ok(files)
 }
 
 impl InputFile {
     pub fn inode(&self) -> u64 {
-        self.stamp.identity.1
+        self.identity.1
     }
 
     /// Each task opens the file for itself, so there may be more files than descriptors.
@@ -69,15 +56,10 @@ impl InputFile {
         let file = File::open(&self.path).map_err(|error| unreadable(&self.name, error))?;
         // Its folder may have been replaced, and be put back before the last check.
         let now = file.metadata().map_err(|error| unreadable(&self.name, error))?;
-        if now.ino() != self.inode() || Stamp::of(&now).times != self.stamp.times {
+        if Stamp::of(&now) != self.stamp {
             return Err(self.changed());
         }
-        Ok(OpenFile {
-            name: &self.name,
-            inode: self.stamp.identity,
-            file,
-            reads: self.reads.as_ref(),
-        })
+        Ok(OpenFile { name: &self.name, inode: self.identity, file, reads: self.reads.as_ref() })
     }
 
     /// Whether each read would give the same bytes now. Then the job has seen one version of the file.
@@ -93,7 +75,10 @@ impl InputFile {
     }
 
     pub fn check_unchanged(&self) -> Result<()> {
-        if self.path.metadata().is_ok_and(|now| Stamp::of(&now) == self.stamp)
+        if self
+            .path
+            .metadata()
+            .is_ok_and(|now| (Stamp::of(&now), now.len()) == (self.stamp, self.bytes))
             && self.reads_the_same()
         {
             return Ok(());

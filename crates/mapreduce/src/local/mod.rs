@@ -3,6 +3,7 @@
 //! Map every split, choose partition bounds from all of the samples, flush, reduce. Each phase is
 //! more tasks than threads, and only the choice of partition bounds is serial.
 
+mod duplicates;
 mod executor;
 mod files;
 mod mapping;
@@ -80,7 +81,9 @@ pub fn run_locally_as(
 ) -> Result<LocalOutput> {
     let executor = Executor::new(job, options.threads, &options.workspace)?;
     let files = files::open_all(files)?;
-    let mapped = executor.map_files(&files, options.split_bytes, progress);
+    let checked =
+        if job.refuses_equal_inputs() { executor.refuse_equal_files(&files) } else { Ok(()) };
+    let mapped = checked.and_then(|()| executor.map_files(&files, options.split_bytes, progress));
     // A file that changed explains whatever else went wrong.
     executor.each(&files, files::InputFile::check_unchanged)?;
     let mapped = mapped?;

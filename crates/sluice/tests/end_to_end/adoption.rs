@@ -73,7 +73,7 @@ fn an_upload_is_still_the_file_that_it_was_read_from_after_a_touch() {
         sandbox.fails(&format!("run wordcount data:uploaded {other}"), "is given twice");
     }
     sandbox.ok(&format!("data adopt trusted {} --trust-copies", sandbox.path("reads").display()));
-    sandbox.fails("run wordcount data:uploaded data:trusted", "may be given twice");
+    sandbox.fails("run wordcount data:uploaded data:trusted", "is given twice");
     sandbox.ok("run wordcount -o out data:uploaded copy");
     assert_eq!(sandbox.parts("out"), b"word\t2\n");
     sandbox.ok("data add uploaded hard");
@@ -99,7 +99,7 @@ fn a_file_that_was_moved_or_restored_after_its_adoption_is_still_counted_once() 
     sandbox.ok(&format!("data adopt restored {}", at("restored")));
     sandbox.shell("cd restored && cp -p one two && mv two one && ln one two");
     sandbox.ok(&format!("data add restored --adopt {} two", at("restored")));
-    sandbox.fails("run wordcount data:restored", "restored/two, which has become the same file");
+    sandbox.fails("run wordcount data:restored", "given twice, also as two of data:restored");
 }
 
 #[test]

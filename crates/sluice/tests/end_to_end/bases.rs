@@ -100,33 +100,35 @@ fn a_sample_is_counted_afresh_if_anything_about_its_files_has_changed() {
     let at = fs::read_to_string(sandbox.path("root-1/reads/a.sam")).unwrap().rfind("C\tI").unwrap();
     tamper(&sandbox.path("root-1/reads/a.sam"), at as u64, b"T");
     std::thread::sleep(std::time::Duration::from_millis(50));
-    assert_eq!([night(""), night("")], [Some((2, 10)), Some((3, 12))]);
+    sandbox.fails(&format!("run {VARIANTS} data:reads"), "a.sam has changed");
+    sandbox.ok("data add reads --replace --trust-copies --adopt reads a.sam");
+    assert_eq!([night(""), night("")], [Some((2, 10)), Some((4, 12))]);
 
     // A sample sheet may grow, and it may also swap the two samples of a file.
     let lines =
         String::from_iter(["a", "c", "d", "e", "f"].map(|it| format!("{it}\t{it}.sam\tg\n")));
     sandbox
         .write("sheet.tsv", format!("sample\tfile\tread_group\n{lines}B\tb.sam\tg\nb\tb.sam\th\n"));
-    assert_eq!(night("--sample-sheet sheet.tsv"), Some((4, 10)));
-    assert_eq!(night(""), Some((5, 10)));
+    assert_eq!(night("--sample-sheet sheet.tsv"), Some((5, 10)));
+    assert_eq!(night(""), Some((6, 10)));
 
     // One sample gains a lane.
     write_reads(&sandbox, "cohort/lane.sam", "@RG\tID:g\tSM:c\n", &[(30, "C", "\tRG:Z:g")]);
     let both = ["data:reads cohort/lane.sam", "root-1/reads cohort/lane.sam"];
-    assert_eq!(built_on(count_as(&sandbox, "", both[0], both[1])), Some((6, 11)));
+    assert_eq!(built_on(count_as(&sandbox, "", both[0], both[1])), Some((7, 11)));
 }
 
 #[test]
-fn what_a_changed_copy_gave_the_base_goes_when_the_original_is_back() {
+fn a_changed_copy_gives_no_base_and_the_original_counts_when_it_is_back() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     write_reads(&sandbox, "reads/s.sam", "", &[(7, "C", "")]);
     write_reads(&sandbox, "trial/s.sam", "", &[(7, "G", "")]);
     sandbox.shell("touch -r reads/s.sam trial/s.sam; sleep 0.1");
     sandbox.ok(&format!("data adopt reads {} --trust-copies", sandbox.path("reads").display()));
-    for swap in ["mv reads original; mv trial reads", "mv reads trial; mv original reads"] {
-        sandbox.shell(swap);
-        count_as(&sandbox, "", "data:reads", "reads");
-    }
+    sandbox.shell("mv reads original; mv trial reads");
+    sandbox.fails(&format!("run {VARIANTS} data:reads"), "s.sam has changed");
+    sandbox.shell("mv reads trial; mv original reads");
+    count_as(&sandbox, "", "data:reads", "reads");
 }
 
 #[test]

@@ -219,14 +219,28 @@ fn a_job_that_may_leave_out_the_files_of_absent_workers_names_those_workers() {
 }
 
 #[test]
-fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time() {
+fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time_if_another_is_not() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1, 2], "a", "a ".repeat(200_000));
+    sandbox.ok("data adopt reads reads --lazy");
+    until("it is sealed", || {
+        summary(&sandbox)["files"] == 1 && summary(&sandbox)["incomplete"].is_null()
+    });
+    sandbox.shell("chmod 600 root-1/reads/a");
+    sandbox.ok(COUNT);
+    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+}
+
+#[test]
+fn an_only_copy_that_is_rewritten_before_it_is_read_is_not_counted() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a ".repeat(200_000));
     sandbox.ok("data adopt reads reads --lazy");
     until("it is listed", || summary(&sandbox)["files"] == 1);
-    sandbox.shell("chmod 600 root-1/reads/a");
-    sandbox.ok(COUNT);
-    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+    sandbox.shell(
+        "touch -r root-1/reads/a then; sleep 0.02; printf b 1<>root-1/reads/a; touch -r then root-1/reads/a",
+    );
+    sandbox.fails(COUNT, "has changed");
 }
 
 #[test]

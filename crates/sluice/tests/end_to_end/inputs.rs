@@ -297,7 +297,8 @@ fn a_name_that_can_be_read_in_two_ways_is_refused() {
     write_lane(&sandbox, "lane1.sam");
     sandbox.shell("grep -v RG:Z:x lane1.sam | grep -v ^@RG | tee one,two.sam > two,three.sam");
     sandbox.write("c", "c 0 1\n");
-    let job = "run variants --reference ref.fa lane1.sam one,two.sam two,three.sam";
+    let job =
+        "run variants --reference ref.fa --allow-duplicates lane1.sam one,two.sam two,three.sam";
     sandbox.fails(&format!("{job} --regions c -o out"), "both a file and a region");
     sandbox.up("--threads 1");
     sandbox.ok(&format!("{job} --regions ./c"));

@@ -177,7 +177,7 @@ fn a_changed_file_never_gives_old_counts_though_its_length_and_time_are_the_same
     assert_eq!(reused_as(&sandbox, run, "data:hashed", file), 1.0);
     change(file);
     sandbox.fails(&format!("run {VARIANTS} data:hashed"), "has changed");
-    assert_eq!(reused_as(&sandbox, run, "data:trusted", file), 0.0);
+    sandbox.fails(&format!("run {VARIANTS} data:trusted"), "has changed");
 }
 
 #[test]
@@ -238,8 +238,8 @@ fn removing_a_sample_or_a_data_set_removes_them_even_from_a_worker_that_was_down
 fn those_of_a_file_that_was_deleted_from_shared_storage_go_too() {
     let sandbox = Sandbox::new();
     sandbox.up("--workers 2 --threads 1");
-    for name in ["cohort/a.sam", "cohort/b.sam"] {
-        write_reads(&sandbox, name, "", &[(7, "C", "")]);
+    for (name, base) in [("cohort/a.sam", "C"), ("cohort/b.sam", "G")] {
+        write_reads(&sandbox, name, "", &[(7, base, "")]);
     }
     reused(&sandbox, "", "cohort");
     assert_eq!(kept_files(&sandbox).len(), 2);

@@ -9,6 +9,7 @@ mod credentials;
 mod dashboard;
 mod delivery;
 mod documents;
+mod duplicates;
 mod edits;
 mod faults;
 mod first_night;

@@ -3,7 +3,7 @@
 use crate::sandbox::{Sandbox, VARIANTS, has_tool, until};
 use sluice::local_cluster::Signal;
 use sluice_client::{Client, Contact};
-use sluice_protocol::{Input, JobSpec, Program};
+use sluice_protocol::{Input, JobSpec, Location, Program, Stamp};
 
 /// Starts workers 2 and 3 with `own` in place of `data`, and waits until they have joined. One that finds
 /// its folder still held by a killed predecessor is started again.
@@ -165,7 +165,7 @@ fn an_index_serves_equal_copies_of_its_file_and_no_other_file() {
         "rm worker-?.log; cp other.bam own/s.bam; touch -r data/s.bam own/s.bam {START_OTHERS}
         sluice run {count} -o other 2>&1 || true"
     ));
-    assert!(said.contains("s.bam is not the file that was compared with its index"), "{said}");
+    assert!(said.contains("s.bam is not the same as the client"), "{said}");
 }
 
 /// A first night on such workers alone sees to it that the second takes the other file's pileups.
@@ -178,7 +178,7 @@ fn a_worker_that_has_all_but_one_of_the_clients_files_does_not_vouch_for_itself(
         sandbox.write(file, format!("@SQ\tSN:c\tLN:1\nr\t0\tc\t1\t60\t1M\t*\t0\t0\t{base}\tI\n"));
     }
     sandbox.shell("touch -r data/s.sam own/s.sam");
-    let count = "sluice run variants --reference ref.fa --min-alt-reads 1 same.sam data/s.sam";
+    let count = "sluice run variants --reference ref.fa --min-alt-reads 1 --allow-duplicates same.sam data/s.sam";
     // Of equal workers the one that joined first is asked, and that may be the one with all files.
     for (odd, other) in [("1 2", "3"), ("1 3", "2")] {
         until("all are missed", || sandbox.workers_up() == 0);
@@ -214,68 +214,60 @@ fn a_file_that_all_workers_have_in_place_of_the_clients_is_not_counted() {
     // Whoever waits on a worker's machine cannot vouch for them.
     let said = sandbox
         .shell(&format!("{client} client submit wordcount data/*.txt; sluice wait 2 2>&1 || true"));
-    assert!(said.contains("nor the waiting client has the file"), "{said}");
+    assert!(said.contains("data/7.txt is not the same as the client"), "{said}");
 }
 
 #[test]
-fn a_job_of_equal_copies_waits_for_the_clients_hashes_also_under_a_new_leader() {
-    let Some((sandbox, client)) = client_with_own_files("--schedulers 3", "old\n") else { return };
-    // The other answers the new leader while that still waits for this one, and nobody else could.
+fn a_job_of_equal_copies_keeps_the_clients_hashes_under_a_new_leader() {
+    let scene = client_with_own_files("--schedulers 3", "old\n");
+    let Some((sandbox, client)) = scene else { return };
+    // With one worker the job cannot commit.
     sandbox.signal("worker-2", Signal::STOP);
     until("it is missed", || sandbox.workers_up() == 1);
     sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
-    let is_asked = || !sandbox.status(1).to_hash.is_empty();
-    until("the client is asked", is_asked);
     sandbox.signal(&sandbox.leader(), Signal::KILL);
-    until("the new leader asks too", is_asked);
     sandbox.signal("worker-2", Signal::CONT);
-    sandbox.shell(&format!("{client} client wait 1 -o out"));
+    sandbox.shell("sluice wait 1 -o out");
     assert_eq!(sandbox.parts("out"), b"old\t40\n");
 }
 
 #[test]
-fn a_worker_that_comes_late_with_the_clients_files_vouches_in_its_place() {
+fn a_worker_that_comes_late_with_the_clients_files_joins_those_with_copies() {
     let Some(sandbox) = first_worker_alone() else { return };
     sandbox.shell("cp -a data own");
     let start_own = START_OTHERS.replace("2 3", "2");
-    let start_other = START_OTHERS.replace("2 3", "3").replace("--bind own", "--bind data");
     sandbox.shell(&format!(
-        r#"{start_other}
-        bwrap --dev-bind / / --bind own "$PWD/data" sluice submit wordcount data/text
-        until sluice status 1 | grep -q 'sluice wait 1'; do sleep 0.1; done {start_own}
-        while sluice status 1 --json | grep -qi '"state": *"running"'; do sleep 0.1; done
-        sluice fetch 1 -o out"#
+        r#"bwrap --dev-bind / / --bind own "$PWD/data" sluice submit wordcount data/text {start_own}
+        sluice wait 1 -o out"#
     ));
     assert_eq!(sandbox.parts("out"), b"old\t100000\n");
 }
 
 #[test]
-fn an_operator_who_waits_on_another_machine_does_not_fail_the_job() {
+fn anyone_may_wait_for_a_job_of_equal_copies_on_another_machine() {
     let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "old\n") else { return };
     sandbox.shell(&format!("{client} client submit --user ada wordcount data/*.txt"));
-    until("the client is asked", || !sandbox.status(1).to_hash.is_empty());
-    sandbox.shell(&format!(
-        "{client} timeout 13 sluice wait --user bob 1 || true; client wait --user ada 1 -o out"
-    ));
+    sandbox.shell("timeout 0.1 sluice wait --user ada 1 || true; sluice wait --user bob 1 -o out");
     assert_eq!(sandbox.parts("out"), b"old\t40\n");
 }
 
 #[test]
-fn a_wait_on_another_machine_that_is_interrupted_does_not_fail_the_job() {
-    let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "old\n") else { return };
-    sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
-    until("the client is asked", || !sandbox.status(1).to_hash.is_empty());
-    sandbox.shell(&format!(
-        "{client} timeout 2 sluice wait 1 || true; sleep 11; client wait 1 -o out"
-    ));
-    assert_eq!(sandbox.parts("out"), b"old\t40\n");
+fn a_submission_is_repeated_whether_or_not_its_files_are_hashed_this_time() {
+    let Some(sandbox) = first_worker_alone() else { return };
+    sandbox.shell("cp -a data own");
+    let first = sandbox.shell("sluice submit wordcount --token once data/text");
+    let again =
+        sandbox.shell(&format!("{START_OTHERS}; sluice submit wordcount --token once data/text"));
+    assert_eq!(first, again);
 }
 
-/// Submits a job of Ada's as a client of version 4 would. `meanwhile` runs after the file is listed.
+/// Submits a job of Ada's as version 4 has listed it. `meanwhile` runs after the file is listed.
 async fn submit_as_version_4(sandbox: &Sandbox, file: &str, meanwhile: &str) {
     let mut inputs = sluice_client::inputs(&[sandbox.path(file)]).unwrap();
     let Input::File(file) = &mut inputs[0] else { unreachable!() };
-    file.ids.clear(); // Version 4 has no such field.
+    let Location::Shared(listed) = &mut file.location else { unreachable!() };
+    let Stamp::File { inode, .. } = &mut listed.stamp else { unreachable!() };
+    (*inode, file.ids) = Default::default();
     sandbox.shell(meanwhile);
     let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
     let spec = JobSpec::new("once", Program::new("wordcount", "{}"), inputs);
@@ -287,13 +279,12 @@ async fn submit_as_version_4(sandbox: &Sandbox, file: &str, meanwhile: &str) {
 async fn a_job_of_a_client_of_version_4_counts_no_other_file_than_the_clients() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     sandbox.shell("echo listed >text; echo others >other; touch -r text other");
-    submit_as_version_4(&sandbox, "text", "mv other text").await;
+    submit_as_version_4(&sandbox, "text", "sleep 0.05; mv other text").await;
     let said = sandbox.shell("SLUICE_USER=ada sluice wait 1 -o out 2>&1 && cat out/part-* || true");
     assert!(!said.contains("others"), "another file is counted");
     assert!(said.contains("text has changed"), "{said}");
 }
 
-/// Nobody waits for the job, since such a client could not hash the file.
 #[tokio::test]
 async fn a_job_of_a_client_of_version_4_needs_no_hash_of_a_file_that_a_worker_has() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
@@ -303,24 +294,18 @@ async fn a_job_of_a_client_of_version_4_needs_no_hash_of_a_file_that_a_worker_ha
 }
 
 #[tokio::test]
-async fn a_new_client_can_vouch_for_the_copies_in_a_job_of_a_client_of_version_4() {
+async fn a_job_that_is_submitted_while_no_worker_is_up_can_be_counted_from_copies() {
     let Some(sandbox) = first_worker_alone() else { return };
     sandbox.signal("worker-1", Signal::KILL);
+    until("all are missed", || sandbox.workers_up() == 0);
     submit_as_version_4(&sandbox, "data/text", "sleep 0.05; cp -a data own").await;
     let script = format!("{START_OTHERS}; sluice wait 1 -o out >&2; cat out/part-*");
     assert_eq!(sandbox.shell(&script), "old\t100000\n");
 }
 
-/// This is expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "it needs its client"]
 fn a_job_of_equal_copies_commits_without_its_client() {
-    let scene = client_with_own_files("--schedulers 1", "old\n");
-    let (sandbox, client) = scene.expect("without bubblewrap, take it that it needs its client");
+    let Some((sandbox, client)) = client_with_own_files("--schedulers 1", "old\n") else { return };
     sandbox.shell(&format!("{client} client submit wordcount data/*.txt"));
-    until("it is committed", || {
-        let status = sandbox.status(1);
-        assert!(status.to_hash.is_empty(), "it needs its client");
-        status.output.is_some()
-    });
+    until("it is committed", || sandbox.status(1).output.is_some());
 }

@@ -4,7 +4,6 @@
 //! Tasks and transfers each hold a reference to the context, and its folder is removed when the
 //! last of them ends. Nothing touches the disk until it is needed.
 
-use crate::files::sightings::Sightings;
 use crate::input::remote_ranges::RemoteRanges;
 use crate::transfer::inbox::Inbox;
 use sluice_mapreduce::{Host, Result, remove_tree};
@@ -19,17 +18,16 @@ use tokio::task::spawn_blocking;
 pub struct JobContext {
     pub inbox: Inbox,
     pub remote_ranges: RemoteRanges,
-    pub sightings: Sightings,
     pub user: Arc<str>,
     program: Arc<Program>,
     folder: PathBuf,
 }
 
 impl JobContext {
-    pub fn new(program: Arc<Program>, age: Duration, folder: PathBuf) -> JobContext {
+    pub fn new(program: Arc<Program>, folder: PathBuf) -> JobContext {
         let (inbox, remote_ranges) = (Inbox::new(folder.join("inbox")), RemoteRanges::default());
-        let (sightings, user) = (Sightings::new(age), program.user.as_str().into());
-        JobContext { inbox, remote_ranges, sightings, user, program, folder }
+        let user = program.user.as_str().into();
+        JobContext { inbox, remote_ranges, user, program, folder }
     }
 
     /// The job's folder, which this creates if need be.

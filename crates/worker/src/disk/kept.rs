@@ -4,8 +4,7 @@
 //! link to the file that the map wrote, and so costs no second write. A job that takes a run up
 //! makes a link of its own, which outlasts any deletion.
 
-use crate::files::file_hashes::Stamp;
-use crate::files::plain::{Seen, open_regular};
+use crate::files::plain::open_regular;
 use crate::state::{Audience, KeptRun};
 use crate::worker::Worker;
 use rand::seq::SliceRandom;
@@ -15,7 +14,7 @@ use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::{Host, remove_tree};
 use sluice_protocol::encoding::Version;
 use sluice_protocol::{
-    Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, StorageAccess,
+    Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, Stamp, StorageAccess,
 };
 use sluice_storage::{Object, is_s3};
 use std::os::unix::fs::DirBuilderExt;
@@ -41,7 +40,7 @@ pub struct Trailer {
     reading: Duration,
     pub accumulators: Accumulators,
     /// The file as this worker found it, unless every read of it was checked against a hash.
-    pub stamp: Option<Seen>,
+    pub stamp: Option<PlainFile>,
 }
 
 impl Trailer {
@@ -49,7 +48,7 @@ impl Trailer {
         contents: Contents,
         mapped: &Mapped,
         accumulators: &Accumulators,
-        stamp: Option<Seen>,
+        stamp: Option<PlainFile>,
     ) -> Trailer {
         let Mapped { boundaries, took, reading, .. } = *mapped;
         let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
@@ -59,7 +58,6 @@ impl Trailer {
     fn migrate(version: Version, bytes: &[u8]) -> io::Result<Trailer> {
         let KeptTrailer { contents, boundaries, watermark, took, reading, accumulators, stamp } =
             migrations::kept_trailer(version, bytes)?;
-        let stamp = stamp.map(|(file, inode)| Seen { file, inode });
         Ok(Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp })
     }
 
@@ -184,7 +182,7 @@ pub fn drop_orphans(worker: &Arc<Worker>) {
     for runs in files.into_iter().take_while(|_| worker.pool.is_idle()) {
         let newest = runs.iter().max_by_key(|run| run.serial).expect("a chunk is not empty");
         let Ok(Trailer { stamp: Some(stamp), .. }) = worker.kept.trailer(newest) else { continue };
-        if is_gone_or_changed(&worker.host, &stamp.file) {
+        if is_gone_or_changed(&worker.host, &stamp) {
             worker.update(|state| state.drop_kept(runs));
         }
     }
@@ -192,16 +190,14 @@ pub fn drop_orphans(worker: &Arc<Worker>) {
 
 /// A file that merely cannot be reached is neither.
 fn is_gone_or_changed(host: &Host, listed: &PlainFile) -> bool {
-    let changed_ns = match is_s3(&listed.path) {
+    let stamp = match is_s3(&listed.path) {
         true => Object::admit(&listed.path, Some(host), StorageAccess::Read)
             .and_then(|object| object.find())
-            .map(|found| found.map(|info| info.version())),
+            .map(|found| found.map(|info| info.stamp())),
         false if host.is_missing(listed.path.as_ref()) => Ok(None),
-        false => {
-            open_regular(host, listed.path.as_ref()).map(|it| Some(Stamp::of(&it.1).changed_ns))
-        }
+        false => open_regular(host, listed.path.as_ref()).map(|it| Some(Stamp::of(&it.1))),
     };
-    changed_ns.is_ok_and(|now| now != Some(listed.changed_ns))
+    stamp.is_ok_and(|now| now != Some(listed.stamp))
 }
 
 fn name(&KeptRun { file, audience, recipe, start, end, bytes, job, serial }: &KeptRun) -> String {

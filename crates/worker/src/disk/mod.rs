@@ -14,7 +14,6 @@ use sluice_protocol::{BlobId, JobId, Partition, Program};
 use sluice_store::Store;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Where a segment lies. All that were received for a job share one path.
 #[derive(Clone, PartialEq)]
@@ -44,10 +43,10 @@ impl Disk for Store {
     type Output = Vec<Run>;
     type Segment = SegmentLocation;
 
-    fn new_context(&self, job: JobId, program: Arc<Program>, age: Duration) -> Arc<JobContext> {
+    fn new_context(&self, job: JobId, program: Arc<Program>) -> Arc<JobContext> {
         // An earlier folder of this job, of this process or the last, may not be gone yet.
         let name = format!("job-{job}.{:016x}", rand::random::<u64>());
-        Arc::new(JobContext::new(program, age, self.scratch().join(name)))
+        Arc::new(JobContext::new(program, self.scratch().join(name)))
     }
 
     fn segment(output: &Vec<Run>, partition: Partition) -> Option<SegmentLocation> {

@@ -3,15 +3,13 @@
 //! They are 0.05% of a file, and are kept on the worker's disk under the name of the file's content
 //! hash. Nothing is synced or trusted: hashes that are missing, or that a read contradicts, are made
 //! again by a pass over the file, which also tells which of the two was damaged.
-//!
-//! A copy that has no hash yet has a [`ReadLog`] in the same folder.
 
 use crate::lock;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES, PlainFile};
+use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -24,7 +22,6 @@ const WRITE_BYTES: usize = 32 << 10;
 /// Those of a file that no job has read for so long are removed.
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 const DRAFT: &str = "draft-";
-const READ_LOG: &str = "read-";
 
 pub type ChunkHash = [u8; HASH_BYTES as usize];
 
@@ -37,10 +34,10 @@ pub struct HashFolder {
 }
 
 impl HashFolder {
-    /// Removes the drafts that an earlier process has left.
+    /// Removes the drafts that an earlier process has left, and an earlier release's records of reads.
     pub fn open(path: PathBuf) -> HashFolder {
         let folder = HashFolder { path: path.into(), unsaved: Arc::default() };
-        folder.remove(|name, _| name.starts_with(DRAFT));
+        folder.remove(|name, _| name.starts_with(DRAFT) || name.starts_with("read-"));
         folder
     }
 
@@ -51,7 +48,7 @@ impl HashFolder {
         };
         let is_hash =
             |name: &str| name.len() == 64 && name.bytes().all(|it| it.is_ascii_hexdigit());
-        self.remove(|name, path| is_hash(name.trim_start_matches(READ_LOG)) && is_old(path));
+        self.remove(|name, path| is_hash(name) && is_old(path));
     }
 
     fn remove(&self, is_chosen: impl Fn(&str, &Path) -> bool) {
@@ -82,45 +79,9 @@ impl HashFolder {
         File::options().write(true).create(true).truncate(false).open(path)
     }
 
-    fn read_log_path(&self, listed: &PlainFile) -> PathBuf {
-        let PlainFile { path, modified_ns, changed_ns } = listed;
-        let name = ContentHash::of(format!("{modified_ns} {changed_ns} {path}").as_bytes());
-        self.path.join(format!("{READ_LOG}{name}"))
-    }
-
-    pub fn read_log(&self, listed: &PlainFile) -> ReadLog {
-        ReadLog(self.create(&self.read_log_path(listed)).ok())
-    }
-
-    /// Whether the log of a copy has a chunk that the content with this hash does not have.
-    pub fn has_logged_other_bytes(&self, listed: &PlainFile, hash: ContentHash) -> bool {
-        let (Ok(log), Some(now)) = (File::open(self.read_log_path(listed)), self.get(hash)) else {
-            return false;
-        };
-        let (mut log, mut read) = (BufReader::new(log), ChunkHash::default());
-        let logged = std::iter::from_fn(|| log.read_exact(&mut read).ok().map(|()| read));
-        let chunks = (0..).step_by(HASH_CHUNK_BYTES).zip(logged);
-        chunks
-            .filter(|(_, read)| *read != ChunkHash::default())
-            .any(|(offset, read)| now.get(offset).is_some_and(|now| now != read))
-    }
-
     pub fn draft(&self) -> Draft {
         let path = self.path.join(format!("{DRAFT}{:032x}", rand::random::<u128>()));
         Draft { folder: self.clone(), hashes: ChunkHashes { path, ..ChunkHashes::default() } }
-    }
-}
-
-/// The hashes of the chunks that tasks have read of a copy as it was listed, with zeros for the others.
-/// After a restart, only they tell a write that has restored the copy's time from a `chmod`. A disk
-/// that refuses them fails no task.
-pub struct ReadLog(Option<File>);
-
-impl ReadLog {
-    pub fn note(&self, offset: u64, hash: &ChunkHash) {
-        if let Some(file) = &self.0 {
-            _ = file.write_all_at(hash, offset / CHUNK_BYTES * HASH_BYTES);
-        }
     }
 }
 

@@ -7,13 +7,11 @@
 //! anyway. A pass reads only the chunks that are still missing. The
 //! [hashes of the chunks](crate::files::chunk_hashes) are kept.
 
-use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder, ReadLog};
+use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder};
 use crate::files::plain::unreadable;
 use crate::lock;
 use sluice_mapreduce::Result;
-use sluice_protocol::{
-    ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, PlainFile,
-};
+use sluice_protocol::{ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, Stamp};
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::mem::replace;
@@ -34,54 +32,44 @@ const MAX_CHUNKS_AHEAD: usize = 1 << 20;
 /// tick would leave the stamp as it is, so a file is not read until its stamp is this old.
 const STAMP_RESOLUTION: Duration = Duration::from_millis(20);
 
-/// What the file system says about a file. Every write changes it.
+/// A file of this machine in one state.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp {
-    pub changed_ns: i64,
-    pub modified_ns: i64,
+pub struct FileState {
+    pub stamp: Stamp,
     pub bytes: u64,
-    inode: (u64, u64),
+    device: u64,
 }
 
-impl Stamp {
-    pub fn of(file: &Metadata) -> Stamp {
-        let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
-        Stamp {
-            changed_ns: ns(file.ctime(), file.ctime_nsec()),
-            modified_ns: ns(file.mtime(), file.mtime_nsec()),
-            bytes: file.len(),
-            inode: (file.dev(), file.ino()),
-        }
+impl FileState {
+    pub fn of(file: &Metadata) -> FileState {
+        FileState { stamp: Stamp::of(file), bytes: file.len(), device: file.dev() }
     }
 
-    /// The number of its inode. That of its device may change whenever it is mounted.
-    pub fn inode(&self) -> u64 {
-        self.inode.1
+    /// Whether it is the file that was listed with this stamp and length, and is untouched.
+    pub fn is_as_listed(&self, listed: Stamp, bytes: u64) -> bool {
+        listed.stands(self.stamp) && bytes == self.bytes
     }
 
-    pub fn device(&self) -> u64 {
-        self.inode.0
+    /// Whether it could be written now and keep its stamp.
+    pub fn is_recent(&self) -> bool {
+        self.changed().elapsed().unwrap_or_else(|ahead| ahead.duration()) < STAMP_RESOLUTION
     }
 
-    /// Its `ctime`.
-    pub fn changed(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_nanos(self.changed_ns.max(0) as u64)
+    fn changed(&self) -> SystemTime {
+        let changed_ns = self.stamp.changed_ns().unwrap_or_default().max(0);
+        SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns as u64)
     }
 
-    /// How a file with this stamp is listed.
-    pub fn listed(&self, path: String) -> PlainFile {
-        PlainFile { path, modified_ns: self.modified_ns, changed_ns: self.changed_ns }
-    }
-
-    fn of_open(file: &File, path: &Path) -> Result<Stamp> {
-        file.metadata().map(|it| Stamp::of(&it)).map_err(|error| unreadable(path, error))
+    fn of_open(file: &File, path: &Path) -> Result<FileState> {
+        file.metadata().map(|now| FileState::of(&now)).map_err(|error| unreadable(path, error))
     }
 }
 
-/// Whether a file with this `ctime` could be written now and keep it.
-pub fn is_recent(changed_ns: i64) -> bool {
-    let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns.max(0) as u64);
-    changed.elapsed().unwrap_or_else(|ahead| ahead.duration()) < STAMP_RESOLUTION
+/// Fills a buffer from some offset of a file.
+pub fn read_directly(file: &File, path: &Path) -> impl Fn(u64, &mut [u8]) -> Result<()> {
+    move |offset, buffer| {
+        file.read_exact_at(buffer, offset).map_err(|error| unreadable(path, error))
+    }
 }
 
 /// What a worker knows of the hashes of its files.
@@ -89,49 +77,50 @@ pub fn is_recent(changed_ns: i64) -> bool {
 pub struct FileHashes {
     pub folder: HashFolder,
     /// A pass locks its tree during each read, so that passes over one file share the work.
-    trees: Arc<Mutex<BTreeMap<Stamp, Arc<Mutex<Tree>>>>>,
-    /// The stamp under which each unproved copy has been read.
-    listed: Arc<Mutex<BTreeMap<PlainFile, Stamp>>>,
+    trees: Arc<Mutex<BTreeMap<FileState, Arc<Mutex<Tree>>>>>,
 }
 
 impl FileHashes {
     pub fn new(folder: HashFolder) -> FileHashes {
-        FileHashes { folder, trees: Arc::default(), listed: Arc::default() }
+        FileHashes { folder, trees: Arc::default() }
     }
 
-    /// The hash of `file`, and the stamp that goes with it. `progress` is told of each further amount
+    /// The hash of `file`, and the state that goes with it. `progress` is told of each further amount
     /// that is done, and of each further amount that there is to do. It may take its time.
     ///
     /// A file that is touched meanwhile, as by a `chmod` or a new hard link, is read again. One that
-    /// is being written is refused.
-    pub fn hash(
-        &self,
-        file: &File,
-        path: &Path,
-        progress: &dyn Fn(HashProgress),
-    ) -> Result<(Stamp, ContentHash)> {
-        self.hash_while(&|| true, file, path, progress)
-    }
-
-    /// The same, but it fails as soon as it is no longer wanted. The next call goes on from there.
+    /// is being written is refused. This fails as soon as the hash is no longer wanted, and the next
+    /// call goes on from there.
     pub fn hash_while(
         &self,
         is_wanted: &dyn Fn() -> bool,
         file: &File,
         path: &Path,
         progress: &dyn Fn(HashProgress),
-    ) -> Result<(Stamp, ContentHash)> {
-        let first = Stamp::of_open(file, path)?;
-        let (mut stamp, mut buffer) = (first, vec![0; READ_BYTES]);
+    ) -> Result<(FileState, ContentHash)> {
+        self.hash_by(&read_directly(file, path), is_wanted, file, path, progress)
+    }
+
+    /// The same, but `read` does the reading.
+    pub fn hash_by(
+        &self,
+        read: &dyn Fn(u64, &mut [u8]) -> Result<()>,
+        is_wanted: &dyn Fn() -> bool,
+        file: &File,
+        path: &Path,
+        progress: &dyn Fn(HashProgress),
+    ) -> Result<(FileState, ContentHash)> {
+        let first = FileState::of_open(file, path)?;
+        let (mut state, mut buffer) = (first, vec![0; READ_BYTES]);
         for pass in 0..MAX_PASSES {
-            let total_bytes = if pass > 0 { stamp.bytes } else { 0 };
+            let total_bytes = if pass > 0 { state.bytes } else { 0 };
             progress(HashProgress { bytes: 0, total_bytes });
-            let (tree, mut told) = (self.tree(stamp), 0);
+            let (tree, mut told) = (self.tree(state), 0);
             let hash = loop {
                 let mut tree = lock(&tree);
                 let gap = tree.first_gap();
                 let bytes = &mut buffer[..(gap.end - gap.start) as usize];
-                file.read_exact_at(bytes, gap.start).map_err(|error| unreadable(path, error))?;
+                read(gap.start, bytes)?;
                 let offsets = gap.step_by(HASH_CHUNK_BYTES);
                 for (offset, chunk) in offsets.zip(bytes.chunks(HASH_CHUNK_BYTES)) {
                     tree.add(offset, ContentHash::of_chunk(chunk));
@@ -146,10 +135,12 @@ impl FileHashes {
                     return Err(Failure::Retryable("the hashing was stopped".into()));
                 }
             };
-            let before = replace(&mut stamp, Stamp::of_open(file, path)?);
-            if stamp == before {
-                return Ok((stamp, hash));
-            } else if (stamp.bytes, stamp.modified_ns) != (first.bytes, first.modified_ns) {
+            let before = replace(&mut state, FileState::of_open(file, path)?);
+            if state == before {
+                return Ok((state, hash));
+            } else if (state.bytes, state.stamp.modified_ns())
+                != (first.bytes, first.stamp.modified_ns())
+            {
                 break;
             }
         }
@@ -157,32 +148,33 @@ impl FileHashes {
     }
 
     /// Finds it in the cache. This returns only once a write would change the stamp.
-    fn tree(&self, stamp: Stamp) -> Arc<Mutex<Tree>> {
-        if let Some(tree) = lock(&self.trees).get(&stamp) {
+    fn tree(&self, state: FileState) -> Arc<Mutex<Tree>> {
+        if let Some(tree) = lock(&self.trees).get(&state) {
             return tree.clone();
         }
-        let changed = SystemTime::UNIX_EPOCH + Duration::from_nanos(stamp.changed_ns.max(0) as u64);
-        std::thread::sleep(STAMP_RESOLUTION.saturating_sub(changed.elapsed().unwrap_or_default()));
+        std::thread::sleep(
+            STAMP_RESOLUTION.saturating_sub(state.changed().elapsed().unwrap_or_default()),
+        );
         let mut trees = lock(&self.trees);
         if trees.len() >= MAX_CACHED {
             trees.pop_first();
         }
-        let new = || Arc::new(Mutex::new(Tree::new(stamp.bytes, &self.folder)));
-        trees.entry(stamp).or_insert_with(new).clone()
+        let new = || Arc::new(Mutex::new(Tree::new(state.bytes, &self.folder)));
+        trees.entry(state).or_insert_with(new).clone()
     }
 
     /// Has the file read anew, although nothing has touched it, unless that has begun.
-    pub fn doubt(&self, stamp: Stamp) {
-        let tree = self.tree(stamp);
+    pub fn doubt(&self, state: FileState) {
+        let tree = self.tree(state);
         let mut tree = lock(&tree);
         if tree.hash.is_some() || !tree.is_doubted {
-            *tree = Tree { is_doubted: true, ..Tree::new(stamp.bytes, &self.folder) };
+            *tree = Tree { is_doubted: true, ..Tree::new(state.bytes, &self.folder) };
         }
     }
 
     /// Whether the file was doubted, and has not since been found to have this hash.
-    pub fn is_doubted(&self, stamp: Stamp, hash: ContentHash) -> bool {
-        let tree = lock(&self.trees).get(&stamp).cloned();
+    pub fn is_doubted(&self, state: FileState, hash: ContentHash) -> bool {
+        let tree = lock(&self.trees).get(&state).cloned();
         tree.is_some_and(|tree| {
             let tree = lock(&tree);
             tree.is_doubted && tree.hash != Some(hash)
@@ -190,33 +182,8 @@ impl FileHashes {
     }
 
     /// For an unproved copy that has this stamp, before any of it is read.
-    pub fn read_hasher(&self, listed: &PlainFile, stamp: Stamp) -> ReadHasher {
-        let mut all = lock(&self.listed);
-        if all.len() >= MAX_CACHED {
-            all.pop_first();
-        }
-        all.insert(listed.clone(), stamp);
-        drop(all);
-        ReadHasher(self.tree(stamp), self.folder.read_log(listed))
-    }
-
-    /// Whether tasks have read a chunk of a copy that the content with this hash does not have.
-    /// They may have done so before the worker last started.
-    pub fn has_read_other_bytes(&self, listed: &PlainFile, hash: ContentHash) -> bool {
-        if self.folder.has_logged_other_bytes(listed, hash) {
-            return true;
-        }
-        let stamp = lock(&self.listed).get(listed).copied();
-        let Some(tree) = stamp.and_then(|it| lock(&self.trees).get(&it).cloned()) else {
-            return false;
-        };
-        let (tree, now) = (lock(&tree), self.folder.get(hash));
-        let differs = |offset| tree.get(offset) != now.as_ref().and_then(|it| it.get(offset));
-        let prefix = (0..tree.prefix_bytes()).step_by(HASH_CHUNK_BYTES);
-        match tree.hash {
-            Some(before) => before != hash,
-            None => prefix.chain(tree.ahead.keys().copied()).any(differs),
-        }
+    pub fn read_hasher(&self, state: FileState) -> ReadHasher {
+        ReadHasher(self.tree(state))
     }
 }
 
@@ -285,7 +252,7 @@ impl Tree {
 }
 
 /// Hashes whatever tasks read of a file, so that the file need not be read for its hash.
-pub struct ReadHasher(Arc<Mutex<Tree>>, ReadLog);
+pub struct ReadHasher(Arc<Mutex<Tree>>);
 
 impl ReadHasher {
     /// Takes in a chunk that was read at this offset. Returns false if it was read otherwise before.
@@ -295,12 +262,7 @@ impl ReadHasher {
         if known.is_none() {
             tree.add(offset, hash);
         }
-        drop(tree);
-        let is_sound = known.is_none_or(|known| known == hash);
-        if is_sound {
-            self.1.note(offset, &hash);
-        }
-        is_sound
+        known.is_none_or(|known| known == hash)
     }
 
     /// The file's hash, once all of it has been read. It holds only if the file is then found
@@ -325,14 +287,14 @@ mod tests {
         let file = File::open(&path).unwrap();
         let sum = Cell::new(HashProgress { bytes: 0, total_bytes: 4 });
         let hashes = FileHashes::new(HashFolder::open(folder.path().join("hashes")));
-        let (stamp, hash) = hashes.hash(&file, &path, &|more| {
+        let (state, hash) = hashes.hash_while(&|| true, &file, &path, &|more| {
             let HashProgress { bytes, total_bytes } = sum.get();
             (bytes == 0 && more.bytes > 0).then(|| disturb(&path));
             let (bytes, total_bytes) = (bytes + more.bytes, total_bytes + more.total_bytes);
             sum.set(HashProgress { bytes, total_bytes });
         })?;
         assert_eq!(sum.get(), HashProgress { bytes: 8, total_bytes: 8 }, "both passes are told");
-        assert!(stamp == Stamp::of(&file.metadata().unwrap()));
+        assert!(state == FileState::of(&file.metadata().unwrap()));
         Ok(hash)
     }
 
@@ -356,12 +318,12 @@ mod tests {
         for skipped in [None, Some(300_000..700_000)] {
             let mut file = tempfile::tempfile().unwrap();
             std::io::Write::write_all(&mut file, &content).unwrap();
-            let stamp = Stamp::of(&file.metadata().unwrap());
+            let state = FileState::of(&file.metadata().unwrap());
             let folder = tempfile::tempdir().unwrap();
             let hashes = FileHashes::new(HashFolder::open(folder.path().into()));
-            let hasher = hashes.read_hasher(&PlainFile::default(), stamp);
+            let hasher = hashes.read_hasher(state);
             for split in [700_000..1_000_000, 10..300_000, 300_000..700_000, 0..10] {
-                let (mut reader, chunks) = (ChunkReader::new(stamp.bytes), Cell::new(0));
+                let (mut reader, chunks) = (ChunkReader::new(state.bytes), Cell::new(0));
                 let saw = |offset, hash| {
                     chunks.set(chunks.get() + 1);
                     hasher.saw(offset, hash)
@@ -381,7 +343,7 @@ mod tests {
             let reads = Cell::new(0);
             let count = |more: HashProgress| reads.set(reads.get() + u32::from(more.bytes > 0));
             assert_eq!(
-                hashes.hash(&file, Path::new(""), &count).unwrap().1,
+                hashes.hash_while(&|| true, &file, Path::new(""), &count).unwrap().1,
                 ContentHash::of(&content)
             );
             assert_eq!(reads.get(), if skipped.is_some() { 2 } else { 1 });

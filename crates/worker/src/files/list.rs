@@ -4,7 +4,7 @@
 //! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
 //! that fails, the worker reports itself absent, as it does when the folder is not mounted.
 
-use crate::files::file_hashes::Stamp;
+use crate::files::file_hashes::FileState;
 use crate::files::plain::{open_regular, unreadable};
 use crate::worker::Worker;
 use crate::{files::mounts, lock};
@@ -227,10 +227,10 @@ impl Listing {
             return Err(Failure::Fatal(format!("{path}: {why}; copy it, and adopt the copy")));
         }
         let hashed = if self.options.is_lazy {
-            Ok((Stamp::of(&metadata), ContentHash::default()))
+            Ok((FileState::of(&metadata), ContentHash::default()))
         } else if self.options.trust_copies {
             let hash = hash_ends(&file, metadata.len()).map_err(|error| unreadable(path, error));
-            hash.map(|hash| (Stamp::of(&metadata), hash))
+            hash.map(|hash| (FileState::of(&metadata), hash))
         } else {
             self.worker.hashes.hash_while(is_wanted, &file, path, &|more| {
                 progress.total_bytes.fetch_add(more.total_bytes, Relaxed);
@@ -239,17 +239,17 @@ impl Listing {
         };
         // A read that meets the end of a file which has shrunk is no fault of the storage.
         let has_changed =
-            || file.metadata().is_ok_and(|now| Stamp::of(&now) != Stamp::of(&metadata));
-        let stamp;
-        (stamp, found.hash) = hashed.map_err(|failure| match failure {
+            || file.metadata().is_ok_and(|now| FileState::of(&now) != FileState::of(&metadata));
+        let state;
+        (state, found.hash) = hashed.map_err(|failure| match failure {
             Failure::Outage(_) if has_changed() => {
                 Failure::Input(format!("{} has changed while it was being hashed", path.display()))
             }
             failure => failure,
         })?;
-        found.bytes = stamp.bytes;
-        found.id = Some(FileId::of(self.worker.machine, &metadata));
-        found.file = stamp.listed(found.file.path.clone());
+        found.bytes = state.bytes;
+        found.id = Some(FileId::of(Some(self.worker.machine), &metadata));
+        found.file.stamp = state.stamp;
         Ok(())
     }
 }

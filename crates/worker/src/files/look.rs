@@ -5,18 +5,16 @@
 //! done afterwards, and the leader asks again. A copy on which a drain relies is read in the same
 //! way, but it counts meanwhile.
 
-use crate::files::file_hashes::Stamp;
+use crate::files::file_hashes::FileState;
 use crate::files::plain::open_regular;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::Host;
-use sluice_protocol::{
-    AdoptedCopy, ContentHash, ContentHasher, CopyState, FileId, JobId, Term, ToLeader,
-};
+use sluice_protocol::{AdoptedCopy, ContentHash, CopyState, Term, ToLeader};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -35,17 +33,7 @@ enum Finding {
     /// A read has failed, and the next should come no sooner than this.
     Suspect(Instant),
     /// The last field names the drain for which it was read, if any.
-    Hashed(Stamp, ContentHash, Option<(Term, u64)>),
-}
-
-/// Tells a job which files the paths of its adopted copies lead to now.
-pub fn identify(worker: &Worker, job: JobId, paths: Vec<(u32, String)>, uplink: &Uplink) {
-    let id = |path: String| {
-        let (_, metadata) = open_regular(&worker.host, Path::new(&path)).ok()?;
-        Some(FileId::of(worker.machine, &metadata))
-    };
-    let ids = paths.into_iter().map(|(file, path)| (file, id(path))).collect();
-    uplink.send(ToLeader::Identified((job, ids)));
+    Hashed(FileState, ContentHash, Option<(Term, u64)>),
 }
 
 /// Notes that a read of this file has failed, or has returned the wrong bytes.
@@ -76,47 +64,40 @@ pub fn answer(worker: &Worker, number: u64, copies: Vec<AdoptedCopy>, uplink: &U
     }
 }
 
-fn open(host: &Host, copy: &AdoptedCopy) -> Option<(File, Stamp)> {
+fn open(host: &Host, copy: &AdoptedCopy) -> Option<(File, FileState)> {
     // The listing was allowed to see this file, but not one that a link has since put in its place.
     let host = host.confined_to(&Some(vec![copy.listed.path.clone()]));
     let (file, metadata) = open_regular(&host, Path::new(&copy.listed.path)).ok()?;
-    Some((file, Stamp::of(&metadata)))
+    Some((file, FileState::of(&metadata)))
 }
 
 /// `None` if only reading the copy can tell.
 fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
     let AdoptedCopy { listed, bytes, hash, drain } = copy;
-    let Some((_, stamp)) = open(host, copy) else { return Some(CopyState::Unsound) };
-    let is_unwritten = stamp.modified_ns == listed.modified_ns;
-    if stamp.bytes != *bytes || (hash.is_none() && !is_unwritten) {
+    let Some((_, state)) = open(host, copy) else { return Some(CopyState::Unsound) };
+    let is_untouched = listed.stamp.stands(state.stamp);
+    if state.bytes != *bytes || (hash.is_none() && !is_untouched) {
         return Some(CopyState::Unsound);
     }
     match lock(&FINDINGS).get(&listed.path) {
         Some(Finding::Suspect(until)) => (Instant::now() < *until).then_some(CopyState::Unsound),
-        Some(Finding::Hashed(then, found, read_for)) if *then == stamp => Some(match hash {
+        Some(Finding::Hashed(then, found, read_for)) if *then == state => Some(match hash {
             Some(hash) if hash != found => CopyState::Unsound,
             _ if drain.is_some() && drain == read_for => CopyState::Read,
             _ => CopyState::Unchanged,
         }),
-        _ => (hash.is_none() || is_unwritten && stamp.changed_ns == listed.changed_ns)
-            .then_some(CopyState::Unchanged),
+        _ => is_untouched.then_some(CopyState::Unchanged),
     }
 }
 
 fn read(worker: &Worker, copy: &AdoptedCopy) -> Option<Finding> {
-    let (path, (file, stamp)) = (&copy.listed.path, open(&worker.host, copy)?);
+    let (path, (file, state)) = (&copy.listed.path, open(&worker.host, copy)?);
     // For a copy that was only touched, this pass is shared with the jobs that read it.
     if copy.drain.is_none() && !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
-        let (stamp, hash) = worker.hashes.hash(&file, Path::new(path), &drop).ok()?;
-        return Some(Finding::Hashed(stamp, hash, None));
+        let (state, hash) =
+            worker.hashes.hash_while(&|| true, &file, Path::new(path), &drop).ok()?;
+        return Some(Finding::Hashed(state, hash, None));
     }
-    hash_afresh(file).ok().map(|hash| Finding::Hashed(stamp, hash, copy.drain))
-}
-
-fn hash_afresh(mut file: File) -> io::Result<ContentHash> {
-    let (mut hasher, mut buffer) = (ContentHasher::default(), vec![0; 1 << 18]);
-    while let bytes @ 1.. = file.read(&mut buffer)? {
-        hasher.update(&buffer[..bytes]);
-    }
-    Ok(hasher.finish())
+    let hash = ContentHash::of_reads(state.bytes, |offset, buffer| file.read_at(buffer, offset));
+    Some(Finding::Hashed(state, hash.ok()?, copy.drain))
 }

@@ -1,14 +1,15 @@
 //! Ordinary files that are not ours: read only under the roots, and only while they stay as they
 //! were listed.
 
-use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHashes, ChunkReader};
-use crate::files::file_hashes::{self, FileHashes, ReadHasher, Stamp};
-use crate::files::sightings::{FirstSight, Sightings};
+use crate::files::chunk_hashes::{ChunkHashes, ChunkReader};
+use crate::files::file_hashes::{FileHashes, FileState, ReadHasher, read_directly};
+use crate::input::storage_slots::StorageSlots;
 use crate::lock;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, shows_next_write};
-use sluice_protocol::{ContentHash, Failure, PlainFile, short_hash};
+use sluice_protocol::{ContentHash, Failure, PlainFile, StorageAccess};
+use sluice_storage::Gate;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -20,11 +21,12 @@ pub struct Plain {
     host: Host,
     file: File,
     path: PathBuf,
-    bytes: u64,
-    opened: Stamp,
-    expected: Expected,
-    /// Present if the file has a hash, is to get one, or may be written without a trace.
+    /// Its state when it was last known to be right.
+    opened: FileState,
+    /// Present if the file has a hash, or is to get one. Otherwise nothing tells a `chmod` from a write.
     checked: Option<Box<Checked>>,
+    /// Whether it is a copy of an adopted file with a hash, which then stands for all that is read.
+    is_hashed: bool,
 }
 
 /// How each chunk of a file is checked before it is used.
@@ -36,11 +38,10 @@ struct Checked {
 }
 
 enum Against {
-    /// The hashes of the chunks of the content that the catalog names.
-    Catalog(Arc<ChunkHashes>, FileHashes),
+    /// The hashes of the chunks of the content that the job is to read.
+    Hash(Arc<ChunkHashes>, FileHashes),
     /// Whatever has been read of the same chunk before.
     EarlierReads(ReadHasher),
-    FirstSight(Arc<FirstSight>),
 }
 
 impl Checked {
@@ -50,47 +51,45 @@ impl Checked {
     }
 }
 
-/// What tells that a file of the right length has not changed.
-enum Expected {
-    /// Its stamp when it was opened. There is no hash to tell a `chmod` from a write.
-    Untouched,
-    /// All that the file system says about it, when it was last known to be right.
-    Stamp(Stamp),
-}
-
-/// Which file a worker found at a path, and in what state.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Seen {
-    pub file: PlainFile,
-    /// It is zero for an object on S3.
-    pub inode: u64,
-}
-
-impl Seen {
-    /// A hash that is the same on all machines which mount the file.
-    pub fn hash(&self) -> u64 {
-        short_hash(format!("{} {}", self.inode, self.file.changed_ns).as_bytes()) as u64
-    }
-}
-
 impl Plain {
-    /// Opens a file whose content has no known hash.
-    pub fn open(host: &Host, seen: &Sightings, listed: &PlainFile, bytes: u64) -> Result<Plain> {
-        let path = PathBuf::from(&listed.path);
-        let (file, metadata) = open_regular(host, &path)?;
-        let (opened, expected) = (Stamp::of(&metadata), Expected::Untouched);
-        if (opened.bytes, opened.modified_ns) != (bytes, listed.modified_ns) {
-            return Err(changed(&path));
+    /// Opens a file whose content has no known hash, if it is the very one that was listed.
+    pub fn open(host: &Host, listed: &PlainFile, bytes: u64) -> Result<Plain> {
+        let plain = Plain::unchecked(host, listed, open_regular)?;
+        let FileState { stamp, bytes: found_bytes, .. } = plain.opened;
+        if (found_bytes, stamp.modified_ns()) != (bytes, listed.stamp.modified_ns()) {
+            return Err(changed(&plain.path));
+        } else if !listed.stamp.stands(stamp) {
+            return Err(Failure::OtherFile(changed(&plain.path).to_string()));
         }
-        seen.check(listed, opened)?;
-        let first = seen.first_sight(&path, &file, bytes)?;
-        let checked = first.and_then(|first| Checked::new(Against::FirstSight(first), bytes));
-        Ok(Plain { host: host.clone(), file, path, bytes, opened, expected, checked })
+        Ok(plain)
     }
 
-    /// Opens this worker's copy of an adopted file, of which every read is checked against `hash`. If
-    /// anything has touched the copy since it was adopted, it is hashed again, since a `chmod` or a
-    /// restore from a backup does no harm. A copy that differs is as good as lost.
+    /// Opens a shared file that its client has hashed. Any file with that content will do.
+    pub fn open_as_clients(
+        host: &Host,
+        (hashes, slots): (&FileHashes, &StorageSlots),
+        listed: &PlainFile,
+        bytes: u64,
+        hash: ContentHash,
+    ) -> Result<Plain> {
+        let mut plain = Plain::unchecked(host, listed, open_regular)?;
+        if !plain.hold_to(
+            hashes,
+            Some(slots).filter(|slots| slots.is_behind_switch()),
+            None,
+            bytes,
+            hash,
+        )? {
+            return Err(Failure::OtherFile(format!(
+                "{} is not the same as the client's, or has changed; give every machine the same \
+                 file, or upload it with `sluice data put`",
+                listed.path
+            )));
+        }
+        Ok(plain)
+    }
+
+    /// Opens this worker's copy of an adopted file. A copy that differs is as good as lost.
     pub fn open_adopted(
         host: &Host,
         hashes: &FileHashes,
@@ -98,34 +97,11 @@ impl Plain {
         bytes: u64,
         hash: ContentHash,
     ) -> Result<Plain> {
-        let path = PathBuf::from(&listed.path);
-        let (file, metadata) = open_copy(host, &path)?;
-        let mut stamp = Stamp::of(&metadata);
-        let hash_again = || match hashes.hash(&file, &path, &drop) {
-            Ok((stamp, found)) if found == hash => Ok(stamp),
-            Ok(_) => Err(lost(&path)),
-            // Its time has moved during the hashing, which says nothing of its content.
-            Err(Failure::Input(_)) => Err(touched(&path)),
-            Err(other) => Err(other),
-        };
-        if stamp.bytes != bytes {
-            return Err(lost(&path));
-        } else if stamp.listed(listed.path.clone()) != *listed || hashes.is_doubted(stamp, hash) {
-            stamp = hash_again()?;
+        let mut plain = Plain { is_hashed: true, ..Plain::unchecked(host, listed, open_copy)? };
+        match plain.hold_to(hashes, None, Some(listed), bytes, hash)? {
+            true => Ok(plain),
+            false => Err(lost(&plain.path)),
         }
-        let chunks = match hashes.folder.get(hash) {
-            Some(chunks) => chunks,
-            None if bytes == 0 => Arc::default(),
-            None => {
-                hashes.doubt(stamp);
-                stamp = hash_again()?;
-                let gone = || Failure::Disk("the hashes of a file's chunks cannot be read".into());
-                hashes.folder.get(hash).ok_or_else(gone)?
-            }
-        };
-        let checked = Checked::new(Against::Catalog(chunks, hashes.clone()), bytes);
-        let expected = Expected::Stamp(stamp);
-        Ok(Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, checked })
     }
 
     /// Opens a copy that has yet to be hashed. Only its stamp says that it is what the job's other
@@ -136,15 +112,89 @@ impl Plain {
         listed: &PlainFile,
         bytes: u64,
     ) -> Result<Plain> {
-        let path = PathBuf::from(&listed.path);
-        let (file, metadata) = open_copy(host, &path)?;
-        let stamp = Stamp::of(&metadata);
-        if stamp.listed(listed.path.clone()) != *listed || stamp.bytes != bytes {
+        let plain = Plain::unchecked(host, listed, open_copy)?;
+        if !plain.opened.is_as_listed(listed.stamp, bytes) {
             return Err(Failure::Touched(listed.path.clone()));
         }
-        let checked = Checked::new(Against::EarlierReads(hashes.read_hasher(listed, stamp)), bytes);
-        let expected = Expected::Stamp(stamp);
-        Ok(Plain { host: host.clone(), file, path, bytes, opened: stamp, expected, checked })
+        let against = Against::EarlierReads(hashes.read_hasher(plain.opened));
+        Ok(Plain { checked: Checked::new(against, bytes), ..plain })
+    }
+
+    fn unchecked(
+        host: &Host,
+        listed: &PlainFile,
+        open: fn(&Host, &Path) -> Result<(File, Metadata)>,
+    ) -> Result<Plain> {
+        let path = PathBuf::from(&listed.path);
+        let (file, metadata) = open(host, &path)?;
+        let opened = FileState::of(&metadata);
+        Ok(Plain { host: host.clone(), file, path, opened, checked: None, is_hashed: false })
+    }
+
+    /// Has every read checked against `hash`, or returns false if the file has other content. All of it
+    /// is hashed first, unless it is untouched since it was `hashed_as` that.
+    fn hold_to(
+        &mut self,
+        hashes: &FileHashes,
+        slots: Option<&StorageSlots>,
+        hashed_as: Option<&PlainFile>,
+        bytes: u64,
+        hash: ContentHash,
+    ) -> Result<bool> {
+        let Plain { file, path, opened, .. } = self;
+        let directly = read_directly(file, path);
+        let read = |offset, buffer: &mut [u8]| match slots {
+            Some(slots) => slots.pass(StorageAccess::Read, buffer.len() as u64, &mut |lease| {
+                let mut done = 0;
+                while done < buffer.len() {
+                    let end = buffer.len().min(done.saturating_add(lease.next_piece_bytes()?));
+                    directly(offset + done as u64, &mut buffer[done..end])?;
+                    done = end;
+                }
+                Ok(())
+            }),
+            None => directly(offset, buffer),
+        };
+        let has_hash =
+            |state: &mut FileState| match hashes.hash_by(&read, &|| true, file, path, &drop) {
+                Ok((now, found)) => {
+                    *state = now;
+                    Ok(found == hash)
+                }
+                // Its time has moved during the hashing, which says nothing of its content.
+                Err(Failure::Input(_)) => Err(touched(path)),
+                Err(other) => Err(other),
+            };
+        if opened.bytes != bytes {
+            return Ok(false);
+        }
+        let is_known = hashed_as.is_some_and(|listed| listed.stamp.stands(opened.stamp));
+        if (!is_known || hashes.is_doubted(*opened, hash)) && !has_hash(opened)? {
+            // The client may have hashed its file because that hides writes, and then what is remembered
+            // here may be of earlier content.
+            if hashed_as.is_some() {
+                return Ok(false);
+            }
+            hashes.doubt(*opened);
+            if !has_hash(opened)? {
+                return Ok(false);
+            }
+        }
+        let chunks = match hashes.folder.get(hash) {
+            Some(chunks) => chunks,
+            None if bytes == 0 => Arc::default(),
+            None => {
+                hashes.doubt(*opened);
+                if !has_hash(opened)? {
+                    return Ok(false);
+                }
+                let gone = || Failure::Disk("the hashes of a file's chunks cannot be read".into());
+                hashes.folder.get(hash).ok_or_else(gone)?
+            }
+        };
+        drop(directly);
+        self.checked = Checked::new(Against::Hash(chunks, hashes.clone()), bytes);
+        Ok(true)
     }
 
     fn against(&self) -> Option<&Against> {
@@ -160,38 +210,29 @@ impl Plain {
 
     /// Whether every read is checked against the hash that the catalog has.
     pub fn is_hashed(&self) -> bool {
-        matches!(self.against(), Some(Against::Catalog(..)))
+        self.is_hashed
     }
 
     /// The file as it was when it was opened.
-    pub fn stamp(&self) -> Seen {
-        let file = self.opened.listed(self.path.to_string_lossy().into());
-        Seen { file, inode: self.opened.inode() }
-    }
-
-    /// See [`Sightings::view`]. Workers that found different content under one stamp have different views.
-    pub fn view(&self, seen: &Sightings) -> u64 {
-        match self.against() {
-            Some(Against::FirstSight(first)) => seen.view(self.opened) ^ first.digest,
-            _ => seen.view(self.opened),
-        }
+    pub fn stamp(&self) -> PlainFile {
+        PlainFile { path: self.path.to_string_lossy().into(), stamp: self.opened.stamp }
     }
 
     /// Whether any write from now on is sure to change the [`Plain::stamp`].
     pub fn would_show_changes(&self) -> bool {
-        !file_hashes::is_recent(self.opened.changed_ns) && shows_next_write(&self.file)
+        !self.opened.is_recent() && shows_next_write(&self.file)
     }
 
     /// A file that has yet to be hashed has none, so that all reads of it pass through here.
     pub fn identity(&self) -> Option<FileIdentity> {
         let chunks = match self.against() {
             None => None,
-            Some(Against::Catalog(chunks, _)) if chunks.is_saved() => Some((**chunks).clone()),
+            Some(Against::Hash(chunks, _)) if chunks.is_saved() => Some((**chunks).clone()),
             Some(_) => return None,
         };
         let metadata = self.file.metadata().ok()?;
         let (path, inode) = (self.path.clone(), (metadata.dev(), metadata.ino()));
-        Some(FileIdentity { path, inode, bytes: self.bytes, chunks })
+        Some(FileIdentity { path, inode, bytes: self.opened.bytes, chunks })
     }
 
     pub fn read_exact_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {
@@ -203,11 +244,8 @@ impl Plain {
             return self.file.read_exact_at(buffer, offset).map_err(failed);
         };
         let is_sound = |offset, hash| match against {
-            Against::Catalog(chunks, _) => chunks.get(offset) == Some(hash),
+            Against::Hash(chunks, _) => chunks.get(offset) == Some(hash),
             Against::EarlierReads(hasher) => hasher.saw(offset, hash),
-            Against::FirstSight(it) => {
-                it.chunks.get((offset / CHUNK_BYTES) as usize) == Some(&hash)
-            }
         };
         while !buffer.is_empty() {
             match lock(reader).read_at(&self.file, offset, buffer, is_sound) {
@@ -223,9 +261,8 @@ impl Plain {
 
     fn mismatch(&self, against: &Against) -> Failure {
         let hashes = match against {
-            Against::Catalog(_, hashes) => hashes,
+            Against::Hash(_, hashes) => hashes,
             Against::EarlierReads(_) => return lost(&self.path),
-            Against::FirstSight(_) => return changed(&self.path),
         };
         // The hashes of the chunks may be what is damaged. The next attempt finds out.
         hashes.doubt(self.opened);
@@ -239,16 +276,10 @@ impl Plain {
         let opened = self.file.metadata().map_err(|error| unreadable(&self.path, error))?;
         let open = if self.is_hashed() { open_copy } else { open_regular };
         for now in [opened, open(&self.host, &self.path)?.1] {
-            let now = Stamp::of(&now);
-            let is_same = match self.expected {
-                Expected::Untouched => now == self.opened,
-                Expected::Stamp(stamp) if now != stamp && now.bytes == self.bytes => {
-                    return Err(touched(&self.path));
-                }
-                Expected::Stamp(stamp) => now == stamp,
-            };
-            if now.bytes != self.bytes || !is_same {
-                return Err(self.changed());
+            let now = FileState::of(&now);
+            if now != self.opened {
+                let can_tell = self.checked.is_some() && now.bytes == self.opened.bytes;
+                return Err(if can_tell { touched(&self.path) } else { self.changed() });
             }
         }
         self.checked.as_ref().and_then(|it| it.mismatch.get()).cloned().map_or(Ok(()), Err)
@@ -259,7 +290,7 @@ impl Plain {
     }
 }
 
-pub fn changed(path: &Path) -> Failure {
+fn changed(path: &Path) -> Failure {
     let shown = path.display();
     Failure::Fatal(format!("{shown} has changed since it was listed; submit or adopt it again"))
 }

@@ -183,14 +183,17 @@ fn report_hash_while(
     let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
     let path = Path::new(&listed.path);
     let (file, metadata) = plain::open_regular(&host, path)?;
-    let (stamp, hash) = worker.hashes.hash_while(is_wanted, &file, path, progress)?;
+    let (now, hash) = worker.hashes.hash_while(is_wanted, &file, path, progress)?;
     worker.report(ToLeader::HashedCopy(HashedCopy {
         listed: listed.clone(),
-        found: stamp.listed(listed.path.clone()),
-        bytes: stamp.bytes,
+        found: match listed.stamp.stands(now.stamp) {
+            true => listed.clone(),
+            false => PlainFile { path: listed.path.clone(), stamp: now.stamp },
+        },
+        bytes: now.bytes,
         hash,
-        id: Some(FileId::of(worker.machine, &metadata)),
-        has_other_bytes: worker.hashes.has_read_other_bytes(listed, hash),
+        id: Some(FileId::of(Some(worker.machine), &metadata)),
+        may_be_written: true,
     }));
     Ok(())
 }

@@ -6,8 +6,7 @@ pub(crate) mod remote_ranges;
 pub(crate) mod shared_input;
 pub(crate) mod storage_slots;
 
-use crate::files::plain::{FileIdentity, Plain, Reopened, Seen};
-use crate::files::sightings::Sightings;
+use crate::files::plain::{FileIdentity, Plain, Reopened};
 use crate::files::unproved;
 use crate::input::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::input::shared_input::SharedInput;
@@ -68,37 +67,28 @@ impl Input {
             (Err(_), failure) => failure,
         };
         let backing = match source {
-            Source::Plain(listed)
-                if sluice_storage::is_s3(&listed.path)
-                    || worker.storage_slots.is_behind_switch() =>
-            {
-                let slots = worker.storage_slots.clone();
-                Backing::Shared(
-                    SharedInput::open(
-                        &host()?,
-                        &worker.context(job)?.sightings,
-                        slots,
-                        listed,
-                        bytes,
-                    )
-                    .map_err(|failure| excuse(listed, failure))?,
-                )
+            Source::Plain(listed, hash) => {
+                let (host, slots) = (host()?, &worker.storage_slots);
+                let open_file = || match *hash {
+                    Some(hash) => {
+                        Plain::open_as_clients(&host, (&worker.hashes, slots), listed, bytes, hash)
+                    }
+                    None => Plain::open(&host, listed, bytes),
+                };
+                let opened = if sluice_storage::is_s3(&listed.path) || slots.is_behind_switch() {
+                    SharedInput::open(&host, slots.clone(), listed, bytes, open_file)
+                        .map(Backing::Shared)
+                } else {
+                    open_file().map(Backing::Plain)
+                };
+                opened.map_err(|failure| excuse(listed, failure))?
             }
-            Source::Plain(listed) => Backing::Plain(
-                Plain::open(&host()?, &worker.context(job)?.sightings, listed, bytes)
-                    .map_err(|failure| excuse(listed, failure))?,
-            ),
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
                 Some(hash) => {
                     Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
                         .inspect_err(|_| crate::files::look::suspect(&listed.path))?
                 }
-                None => Plain::open(
-                    &host_with(listed)?,
-                    &worker.context(job)?.sightings,
-                    listed,
-                    bytes,
-                )?,
+                None => Plain::open(&host_with(listed)?, listed, bytes)?,
             }),
             Source::Unproved(listed) => {
                 let opened =
@@ -137,7 +127,7 @@ impl Input {
             _ if buffer.is_empty() => Ok(0),
             Backing::Plain(plain) => {
                 let read = plain.read_exact_at(offset, buffer).map(|()| buffer.len());
-                read.inspect_err(|_| crate::files::look::suspect(&plain.stamp().file.path))
+                read.inspect_err(|_| crate::files::look::suspect(&plain.stamp().path))
             }
             Backing::Shared(shared) => shared.read_at(offset, buffer),
             Backing::Blobs { store, extents, open } => {
@@ -176,20 +166,11 @@ impl Input {
         if let Backing::Plain(plain) = &self.backing { plain.finish_hashing() } else { None }
     }
 
-    /// See [`Sightings::view`]. An object on S3 needs none, since every read names its ETag.
-    pub fn view(&self, seen: &Sightings) -> Option<u64> {
-        match &self.backing {
-            Backing::Plain(plain) => Some(plain.view(seen)),
-            Backing::Shared(shared) => shared.plain().map(|plain| plain.view(seen)),
-            Backing::Blobs { .. } => None,
-        }
-    }
-
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    pub fn seen(&self) -> Option<Seen> {
+    pub fn seen(&self) -> Option<PlainFile> {
         match &self.backing {
             Backing::Plain(plain) => Some(plain.stamp()),
             Backing::Shared(shared) => Some(shared.stamp()),
@@ -198,12 +179,12 @@ impl Input {
     }
 
     /// The file as it was when it was opened, unless every read of it is checked against a hash.
-    pub fn stamp(&self) -> Option<Seen> {
+    pub fn stamp(&self) -> Option<PlainFile> {
         self.seen().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
     }
 
     /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
-    pub fn is_as_stamped(&self, stamp: Option<&Seen>) -> bool {
+    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
         stamp.cloned() == if stamp.is_some() { self.seen() } else { self.stamp() }
     }
 

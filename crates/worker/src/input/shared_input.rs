@@ -1,8 +1,7 @@
 //! An input file for which every read is costly: an object on S3, or a file on storage that lies
 //! behind the switch. It is read ahead, in steps that grow while the reads are in order.
 
-use crate::files::plain::{Plain, Seen};
-use crate::files::sightings::Sightings;
+use crate::files::plain::Plain;
 use crate::input::storage_slots::StorageSlots;
 use crate::lock;
 use sluice_mapreduce::{Host, Result};
@@ -31,20 +30,20 @@ enum Origin {
 impl SharedInput {
     pub fn open(
         host: &Host,
-        seen: &Sightings,
         slots: Arc<StorageSlots>,
         listed: &PlainFile,
         bytes: u64,
+        open_file: impl FnOnce() -> Result<Plain>,
     ) -> Result<SharedInput> {
         let origin = if is_s3(&listed.path) {
             let object = Object::admit(&listed.path, Some(host), StorageAccess::Read)?.for_input();
             let found = object.info()?;
-            if (found.bytes, found.version()) != (bytes, listed.changed_ns) {
+            if (found.bytes, found.stamp()) != (bytes, listed.stamp) {
                 return Err(changed(&object));
             }
             Origin::Object(object, found.etag)
         } else {
-            Origin::File(Plain::open(host, seen, listed, bytes)?.into())
+            Origin::File(open_file()?.into())
         };
         Ok(SharedInput { origin, listed: listed.clone(), bytes, slots, window: Mutex::default() })
     }
@@ -74,8 +73,8 @@ impl SharedInput {
     }
 
     /// Its times when it was opened. An object's were found to be as they were listed.
-    pub fn stamp(&self) -> Seen {
-        self.plain().map_or_else(|| Seen { file: self.listed.clone(), inode: 0 }, Plain::stamp)
+    pub fn stamp(&self) -> PlainFile {
+        self.plain().map_or_else(|| self.listed.clone(), Plain::stamp)
     }
 
     pub fn plain(&self) -> Option<&Plain> {

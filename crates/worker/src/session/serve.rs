@@ -13,7 +13,7 @@ use crate::tasks::budget::{Budget, tune_allocator};
 use crate::tasks::pool::Pool;
 use crate::transfer::item_store::WorkerItemStore;
 use crate::worker::Worker;
-use crate::{Config, files::look, files::witness, session::speed};
+use crate::{Config, files::examination, files::look, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
@@ -326,13 +326,9 @@ impl Node {
             FromLeader::StopList(number) => self.listings.stop(number),
             FromLeader::Hash(copies) => self.unproved.add(copies),
             FromLeader::HashNow(copies) => self.unproved.hurry(copies),
-            FromLeader::Identify((job, paths)) => {
+            FromLeader::Examine(asked) => {
                 let (worker, uplink) = (worker.clone(), session.uplink());
-                spawn_blocking(move || look::identify(&worker, job, paths, &uplink));
-            }
-            FromLeader::Witness((job, queries)) => {
-                let (worker, uplink) = (worker.clone(), session.uplink());
-                spawn_blocking(move || witness::answer(&worker, job, queries, &uplink));
+                spawn_blocking(move || examination::answer(&worker, asked, &uplink));
             }
             FromLeader::LookAt((number, copies)) => {
                 let (worker, uplink) = (worker.clone(), session.uplink());

@@ -37,7 +37,6 @@ use job::RunningTask;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// The most that an inventory says about jobs. The leader reads it in one step, and answers nobody
 /// meanwhile.
@@ -55,8 +54,8 @@ pub trait Disk {
     type Segment: Clone + PartialEq;
 
     /// The context for a job that is being opened. A job may be opened again while its old context
-    /// is still being dropped. Its `age` is that of [`FromLeader::Open`].
-    fn new_context(&self, job: JobId, program: Arc<Program>, age: Duration) -> Self::Context;
+    /// is still being dropped.
+    fn new_context(&self, job: JobId, program: Arc<Program>) -> Self::Context;
 
     /// The segment that `output` has for a partition, if it has one.
     fn segment(output: &Self::Output, partition: Partition) -> Option<Self::Segment>;
@@ -204,7 +203,7 @@ impl<D: Disk> WorkerState<D> {
     /// Takes an order about jobs, tasks or blobs. Other messages are the driver's, and are ignored.
     pub fn obey(&mut self, order: FromLeader, disk: &D) -> Result<(), PlanChanged> {
         match order {
-            FromLeader::Open(job, program, age) => self.open(job, program, age, disk),
+            FromLeader::Open(job, program) => self.open(job, program, disk),
             FromLeader::Plan(job, plan) => return self.set_plan(job, plan),
             FromLeader::RunStage(job, task) => self.start(job, Work::Stage(task)),
             FromLeader::Check(job, files) => self.start(job, Work::Check(files)),
@@ -285,11 +284,9 @@ impl<D: Disk> WorkerState<D> {
         self.effects.push_back(Effect::Drop(Garbage::Job(Box::new(job))));
     }
 
-    fn open(&mut self, job: JobId, program: Arc<Program>, age: Duration, disk: &D) {
+    fn open(&mut self, job: JobId, program: Arc<Program>, disk: &D) {
         let user = Audience::of(&program.user);
-        self.jobs
-            .entry(job)
-            .or_insert_with(|| OpenJob::new(user, disk.new_context(job, program, age)));
+        self.jobs.entry(job).or_insert_with(|| OpenJob::new(user, disk.new_context(job, program)));
     }
 
     fn set_plan(&mut self, id: JobId, plan: Arc<JobPlan>) -> Result<(), PlanChanged> {

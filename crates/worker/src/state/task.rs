@@ -143,7 +143,7 @@ impl<D: Disk> Flush<D> {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let (mut all, mut of_files) = (Accumulators::default(), BTreeMap::new());
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
-            let Mapped { attempt, split, content, boundaries, watermark, .. } = mapped;
+            let Mapped { attempt, split, content, boundaries, watermark, run_bytes, .. } = mapped;
             all.absorb(&accumulators);
             // Each split of a file may name thousands of samples, so each is told once for the file.
             let told: &mut Labelling = of_files.entry(split.file).or_default();
@@ -160,7 +160,7 @@ impl<D: Disk> Flush<D> {
                 watermark,
                 labelling,
                 is_reused,
-                witness: accumulators.witness,
+                has_records: run_bytes > 0,
             });
             runs.push(run);
         }

@@ -16,7 +16,7 @@ impl Disk for TestDisk {
     type Output = &'static str;
     type Segment = &'static str;
 
-    fn new_context(&self, _: JobId, _: Arc<Program>, _: Duration) {}
+    fn new_context(&self, _: JobId, _: Arc<Program>) {}
 
     fn segment(output: &&'static str, _: Partition) -> Option<&'static str> {
         Some(output)
@@ -53,7 +53,7 @@ impl Driver {
 
     fn open(&mut self) {
         let program = Program::new("", "");
-        self.obey(FromLeader::Open(JOB, Arc::new(program), Duration::ZERO));
+        self.obey(FromLeader::Open(JOB, Arc::new(program)));
     }
 
     fn inventory(&mut self) -> (Vec<BlobId>, Vec<JobHoldings>) {
@@ -77,7 +77,6 @@ impl Driver {
         let task = MapTask {
             wants_trial: false,
             is_unchecked: false,
-            wants_hash: false,
             attempt: AttemptId(attempt),
             split: Split { file: 0, range: attempt..attempt + 1 },
             name: String::new(),
@@ -475,14 +474,7 @@ impl Driver {
 
     fn find_kept(&mut self, job: JobId, reread: Reread) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
-        let file = InputCheck {
-            file: 0,
-            name,
-            file_bytes: 100,
-            content: ContentId(0),
-            source,
-            wants_hash: false,
-        };
+        let file = InputCheck { file: 0, name, file_bytes: 100, content: ContentId(0), source };
         self.obey(FromLeader::FindKept(job, vec![KeptQuery { file, keys: vec![FILE], reread }]));
     }
 
@@ -508,7 +500,7 @@ fn a_reread_retires_the_runs_of_a_lost_history_whose_jobs_had_higher_numbers() {
     let (check, asker) = (3 << 30, 5 << 30);
     let is_offered = |job, reread| {
         let mut worker = Driver::with_kept(&[KeptRun { job: JobId(job), ..kept(0, 10) }], 100);
-        worker.obey(FromLeader::Open(JobId(asker), Program::new("", "").into(), Duration::ZERO));
+        worker.obey(FromLeader::Open(JobId(asker), Program::new("", "").into()));
         worker.find_kept(JobId(asker), reread);
         worker.tasks.iter().any(|task| matches!(task.work, Work::Offer(_)))
     };
@@ -595,7 +587,7 @@ fn a_map_output_names_each_label_once_for_a_file() {
 #[test]
 fn a_job_that_is_too_large_to_describe_is_dropped_and_the_others_are_kept() {
     let mut driver = Driver::new();
-    driver.obey(FromLeader::Open(JobId(2), Arc::new(Program::new("", "")), Duration::ZERO));
+    driver.obey(FromLeader::Open(JobId(2), Arc::new(Program::new("", ""))));
     let jobs = |driver: &mut Driver| Vec::from_iter(driver.reconnect().1.iter().map(|it| it.job));
     driver.have_labelled_output(&[1], &"x".repeat(16 << 20));
     assert_eq!(jobs(&mut driver), [JOB, JobId(2)]);

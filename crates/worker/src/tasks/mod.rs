@@ -93,7 +93,7 @@ impl Runner<'_> {
             let checked =
                 Input::open(self.worker, self.job, source, file_bytes).and_then(|input| {
                     // A key may be good for looking at an object, and not for reading it.
-                    if matches!(source, Source::Plain(it) if sluice_storage::is_s3(&it.path)) {
+                    if matches!(source, Source::Plain(it, _) if sluice_storage::is_s3(&it.path)) {
                         input.read_at(file_bytes.saturating_sub(1), &mut [0], None)?;
                     }
                     self.read::<()>((file, content), name, &input, Call::Check)
@@ -124,10 +124,8 @@ impl Runner<'_> {
             && shows_changes
             && self.worker.update(|state| state.keeps_runs());
         let keep = task.keep.filter(|_| can_keep);
-        let before = Instant::now();
-        let witness = self.witness(source, &input, shows_changes, task.wants_hash)?;
-        // Hashing says nothing of how fast the worker maps.
-        let began = began + before.elapsed();
+        // Opening may have hashed all of the file, which says nothing of how fast the worker maps.
+        let began = if let Source::Plain(_, Some(_)) = source { Instant::now() } else { began };
         let call =
             |file| Call::Map { file, range: split.range.clone(), first, keep: keep.is_some() };
         let (result, reading, contents): (_, Duration, Option<_>) =
@@ -139,14 +137,13 @@ impl Runner<'_> {
                 bytes: file_bytes,
                 hash,
                 id: None,
-                has_other_bytes: false,
+                may_be_written: false,
             };
             self.worker.report(ToLeader::HashedCopy(copy));
         }
         let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
             result;
         accumulators.premises.extend(premise_of(task, &input, shows_changes));
-        accumulators.witness = witness;
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
         let took = elapsed.saturating_sub(self.thread.paused_for().saturating_sub(paused_before));
         let mapped = Mapped {
@@ -176,27 +173,6 @@ impl Runner<'_> {
         })))
     }
 
-    /// Which file this worker has at the path of a shared one.
-    fn witness(
-        &mut self,
-        source: &Source,
-        input: &Input,
-        shows_changes: bool,
-        wants_hash: bool,
-    ) -> Result<Option<Witness>> {
-        let (worker, context) = (self.worker, self.context.clone());
-        let Source::Plain(_) = source else { return Ok(None) };
-        let go_on = || self.executor().map(drop);
-        crate::files::witness::of(
-            worker,
-            &context.sightings,
-            input,
-            shows_changes,
-            |_| wants_hash,
-            go_on,
-        )
-    }
-
     /// Tries the job's stages on a run. If they fail, the planner does without them.
     fn trial(&mut self, run: &Run, accumulators: &Accumulators) -> Option<Box<Trial>> {
         let call =
@@ -217,10 +193,12 @@ impl Runner<'_> {
         let read = |offset, buffer: &mut [u8]| {
             input.read_at(offset, buffer, Some((&context.remote_ranges, file)))
         };
-        let copy = (file, input.stamp().map(|it| it.hash()));
+        let copy = (file, input.stamp().map(|file| file.stamp));
         let identity = Some(short_hash(format!("{copy:?}").as_bytes()));
-        let (stamp, shortcut) =
-            (input.seen().map(|it| (it.inode, it.file.changed_ns)), input.shortcut());
+        let (stamp, shortcut) = (
+            input.seen().and_then(|file| file.stamp.inode().zip(file.stamp.changed_ns())),
+            input.shortcut(),
+        );
         let call = call(InputFile { name: name.into(), bytes, identity, stamp, shortcut });
         self.thread.will_read(input.blobs());
         let result = self.call(call, Services { read: Some(&read), ..Services::default() });
@@ -543,11 +521,14 @@ fn premise_of(task: &MapTask, input: &Input, shows_changes: bool) -> Option<u64>
     if task.is_unchecked || !shows_changes {
         return Some(rand::random());
     }
-    let seen = input.stamp()?;
+    let stamp = input.stamp()?.stamp;
+    let (_, changed) = stamp.numbers();
     match &task.source {
         // These reads give the copy its hash.
         Source::Unproved(_) => None,
-        _ => Some(seen.hash()),
+        _ => {
+            Some(short_hash(format!("{} {changed}", stamp.inode().unwrap_or(0)).as_bytes()) as u64)
+        }
     }
 }
 

@@ -99,12 +99,6 @@ impl Runner<'_> {
                 Err(error) => self.drop_if_damaged(run, &error),
             }
         }
-        // The file is as it was when each run was made, but its view changes when the machine restarts.
-        let known = found.iter().find_map(|(_, _, it)| it.witness?.hash);
-        let wants_hash = file.wants_hash && known.is_none() && !found.is_empty();
-        let witness = self.witness(&file.source, &input, true, wants_hash)?;
-        let witness = witness.map(|it| Witness { hash: it.hash.or(known), ..it });
-        found.iter_mut().for_each(|(_, _, it)| it.witness = witness);
         let call = Call::Narrow { file: file.name.clone(), contents };
         let contents: Vec<Option<Contents>> = self.call(call, Services::default())?;
         let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {

@@ -5,7 +5,7 @@ use crate::script::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use sluice_protocol::*;
 use std::fs;
-use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::os::unix::fs::{FileExt, symlink};
 
 #[tokio::test]
 async fn a_job_reads_under_the_roots_but_never_the_workers_own_files() {
@@ -94,7 +94,8 @@ async fn input_that_changes_before_or_during_a_map_is_fatal() {
 }
 
 #[tokio::test]
-async fn input_that_is_rewritten_between_two_maps_is_fatal_though_it_keeps_its_length_and_time() {
+async fn input_that_is_rewritten_between_two_maps_is_not_read_though_it_keeps_its_length_and_time()
+{
     let rig = Rig::start().await;
     let (mut leader, task) = (rig.session().await, rig.task(1, "fig\n"));
     std::thread::sleep(std::time::Duration::from_millis(30));
@@ -103,7 +104,10 @@ async fn input_that_is_rewritten_between_two_maps_is_fatal_though_it_keeps_its_l
     let modified = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(b"p", 0).and_then(|()| file.set_modified(modified)).unwrap();
     let again = leader.map(MapTask { attempt: AttemptId(2), ..task }).await;
-    assert!(matches!(&again, Err(Failure::Fatal(why)) if why.contains("has changed")), "{again:?}");
+    assert!(
+        matches!(&again, Err(Failure::OtherFile(why)) if why.contains("has changed")),
+        "{again:?}"
+    );
 }
 
 #[tokio::test]
@@ -219,10 +223,7 @@ async fn a_folder_that_is_swapped_for_a_link_during_a_listing_reveals_no_name() 
 /// A task over all of a file that is listed as an unproved copy, and that listing.
 fn unproved(rig: &Rig, attempt: u64, text: &str) -> (MapTask, PlainFile) {
     let task = rig.task(attempt, text);
-    let Source::Plain(file) = &task.source else { unreachable!() };
-    let metadata = fs::metadata(&file.path).unwrap();
-    let changed_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
-    let listed = PlainFile { changed_ns, ..file.clone() };
+    let Source::Plain(listed, _) = task.source.clone() else { unreachable!() };
     (MapTask { source: Source::Unproved(listed.clone()), ..task }, listed)
 }
 
@@ -245,7 +246,7 @@ async fn the_maps_of_an_unproved_copy_hash_it_in_any_order() {
         bytes: 800_000,
         hash: ContentHash::of(text.as_bytes()),
         id: None,
-        has_other_bytes: false,
+        may_be_written: false,
     };
     assert_eq!(leader.hear().await, Some(ToLeader::HashedCopy(hashed)));
 }
@@ -270,7 +271,7 @@ async fn an_unproved_copy_that_is_touched_is_neither_counted_nor_taken_for_what_
 }
 
 #[tokio::test]
-async fn a_copy_that_was_rewritten_is_told_from_one_that_was_only_touched() {
+async fn a_copy_whose_ctime_has_moved_may_have_been_written_whatever_was_read_of_it() {
     let rig = Rig::start().await;
     let mut leader = rig.session().await;
     for (attempt, first_byte) in [(1, b"f"), (2, b"x")] {
@@ -285,12 +286,12 @@ async fn a_copy_that_was_rewritten_is_told_from_one_that_was_only_touched() {
                 break copy;
             }
         };
-        assert_eq!(copy.has_other_bytes, first_byte == b"x");
+        assert!(copy.may_be_written && copy.found != copy.listed);
     }
 }
 
 #[tokio::test]
-async fn a_rewritten_copy_is_told_from_a_touched_one_after_a_restart() {
+async fn a_copy_whose_ctime_has_moved_may_have_been_written_also_after_a_restart() {
     let mut rig = Rig::start().await;
     let mut leader = rig.session().await;
     // The chunks before this split are never read.
@@ -309,7 +310,7 @@ async fn a_rewritten_copy_is_told_from_a_touched_one_after_a_restart() {
                 break copy;
             }
         };
-        assert_eq!(copy.has_other_bytes, byte == b"x");
+        assert!(copy.may_be_written && copy.found != copy.listed);
     }
 }
 

@@ -8,7 +8,6 @@ use sluice_store::checked;
 use sluice_wire::{MAX_FRAME_BYTES, Opening, Receiver, Security, Sender, framed};
 use sluice_worker::Config;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -116,7 +115,7 @@ impl Rig {
     /// A session in which the job is open and cut at `m`.
     pub async fn session(&self) -> Leader {
         let leader = self.called().await.welcome(CLUSTER).await;
-        leader.send(FromLeader::Open(JOB, Arc::new(Program::new("probe", "{}")), Duration::ZERO));
+        leader.send(FromLeader::Open(JOB, Arc::new(Program::new("probe", "{}"))));
         leader.send(FromLeader::Plan(
             JOB,
             Arc::new(JobPlan::simple(PartitionBounds(vec![b"m".to_vec()]), 1)),
@@ -152,20 +151,17 @@ impl Rig {
 
 pub fn task_over(attempt: u64, path: &Path) -> MapTask {
     let metadata = path.metadata().unwrap();
-    let modified_ns = metadata.mtime() * 1_000_000_000 + metadata.mtime_nsec();
     MapTask {
         wants_trial: false,
         is_unchecked: false,
-        wants_hash: false,
         attempt: AttemptId(attempt),
         split: Split { file: 0, range: 0..metadata.len() },
         name: "input".into(),
         file_bytes: metadata.len(),
-        source: Source::Plain(PlainFile {
-            path: path.display().to_string(),
-            modified_ns,
-            changed_ns: metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec(),
-        }),
+        source: Source::Plain(
+            PlainFile { path: path.display().to_string(), stamp: Stamp::of(&metadata) },
+            None,
+        ),
         content: ContentId(0),
         first: None,
         likely_first: None,

@@ -3,7 +3,6 @@
 use crate::probe::Gate;
 use crate::script::*;
 use sluice_protocol::*;
-use std::time::Duration;
 
 #[tokio::test]
 async fn a_job_runs_from_split_to_part_and_leaves_only_the_part() {
@@ -166,11 +165,7 @@ async fn what_cannot_be_done_fails_that_task_only() {
     assert!(leader.flush(11, &[2]).await.is_err(), "a failed flush takes its runs with it");
     assert_eq!(leader.reduce(20, 0, &[10]).await, Err(Failure::LostSegment(MapOutputId(10))));
 
-    leader.send(FromLeader::Open(
-        JobId(2),
-        Program::new("unheard-of", "{}").into(),
-        Duration::ZERO,
-    ));
+    leader.send(FromLeader::Open(JobId(2), Program::new("unheard-of", "{}").into()));
     leader.send(FromLeader::Map(JobId(2), rig.task(3, "fig\n")));
     assert!(matches!(leader.hear().await, Some(ToLeader::Failed(JobId(2), _, Failure::Fatal(_)))));
     leader.map(rig.task(4, "fig\n")).await.unwrap();
@@ -204,7 +199,7 @@ async fn one_users_endless_tasks_hold_neither_every_place_nor_all_memory() {
     let mut leader = rig.session().await;
     let (greedy, gates) = (JobId(2), [(); 2].map(|()| Gate::new(rig.root.path())));
     let program = Program { user: "greedy".into(), ..Program::new("probe", "{}") };
-    leader.send(FromLeader::Open(greedy, program.into(), Duration::ZERO));
+    leader.send(FromLeader::Open(greedy, program.into()));
     leader.send(FromLeader::Map(greedy, rig.task(1, &format!("borrow\n{}", gates[0].line("map")))));
     gates[0].reached().await;
     let second =

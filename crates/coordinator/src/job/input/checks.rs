@@ -79,7 +79,6 @@ impl InputChecks {
             file_bytes: locality.file(file).bytes,
             content: locality.identity(file).id(),
             source: locality.source(replicas, file, &[end_of(locality, file)], worker),
-            wants_hash: false,
         };
         let checks = files.iter().map(check).collect();
         if !files.is_empty() {
@@ -160,8 +159,8 @@ impl MapStage {
                     self.bad_input(cx, file, worker, &reason);
                     self.checks.repeat(file);
                 }
-                Failure::TooNew(reason) => {
-                    self.too_new(cx, file, worker, &reason);
+                Failure::OtherFile(reason) => {
+                    self.other_file(cx, file, worker, &reason);
                     self.checks.repeat(file);
                 }
                 Failure::Fatal(reason) => cx.job.fail(reason),

@@ -33,8 +33,6 @@ impl MapStage {
     /// A worker has left, and will be asked again if it comes back. It may have had no tasks.
     pub fn forget_questions_to(&mut self, worker: NodeId) {
         self.comparison.ordered.remove(&worker);
-        self.twins.forget(worker);
-        self.referees.forget(worker);
     }
 
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
@@ -44,12 +42,11 @@ impl MapStage {
 
     /// Orders the hashes that are missing. Returns whether there is none left to wait for.
     pub fn compare_copies(&mut self, cx: &mut Context) -> bool {
-        let has_originals = self.compare_with_originals(cx);
-        self.comparison.awaited = self.tell_twins_apart(cx).or(self.consult_referee(cx));
+        self.comparison.awaited = None;
         let (now, workers) = (cx.now(), cx.cluster.workers());
         self.comparison.look_at = now + JUDGE_ADOPTION_EVERY;
         if !self.comparison.is_in_doubt {
-            return has_originals && self.comparison.awaited.is_none();
+            return true;
         }
         let mut unproved = BTreeMap::<NodeId, Vec<_>>::new();
         for file in 0..self.input.file_count() as u32 {
@@ -85,12 +82,12 @@ impl MapStage {
                 self.comparison.awaited = Some(id);
             }
         }
-        has_originals && self.comparison.awaited.is_none()
+        self.comparison.awaited.is_none()
     }
 
     /// A worker whose copies the job is waiting to compare.
     pub fn awaited_holder(&self) -> Option<NodeId> {
-        self.comparison.awaited
+        self.comparison.awaited.or(self.duplicates.examiner().filter(|_| self.is_complete()))
     }
 
     /// Names the first few copies of the input that have yet to be hashed, and counts the others.

@@ -133,9 +133,9 @@ impl MapStage {
                 self.abandon(cx, id);
                 self.bad_input(cx, split.file, worker, &reason);
             }
-            Failure::TooNew(reason) => {
+            Failure::OtherFile(reason) => {
                 self.abandon(cx, id);
-                self.too_new(cx, split.file, worker, &reason);
+                self.other_file(cx, split.file, worker, &reason);
             }
             Failure::Indivisible if split.range != (0..file_bytes) => {
                 self.shares.invalidate();
@@ -204,9 +204,9 @@ impl MapStage {
         }
     }
 
-    /// Any number of machines may join a job with copies that they have only just been given. They
+    /// Any number of machines may join a job with files of their own at its paths. They
     /// count against the file only if no other worker is left to read it.
-    pub(super) fn too_new(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
+    pub(super) fn other_file(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
         let is_shared = matches!(self.locality.file(file).location, Location::Shared(_));
         let can_read = |other| other != worker && !self.locality.is_excluded(other);
         let workers = cx.cluster.workers();

@@ -11,29 +11,26 @@
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
 //! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
-//! [`comparison`] and [`twins`], and what it does about faults is here.
+//! [`comparison`] and [`duplicates`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
 mod comparison;
 mod copies;
 pub(super) mod coverage;
+mod duplicates;
 mod finish;
 pub(super) mod locality;
 pub(super) mod order;
-mod originals;
 mod outputs;
 mod planning;
 mod readers;
 mod recompute;
-mod referee;
 mod reuse;
 pub(super) mod shares;
 mod stalls;
 mod start;
 pub(super) mod strata;
-mod twins;
-mod witnesses;
 
 pub(super) use outputs::MapEvent;
 
@@ -48,14 +45,13 @@ use attempts::{Attempt, AttemptState, AttemptTable};
 use checks::InputChecks;
 use comparison::Comparison;
 use coverage::{Claim, InputCoverage, LostSplit};
+use duplicates::Duplicates;
 use locality::{Holders, InputLocality};
 use order::InputOrder;
-use originals::Originals;
 use outputs::{Labels, Lineage};
 use policy::partitioning::KeySample;
 use policy::speculation::Help;
 use readers::Readers;
-use referee::Referees;
 use reuse::KeptInput;
 use shares::{Piece, Shares};
 use sluice_catalog::Change;
@@ -66,8 +62,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use strata::Strata;
-use twins::Twins;
-use witnesses::Witnesses;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct MapStage {
@@ -77,7 +71,7 @@ pub(super) struct MapStage {
     checks: InputChecks,
     readers: Readers,
     comparison: Comparison,
-    twins: Twins,
+    duplicates: Duplicates,
     /// The workers without which the input was adopted.
     pub absent: Absent,
     kept: KeptInput,
@@ -88,9 +82,6 @@ pub(super) struct MapStage {
     /// The same for those that are being recomputed, without the splits that already have been.
     lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
-    witnesses: Witnesses,
-    referees: Referees,
-    originals: Originals,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -105,14 +96,11 @@ impl MapStage {
             input: InputCoverage::new(files.iter().map(|file| file.bytes)),
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
-            witnesses: Witnesses::default(),
-            referees: Referees::default(),
-            originals: Originals::default(),
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),
             comparison: Comparison::default(),
-            twins: Twins::default(),
+            duplicates: Duplicates::default(),
             absent: Absent::default(),
             kept: KeptInput::default(),
             shares: Shares::default(),

@@ -150,7 +150,7 @@ impl MapStage {
             None => replaces.is_some() || !splits.iter().any(touches_lost),
         };
         let is_sound = fits && is_unmixed && in_range && agrees_with_lost && are_distinct(&splits);
-        if !is_sound || !self.are_witnessed(cx, worker, &splits) {
+        if !is_sound {
             for attempt in attempts {
                 if self.attempts.get(attempt).is_some() {
                     self.abandon(cx, attempt);
@@ -165,6 +165,8 @@ impl MapStage {
             self.abandon_rival(cx, attempt);
             self.remove(cx, attempt);
         }
+        let with_records = splits.iter().filter(|split| split.has_records);
+        self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
         let take = |FlushedSplit { split, boundaries, watermark, labelling, is_reused, .. }| {
             if is_reused {

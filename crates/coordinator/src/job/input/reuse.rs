@@ -261,8 +261,8 @@ impl MapStage {
             let keeping = self.kept.keeping[file as usize].as_ref()?;
             let reread = cx.cluster.reread_of(&cx.job.spec, data, keeping);
             let content = self.locality.identity(file).id();
-            let (name, wants_hash) = (name.clone(), self.witnesses.wants_hash(file, false));
-            let file = InputCheck { content, file, name, file_bytes: *bytes, source, wants_hash };
+            let name = name.clone();
+            let file = InputCheck { content, file, name, file_bytes: *bytes, source };
             Some(KeptQuery { file, keys, reread })
         };
         let files = self.files_asked(cx.cluster, worker);

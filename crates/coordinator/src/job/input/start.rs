@@ -198,7 +198,6 @@ impl MapStage {
             source,
             content: self.locality.identity(split.file).id(),
             first,
-            wants_hash: self.witnesses.wants_hash(split.file, split.range == (0..file.bytes)),
             likely_first: self.input.likely_start(split),
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
@@ -232,7 +231,9 @@ impl MapStage {
             }
         }
         match outcome {
-            Outcome::Failed(worker, Failure::Input(reason) | Failure::TooNew(reason)) if alone => {
+            Outcome::Failed(worker, Failure::Input(reason) | Failure::OtherFile(reason))
+                if alone =>
+            {
                 self.bad_input(cx, moved.file, *worker, reason)
             }
             // A sound copy that is taken for unreadable with another is soon tried again.

@@ -155,7 +155,6 @@ fn running_job() -> JobCore {
         phase: Phase::Running,
         started: Time(0),
         queued_for: Duration::ZERO,
-        first_enlisted: None,
         is_inherited: false,
         plan: None,
         expected: None,

@@ -59,11 +59,6 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
         _ if job.stages.map.is_complete() && !cluster.are_attachments_durable(&job.core.spec) => {
             Some("waiting for a further copy of the job's attachments".into())
         }
-        _ if job.stages.map.awaits_client() => Some(format!(
-            "waiting for `sluice wait {}` to hash the input where it was submitted, since the workers \
-             have other copies",
-            job.core.id
-        )),
         _ if let Some(worker) = job.stages.map.awaited_reader_of_s3(cluster.now()) => {
             Some(format!(
                 "waiting for splits from S3 that are slow to be read or mapped, as on {}",

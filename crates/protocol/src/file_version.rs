@@ -1,0 +1,162 @@
+//! Which state of a file is meant, and how the leader asks a worker what it has.
+//!
+//! Sluice reads files that it does not own, and anyone may change those. So a file is always read in
+//! one [`FileVersion`]: either every read is checked against the hash of its content, or the file is
+//! valid only while its [`Stamp`] stands. `docs/internals/file-versions.md` has the whole story.
+
+use crate::{ContentHash, FileId, JobId, Source};
+use serde::{Deserialize, Serialize};
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+
+/// Files whose first so many bytes differ need not be read any further to be told apart.
+pub const HEAD_BYTES: u64 = 64 << 10;
+/// A larger file has reads. A smaller one may be all header.
+pub const MAX_HEADER_BYTES: u64 = 16 << 20;
+
+/// What stands for a file's content, and so the key of all that is made from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FileVersion {
+    /// The hash of its content, which workers have verified and check every read against. It holds
+    /// under any name and for ever.
+    Hashed(ContentHash),
+    /// A hash of its paths, length and [stamps](Stamp). It holds only while those stand.
+    Stamped(ContentHash),
+}
+
+impl FileVersion {
+    /// A value that differs whenever the content does.
+    pub fn key(self) -> ContentHash {
+        let (FileVersion::Hashed(key) | FileVersion::Stamped(key)) = self;
+        key
+    }
+}
+
+/// What the storage says of a file, and says otherwise after any write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stamp {
+    /// That of an ordinary file. It is the same on every machine that mounts the file.
+    File {
+        /// When its content or its attributes last changed (`ctime`), in nanoseconds since 1970.
+        /// No program can set this back.
+        changed_ns: i64,
+        /// When it was last written.
+        modified_ns: i64,
+        /// The number of its inode, unless a release before version 6 has listed it.
+        inode: Option<u64>,
+    },
+    /// That of an object on S3.
+    Object {
+        /// A hash of its ETag.
+        etag: i64,
+    },
+}
+
+impl Default for Stamp {
+    fn default() -> Stamp {
+        Stamp::File { changed_ns: 0, modified_ns: 0, inode: None }
+    }
+}
+
+impl Stamp {
+    /// That of a file on this machine.
+    pub fn of(file: &Metadata) -> Stamp {
+        let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
+        Stamp::File {
+            changed_ns: ns(file.ctime(), file.ctime_nsec()),
+            modified_ns: ns(file.mtime(), file.mtime_nsec()),
+            inode: Some(file.ino()),
+        }
+    }
+
+    /// Whether a file that was listed with this stamp, and has that one `now`, is untouched.
+    pub fn stands(self, now: Stamp) -> bool {
+        self.numbers() == now.numbers()
+            && self.inode().zip(now.inode()).is_none_or(|(then, now)| then == now)
+    }
+
+    /// The two numbers by which it enters stored keys, which must be the same in every release.
+    pub fn numbers(self) -> (i64, i64) {
+        match self {
+            Stamp::File { modified_ns, changed_ns, .. } => (modified_ns, changed_ns),
+            Stamp::Object { etag } => (0, etag),
+        }
+    }
+
+    /// An ordinary file's time of writing.
+    pub fn modified_ns(self) -> Option<i64> {
+        if let Stamp::File { modified_ns, .. } = self { Some(modified_ns) } else { None }
+    }
+
+    /// An ordinary file's `ctime`.
+    pub fn changed_ns(self) -> Option<i64> {
+        if let Stamp::File { changed_ns, .. } = self { Some(changed_ns) } else { None }
+    }
+
+    /// An ordinary file's inode, if that is known.
+    pub fn inode(self) -> Option<u64> {
+        if let Stamp::File { inode, .. } = self { inode } else { None }
+    }
+}
+
+/// Some questions about files, which a worker answers in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Examination {
+    /// The answers repeat it.
+    pub number: u64,
+    /// Where a [`Question::Stamp`] may look, as in [`Program::folders`](crate::Program::folders).
+    pub folders: Option<Vec<String>>,
+    /// What is asked.
+    pub questions: Vec<Question>,
+}
+
+/// What the leader wants to know of a file. Each has the [`Finding`] of its name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    /// Which file lies at this path now. Nothing is read.
+    Stamp(String),
+    /// The hash of an input file or of its start, read as the job's maps would read it.
+    Hash {
+        /// A job that is open on the worker.
+        job: JobId,
+        /// Where to read.
+        source: Source,
+        /// The whole file's length.
+        file_bytes: u64,
+        /// How much of it to hash.
+        bytes: u64,
+    },
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    /// This file is there.
+    Stamp(Sighting),
+    /// Those bytes have this hash.
+    Hash(ContentHash),
+    /// The worker cannot tell, for this reason.
+    Failed(crate::Failure),
+}
+
+/// The file that one machine has at a path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// Its length.
+    pub bytes: u64,
+    /// Its state.
+    pub stamp: Stamp,
+    /// Which file it is.
+    pub id: FileId,
+    /// Stands for its file system, if no other machine can mount that. Machines that were made from
+    /// one image have equal stamps on different disks.
+    pub local_disk: Option<u64>,
+}
+
+/// Says why a job is refused that has these two inputs.
+pub fn equal_inputs(one: &str, other: &str) -> String {
+    format!(
+        "{one} and {other} have equal content, so their reads would count twice; leave one of them \
+         out, or give --allow-duplicates"
+    )
+}

@@ -1,0 +1,125 @@
+//! Inputs with equal content are refused by the jobs that count reads, however they are given.
+
+use crate::sandbox::{Sandbox, has_tool};
+
+const HEADER: &str = "@SQ\tSN:c\tLN:1\n@RG\tID:g\tSM:s\n";
+const VARIANTS: &str = "variants --reference ref.fa";
+
+/// Longer than the start by which most files are told apart. Only its last base is `last`.
+fn reads(last: char) -> String {
+    let read = |number, base| format!("r{number}\t0\tc\t1\t60\t1M\t*\t0\t0\t{base}\tI\tRG:Z:g\n");
+    let lines = (0..3000).map(|number| read(number, 'C')).chain([read(3000, last)]);
+    HEADER.to_owned() + &String::from_iter(lines)
+}
+
+fn said(sandbox: &Sandbox, job: &str) -> String {
+    sandbox.shell(&format!("rm -rf out; sluice run {job} -o out 2>&1 && echo accepted || true"))
+}
+
+#[track_caller]
+fn assert_refused(sandbox: &Sandbox, job: &str, names: [&str; 2]) {
+    let refusal = said(sandbox, job);
+    let is_named = |words: &&str| refusal.contains(words);
+    assert!(
+        names.iter().chain(&["equal content", "--allow-duplicates"]).all(is_named),
+        "{job}: {refusal}"
+    );
+    assert!(!sandbox.path("out").exists());
+    assert_accepted(sandbox, &format!("{job} --allow-duplicates"));
+}
+
+#[track_caller]
+fn assert_accepted(sandbox: &Sandbox, job: &str) {
+    let said = said(sandbox, job);
+    assert!(said.ends_with("accepted\n"), "{job}: {said}");
+}
+
+#[test]
+fn equal_files_are_refused_on_one_machine_and_by_their_paths() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write("ref.fa", ">c\nA\n");
+    for name in ["one", "copy"] {
+        sandbox.write(&format!("{name}.sam"), reads('C'));
+        sandbox.write(&format!("{name}.fq"), "@r\nACGT\n+\nIIII\n");
+        sandbox.write(&format!("no-reads-{name}.sam"), HEADER);
+        sandbox.write(&format!("no-reads-{name}.fq"), "");
+    }
+    sandbox.write("other.sam", reads('G'));
+    sandbox.shell("gzip -n <no-reads-one.fq | tee no-reads-one.fq.gz >no-reads-copy.fq.gz");
+    for place in ["--cluster=", ""] {
+        let (variants, kmers) = (format!("{VARIANTS} {place}"), format!("kmers -k 3 {place}"));
+        assert_refused(
+            &sandbox,
+            &format!("{variants} one.sam other.sam copy.sam"),
+            ["one.sam", "copy.sam"],
+        );
+        assert_refused(&sandbox, &format!("{kmers} one.fq copy.fq"), ["one.fq", "copy.fq"]);
+        assert_accepted(&sandbox, &format!("{variants} one.sam other.sam no-reads-*.sam"));
+        assert_accepted(&sandbox, &format!("{kmers} one.fq no-reads-*.fq*"));
+        assert_accepted(&sandbox, &format!("wordcount {place} one.sam copy.sam"));
+        let refusal = said(&sandbox, &format!("{kmers} --allow-duplicates one.fq ./one.fq"));
+        assert!(refusal.contains("given twice"), "{refusal}");
+    }
+}
+
+#[test]
+fn equal_files_are_refused_within_and_across_data_sets_of_every_kind() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    let fastq = |last| "@r\nACGT\n+\nIIII\n".repeat(5000) + &format!("@r\nACG{last}\n+\nIIII\n");
+    for name in ["path", "uploaded", "hashed", "trusted", "lazy", "both/a", "both/b"] {
+        sandbox.write(&format!("{name}/{}.fq", name.replace('/', "-")), fastq('T'));
+    }
+    sandbox.write("other/other.fq", fastq('A'));
+    sandbox.shell(
+        "sluice data put uploaded uploaded/*.fq; sluice data adopt hashed $PWD/hashed
+        sluice data adopt trusted $PWD/trusted --trust-copies; sluice data adopt both $PWD/both",
+    );
+    let kmers = |inputs: &str| format!("kmers -k 3 {inputs}");
+    assert_refused(&sandbox, &kmers("data:both"), ["both-a.fq", "both-b.fq"]);
+    let inputs = ["path", "data:uploaded", "data:hashed", "data:trusted"];
+    for (at, one) in inputs.iter().enumerate() {
+        for other in &inputs[..at] {
+            let names =
+                [one, other].map(|input| format!("{}.fq", input.trim_start_matches("data:")));
+            assert_refused(&sandbox, &kmers(&format!("{one} {other}")), [&names[0], &names[1]]);
+        }
+        assert_accepted(&sandbox, &kmers(&format!("{one} other")));
+    }
+    let refusal = said(&sandbox, &kmers("--adopt $PWD/lazy data:lazy path"));
+    assert!(
+        refusal.contains("lazy.fq of data:lazy") && refusal.contains("equal content"),
+        "{refusal}"
+    );
+    assert_accepted(&sandbox, &format!("wordcount {}", inputs.join(" ")));
+}
+
+#[test]
+fn one_file_is_not_counted_both_directly_and_through_an_overlay() {
+    if !has_tool("unshare --map-root-user --mount true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.write("lower/text", "word");
+    sandbox.write(
+        "script",
+        "mkdir upper work merged
+        mount -t overlay none -o lowerdir=lower,upperdir=upper,workdir=work merged ||
+            { echo no overlay; exit; }
+        sluice run wordcount -o out lower/text merged/text 2>&1 || true
+        rmdir work/work",
+    );
+    let said = sandbox.shell("unshare --map-root-user --mount sh script");
+    assert!(said.contains("given twice") || said.contains("no overlay"), "{said}");
+}
+
+#[test]
+fn a_file_without_a_hash_is_valid_only_while_its_ctime_stands() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write("trusted/text", "old\n");
+    sandbox.shell(
+        "sluice data adopt trusted $PWD/trusted --trust-copies; touch -r trusted/text then
+        sleep 0.05; echo new 1<>trusted/text; touch -r then trusted/text",
+    );
+    let refusal = said(&sandbox, "wordcount data:trusted");
+    assert!(refusal.contains("text has changed"), "{refusal}");
+}
