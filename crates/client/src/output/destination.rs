@@ -281,6 +281,12 @@ impl Destination {
         Ok(staging)
     }
 
+    /// What a refusal says of the folder, without its advice on where else to deliver.
+    fn reason_to_keep(&self, refusal: Error) -> String {
+        let said = refusal.to_string().replacen(&self.refuse("").to_string(), "it ", 1);
+        said.split_once("; ").map_or(&*said, |(reason, _)| reason).into()
+    }
+
     fn occupied(&self) -> Error {
         self.refuse(
             "exists and is not empty; choose another folder, or pass --overwrite to replace it",
@@ -431,9 +437,9 @@ impl StagingFolder {
             let asked = tokio::time::timeout(ASK_TIMEOUT, check_is_unused(&older, &mut cluster));
             let silence = || Error::Local("the cluster does not say whether it is input".into());
             let checked = asked.await.unwrap_or_else(|_| Err(silence()));
-            uses.push(checked.and_then(|()| older.check_holds_none_of(&older.inputs)).err());
+            let checked = checked.and_then(|()| older.check_holds_none_of(&older.inputs));
+            uses.push(checked.err().map(|refusal| older.reason_to_keep(refusal)));
         }
-        let uses = Vec::from_iter(uses.into_iter().map(|refusal| refusal.map(reason_to_keep)));
         for warning in blocking(move || Ok(replaced.clear_up(uses))).await? {
             crate::warn(&warning);
         }
@@ -499,12 +505,6 @@ async fn check_is_unused(
         Some((client, job)) => client.spare_inputs(*job, folder).await,
         None => folder.spare_adopted(None),
     }
-}
-
-/// What a refusal says of a folder, without its advice on where else to deliver.
-fn reason_to_keep(refusal: Error) -> String {
-    let said = refusal.to_string();
-    said.split_once("; ").map_or(&*said, |(reason, _)| reason).into()
 }
 
 impl Drop for StagingFolder {
