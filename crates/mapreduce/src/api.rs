@@ -5,7 +5,7 @@
 //! parts of any job, read in order, are sorted.
 
 use crate::{
-    Base, Cache, Cautions, ContentHash, Failure, FileKind, KeyRange, Legend, OnDemand,
+    Base, Cache, Cautions, ContentHash, Failure, FileKind, FileReads, KeyRange, Legend, OnDemand,
     OutputFormat, PlainParts, RecordBoundaries, Selectivity, Staged, Workspace,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -368,6 +368,9 @@ pub trait Emit {
     fn premise(&mut self, hash: u64);
     /// Says that the input has a name which the job's [`Cautions::marks`] may ask for.
     fn mark(&mut self, hash: u64);
+    /// Says which reads the split has given to which labels. The job fails if two files give a label the
+    /// same and it [refuses equal inputs](Job::refuses_equal_inputs), or if two give a label their name.
+    fn reads(&mut self, reads: FileReads);
     /// Claims that the input is ordered: no record that comes from a later place in this file will
     /// have a group below `group`. The engine may then finish early partitions while later ones are
     /// still being mapped. A false claim costs time, but never changes the output.

@@ -51,9 +51,10 @@ pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainPart
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, KeyRange, Legend, Names,
-    OnDemand, PartitionBounds, Program, RecordBoundaries, RecordTotals, Roster, Selection,
-    Selectivity, Sequence, SkewSample, Staging, TaskWarnings, tails,
+    Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, FileReads, Fingerprint,
+    FirstReads, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds, Program,
+    RecordBoundaries, RecordTotals, Roster, Selection, Selectivity, Sequence, SkewSample, Staging,
+    TaskWarnings, tails,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

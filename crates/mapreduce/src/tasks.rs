@@ -9,8 +9,9 @@ use crate::run::{RunWriter, UNPARTITIONED};
 use crate::sample::{KEY_BYTES, Sampler};
 use crate::sorter::Sorter;
 use crate::{
-    Accumulators, Emit, Extent, Failure, InputSplit, Job, PartitionBounds, PartitionContext,
-    RecordBoundaries, RecordTotals, Records, Result, Run, SkewSample, Workspace, unwritable,
+    Accumulators, Emit, Extent, Failure, FileReads, InputSplit, Job, PartitionBounds,
+    PartitionContext, RecordBoundaries, RecordTotals, Records, Result, Run, SkewSample, Workspace,
+    unwritable,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{MapOutputId, Segment};
@@ -275,6 +276,10 @@ impl Emit for Collector<'_> {
 
     fn mark(&mut self, hash: u64) {
         self.accumulators.marks.insert(hash);
+    }
+
+    fn reads(&mut self, reads: FileReads) {
+        self.accumulators.reads.absorb(&reads);
     }
 
     fn advance(&mut self, group: &[u8]) {

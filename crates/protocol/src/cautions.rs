@@ -168,7 +168,7 @@ fn about<'a>(text: &str, mut labels: impl Iterator<Item = &'a String>) -> Option
 }
 
 /// A client's text, made short and safe to print.
-fn quoted(text: &str) -> String {
+pub(crate) fn quoted(text: &str) -> String {
     let printable = |letter: char| if letter.is_control() { '?' } else { letter };
     text.chars().take(Cautions::MAX_QUOTED_LETTERS).map(printable).collect()
 }

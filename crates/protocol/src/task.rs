@@ -1,8 +1,8 @@
 //! The three tasks of a worker (map, flush, reduce) and what it reports of them.
 
 use crate::{
-    AttemptId, BaseInput, BlobId, ContentHash, ContentId, JobId, MapOutputId, Partition, Source,
-    StageOutput,
+    AttemptId, BaseInput, BlobId, ContentHash, ContentId, FileReads, JobId, MapOutputId, Partition,
+    Source, StageOutput,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,6 +85,8 @@ pub struct Accumulators {
     /// Hashes of names that the input has, for the job's [cautions](crate::Cautions::marks).
     #[serde(default)]
     pub marks: BTreeSet<u64>,
+    /// For the runs of one file, which reads they have. It is not [absorbed](Self::absorb).
+    pub reads: FileReads,
 }
 
 /// The [`Accumulators`] that are recorded for each file of an output. A file that gives a later job
@@ -284,6 +286,8 @@ pub struct MapOutput {
     pub segments: Vec<Segment>,
     /// What its mappers learned.
     pub accumulators: Accumulators,
+    /// The [`Accumulators::reads`] of its splits, by their files.
+    pub reads: BTreeMap<u32, FileReads>,
 }
 
 /// What a map output repeats of a split's [`Mapped`], for a leader that has not heard that, and what
@@ -299,6 +303,8 @@ pub struct FlushedSplit {
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from kept runs.
     pub is_reused: bool,
+    /// Whether those were kept by a job that selected more records.
+    pub is_foreign: bool,
     /// Whether its run has any.
     pub has_records: bool,
 }

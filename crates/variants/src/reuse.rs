@@ -64,10 +64,11 @@ pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
     groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
 }
 
-/// A hash of every name that can be in a run's keys or labels.
+/// A hash of every name that can be in a run's keys, labels or fingerprints.
 fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
     let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
-    hash(&(samples.by_group(groups), samples.declared(), ungrouped))
+    let after_file = samples.named_after_file(saw_ungrouped);
+    hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file))
 }
 
 pub fn hash(value: &impl Serialize) -> ContentHash {

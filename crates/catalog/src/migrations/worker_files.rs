@@ -71,6 +71,7 @@ impl Migrate for Accumulators {
             premises: self.premises,
             has_foreign_counters: self.has_foreign_counters,
             marks: self.marks,
+            reads: protocol::FileReads::default(),
         }
     }
 }

@@ -249,6 +249,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
         boundaries: RecordBoundaries::default(),
         watermark: None,
         is_reused: false,
+        is_foreign: false,
         has_records: true,
     };
     let splits = vec![split(1, 0..60), split(2, 40..100)];

@@ -29,6 +29,7 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
                     watermark,
                     labelling: Default::default(),
                     is_reused: false,
+                    is_foreign: false,
                     has_records: true,
                 },
             );
@@ -41,7 +42,10 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
             let splits = attempts.iter().map(|attempt| runs[attempt].clone()).collect();
             let segments = vec![Segment { partition: 0, bytes: 10, totals: Default::default() }];
             let accumulators = Accumulators::default();
-            Some(ToLeader::Flushed(job, MapOutput { id, splits, segments, accumulators }))
+            Some(ToLeader::Flushed(
+                job,
+                MapOutput { id, splits, segments, accumulators, reads: Default::default() },
+            ))
         }
         FromLeader::Transfer(TransferOrder::Prepare(Prepare { transfer, .. })) => {
             Some(ToLeader::Transfer(transfer, TransferEvent::Broken("no route".into())))

@@ -23,13 +23,13 @@ enum Guess {
 }
 
 impl Executor<'_> {
-    /// Returns outputs that tile every file exactly once.
+    /// Returns, for each file, outputs that tile it exactly once.
     pub(super) fn map_files(
         &self,
         files: &[InputFile],
         split_bytes: Option<u64>,
         progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<Vec<MapResult>> {
+    ) -> Result<Vec<Vec<MapResult>>> {
         self.each(files, |file| self.check_input(file))?;
         let sizes = Vec::from_iter(files.iter().map(|file| file.bytes));
         let ranges =
@@ -51,8 +51,7 @@ impl Executor<'_> {
             .iter()
             .zip(&ranges)
             .map(|(file, ranges)| (file, guesses.by_ref().take(ranges.len()).collect()));
-        let chained = self.each(by_file, |(file, guesses)| self.chain(file, guesses))?;
-        Ok(chained.into_iter().flatten().collect())
+        self.each(by_file, |(file, guesses)| self.chain(file, guesses))
     }
 
     fn check_input(&self, file: &InputFile) -> Result<()> {

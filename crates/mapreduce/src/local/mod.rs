@@ -14,7 +14,7 @@ use crate::{
     Run, Workspace, disk, flush, reduce,
 };
 use executor::Executor;
-use sluice_protocol::MapOutputId;
+use sluice_protocol::{FileReads, MapOutputId, compare_reads};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -87,6 +87,13 @@ pub fn run_locally_as(
     // A file that changed explains whatever else went wrong.
     executor.each(&files, files::InputFile::check_unchanged)?;
     let mapped = mapped?;
+    let reads = files.iter().zip(&mapped).map(|(file, outputs)| {
+        let mut reads = FileReads::default();
+        outputs.iter().for_each(|output| reads.absorb(&output.accumulators.reads));
+        (file.name.as_str(), reads)
+    });
+    compare_reads(&Vec::from_iter(reads), job.refuses_equal_inputs()).map_err(Failure::Input)?;
+    let mapped = Vec::from_iter(mapped.into_iter().flatten());
 
     let mut accumulators = Accumulators::default();
     mapped.iter().for_each(|output| accumulators.absorb(&output.accumulators));

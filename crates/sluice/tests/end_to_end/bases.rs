@@ -113,9 +113,49 @@ fn a_sample_is_counted_afresh_if_anything_about_its_files_has_changed() {
     assert_eq!(night(""), Some((6, 10)));
 
     // One sample gains a lane.
-    write_reads(&sandbox, "cohort/lane.sam", "@RG\tID:g\tSM:c\n", &[(30, "C", "\tRG:Z:g")]);
+    write_reads(&sandbox, "cohort/lane.sam", "@RG\tID:g\tSM:c\n", &[(30, "T", "\tRG:Z:g")]);
     let both = ["data:reads cohort/lane.sam", "root-1/reads cohort/lane.sam"];
     assert_eq!(built_on(count_as(&sandbox, "", both[0], both[1])), Some((7, 11)));
+}
+
+#[test]
+fn reads_that_come_again_are_refused_although_their_first_file_is_not_read() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    let write = |name: &str, sample: &str, places: [u32; 2]| {
+        let reads = places.map(|at| (at, "C", "\tRG:Z:g"));
+        let group = format!("@RG\tID:g\tSM:{sample}\n");
+        write_reads(&sandbox, &format!("cohort/{name}.sam"), &group, &reads);
+        format!("cohort/{name}.sam")
+    };
+    let old = ["a", "b", "c"].map(|sample| write(sample, sample, [10, 30]));
+    let [copy, lane] = [("copy", [30, 10]), ("lane", [11, 30])].map(|new| write(new.0, "a", new.1));
+    let with = |new: &String| [&old[..], std::slice::from_ref(new)].concat();
+    count(&sandbox, "", &old);
+    // The pileups of `a.sam` are of all of it, and those of the copy at first only of the region.
+    for options in ["--regions c:5-20", "", "--regions c:25-35", "--stages 1"] {
+        let command = format!("run {VARIANTS} {options} -o no {}", with(&copy).join(" "));
+        let answer = sandbox.start(&command).ends();
+        let names = |word: &str| answer["error"].as_str().is_some_and(|error| error.contains(word));
+        assert!(["a.sam", "copy.sam", "--allow-duplicates"].into_iter().all(names), "{answer}");
+        assert!(answer["report"]["reused_files"].as_u64() >= Some(2), "{answer}");
+    }
+    assert_eq!(built_on(count(&sandbox, "--allow-duplicates", &with(&copy))), Some((1, 2)));
+    assert_eq!(count(&sandbox, "--regions c:8-12", &with(&lane)).reused_files, 2);
+    // What was allowed once is not allowed by building on it.
+    sandbox.fails(&format!("run {VARIANTS} -o no {}", with(&copy).join(" ")), "the same reads");
+}
+
+#[test]
+fn a_sheet_that_joins_two_files_of_one_name_is_needed_on_every_night() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    write_reads(&sandbox, "cohort/ann/s.sam", "", &[(7, "C", "")]);
+    write_reads(&sandbox, "cohort/bob/s.sam", "", &[(7, "G", "")]);
+    sandbox.write("sheet", "sample,file\ns,s.sam\n");
+    let files = ["ann", "bob"].map(|folder| format!("cohort/{folder}/s.sam"));
+    for _ in 0..2 {
+        sandbox.fails(&format!("run {VARIANTS} -o no {}", files.join(" ")), "--sample-sheet");
+        count(&sandbox, "--sample-sheet sheet", &files);
+    }
 }
 
 #[test]

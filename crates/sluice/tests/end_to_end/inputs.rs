@@ -350,6 +350,7 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
     }
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     sandbox.write("ref.fa", ">c\nAAAAAAAA\n");
+    sandbox.write("sheet", "sample,file\ns,s.cram\n");
     for (folder, first, second) in [("one", 99, 147 + 1024), ("two", 99 + 1024, 147)] {
         let read = |flags, at, mate, length| {
             format!("r\t{flags}\tc\t{at}\t60\t6M\t=\t{mate}\t{length}\tCCCCCC\tIIIIII\n")
@@ -361,7 +362,8 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
         ));
         sandbox.ok(&format!("data put {folder} {folder}/s.cram"));
     }
-    let count = "run variants --reference ref.fa --count-mates-once --min-alt-reads 1";
+    let count = "run variants --reference ref.fa --count-mates-once --min-alt-reads 1 \
+                 --sample-sheet sheet --allow-duplicates";
     sandbox.ok(&format!("{count} -o paths one/s.cram two/s.cram"));
     sandbox.ok(&format!("{count} -o sets data:one data:two"));
     assert!(sandbox.vcf("sets") == sandbox.vcf("paths"));

@@ -15,7 +15,7 @@ use crate::pileup::{combine, combine_strands};
 use crate::reference::{PageCache, Reference};
 use crate::window::{Key, Window, undecodable};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Emit, PartitionContext, Records, Result};
+use sluice_mapreduce::{Emit, FileReads, PartitionContext, Records, Result};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -245,6 +245,7 @@ impl Emit for Pending {
     fn label(&mut self, _: &str) {}
     fn premise(&mut self, _: u64) {}
     fn mark(&mut self, _: u64) {}
+    fn reads(&mut self, _: FileReads) {}
     fn advance(&mut self, _: &[u8]) {}
     fn note(&mut self, _: Vec<u8>) {}
 }

@@ -16,8 +16,8 @@ pub const MATE_UNMAPPED: u16 = 0x8;
 pub const REVERSE: u16 = 0x10;
 /// The flag of a read whose mate is on it.
 pub const MATE_REVERSE: u16 = 0x20;
-const FIRST_OF_PAIR: u16 = 0x40;
-const SECOND_OF_PAIR: u16 = 0x80;
+pub const FIRST_OF_PAIR: u16 = 0x40;
+pub const SECOND_OF_PAIR: u16 = 0x80;
 const SECONDARY: u16 = 0x100;
 const SUPPLEMENTARY: u16 = 0x800;
 

@@ -16,7 +16,7 @@ mod split_reader;
 
 pub use header::{Header, HeaderCache};
 pub use index_chunks::{IndexChunks, ProvedFiles};
-pub use samples::{ReadGroup, Samples};
+pub use samples::{Group, ReadGroup, Samples};
 
 use crate::bgzf;
 use crate::job::Counting;

@@ -13,10 +13,25 @@ pub struct ReadGroup {
     pub sample: Vec<u8>,
 }
 
+/// A read group, as far as counting needs it.
+#[derive(Clone, Copy)]
+pub struct Group {
+    /// Its place in the header, from 1.
+    pub number: u32,
+    pub sample: u32,
+}
+
+impl Group {
+    /// Stands for no group, and for one that the header does not list.
+    pub const UNKNOWN: Group = Group { number: 0, sample: Samples::UNGROUPED };
+}
+
 pub struct Samples {
     /// The distinct names. The first is for reads without a known group.
     pub names: Vec<String>,
-    by_group: FxHashMap<Vec<u8>, u32>,
+    by_group: FxHashMap<Vec<u8>, Group>,
+    /// Whether nothing but the file's name gives the first.
+    is_named_after_file: bool,
 }
 
 impl Samples {
@@ -36,7 +51,8 @@ impl Samples {
 
         let (mut names, mut by_group) = (vec![ungrouped.to_owned()], FxHashMap::default());
         let mut numbers = FxHashMap::from_iter([(ungrouped, Samples::UNGROUPED)]);
-        for ReadGroup { id, sample: own } in groups {
+        let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
+        for (ReadGroup { id, sample: own }, place) in groups.iter().zip(1..) {
             let sample = match named(Some(id)) {
                 Some(in_sheet) => in_sheet,
                 None if own.is_empty() || options.pileup.pooled => ungrouped,
@@ -44,11 +60,15 @@ impl Samples {
                     ("a sample's name is not UTF-8".into(), "correct it with samtools reheader")
                 })?,
             };
+            let is_given = named(Some(id)).is_some() || !own.is_empty();
+            is_named_after_file &= !(is_given && sample == ungrouped);
             let number = *numbers.entry(sample).or_insert_with(|| {
                 names.push(sample.to_owned());
                 names.len() as u32 - 1
             });
-            if let Some(other) = by_group.insert(id.clone(), number).filter(|it| *it != number) {
+            let group = Group { number: place, sample: number };
+            let other = by_group.entry(id.clone()).or_insert(group).sample;
+            if other != number {
                 let (id, other) = (id.escape_ascii(), &names[other as usize]);
                 let problem = format!("read group {id} is listed both as {other} and as {sample}");
                 return Err((problem, "correct it with samtools reheader"));
@@ -69,13 +89,24 @@ impl Samples {
             let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
             return Err((problem, "rename the file or the sample"));
         }
-        Ok(Samples { names, by_group })
+        Ok(Samples { names, by_group, is_named_after_file })
+    }
+
+    /// A group, if the header lists it.
+    #[inline]
+    pub fn group(&self, id: &[u8]) -> Option<Group> {
+        self.by_group.get(id).copied()
     }
 
     /// The sample of a group, if the header lists it.
-    #[inline]
-    pub fn of(&self, group: &[u8]) -> Option<u32> {
-        self.by_group.get(group).copied()
+    pub fn of(&self, id: &[u8]) -> Option<u32> {
+        self.group(id).map(|group| group.sample)
+    }
+
+    /// The sample that gets a column, and that only the file's name has named.
+    pub fn named_after_file(&self, saw_ungrouped: bool) -> Option<&String> {
+        let has_column = saw_ungrouped || self.declares_ungrouped();
+        (self.is_named_after_file && has_column).then(|| &self.names[Samples::UNGROUPED as usize])
     }
 
     /// The name that each of these groups has.
@@ -86,7 +117,8 @@ impl Samples {
 
     /// Whether the first sample gets a column even if it has no reads.
     pub fn declares_ungrouped(&self) -> bool {
-        self.by_group.is_empty() || self.by_group.values().any(|it| *it == Samples::UNGROUPED)
+        let mut groups = self.by_group.values();
+        self.by_group.is_empty() || groups.any(|group| group.sample == Samples::UNGROUPED)
     }
 
     /// The samples that get a column even if they have no reads.

@@ -260,7 +260,7 @@ impl Variants {
 impl JobFactory for Variants {
     const NAME: &'static str = "variants";
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
-    const REVISION: u32 = 4;
+    const REVISION: u32 = 5;
     const PREPARATION: &'static str = "the reference";
 
     fn file_kind() -> FileKind {

@@ -18,6 +18,7 @@ mod nothing_dropped;
 mod one_reading;
 mod options;
 mod reference;
+mod same_reads;
 mod selection;
 mod splitting;
 mod staged;

@@ -104,7 +104,9 @@ fn neither_format_nor_order_nor_splits_change_the_counts() {
         }
     }
     bench.shell("mkdir 1 2; samtools view -f READ1 -o 1/s.bam -U 2/s.bam sorted.bam");
-    let apart = bench.run(ONCE, &["1/s.bam", "2/s.bam"]).unwrap();
+    bench.write("sheet", "sample,file\ns,s.bam\n");
+    let apart =
+        bench.run(&format!("{ONCE} --sample-sheet @sheet"), &["1/s.bam", "2/s.bam"]).unwrap();
     assert_same_lines(apart.vcf.lines(), expected.lines());
 }
 
@@ -190,7 +192,7 @@ fn a_read_gives_up_nothing_that_its_mate_does_not_count() {
     let inputs: [&[&str]; 5] =
         [&["draft.sam"], &["t.bam"], &["1/s.bam", "2/s.bam"], &["s.cram"], &["lossy.cram"]];
     for files in inputs {
-        bench.run(&format!("{ONCE} --min-mapq 10"), files).unwrap();
+        bench.run(&format!("{ONCE} --min-mapq 10 --pooled"), files).unwrap();
         let found = bench.shell("bcftools query -f '%POS [%DP %AD]\n' out/variants.vcf.gz");
         assert_same_lines(found.lines(), expected.lines());
     }

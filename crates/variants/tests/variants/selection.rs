@@ -21,11 +21,15 @@ fn a_sample_sheet_names_files_and_read_groups() {
     files.iter().for_each(|file| bench.bam(file, &sam));
     let depths = |sheet: &str| {
         bench.write("sheet", sheet);
-        bench.run("--min-alt-reads 1 --sample-sheet @sheet", &files).unwrap();
+        bench.run("--min-alt-reads 1 --sample-sheet @sheet --allow-duplicates", &files).unwrap();
         bench.shell("bcftools query -i 'ALT=\"C\"' -f '[%SAMPLE=%DP ]' out/variants.vcf.gz")
     };
     assert_eq!(depths("file\tsample\nb.bam\tB\na.bam\tA\nrun2/a.bam\tB\n"), "A=4 B=8 ");
-    assert_eq!(depths("sample,notes,read_group\n\"Y, too\",,y\n"), "Y, too=6 a=2 b=1 old=3 ");
+    // Nothing says whose the reads without a group are, and two of the files have one name.
+    bench.write("sheet", "sample,notes,read_group\n\"Y, too\",,y\n");
+    bench.refuses("--sample-sheet @sheet --allow-duplicates", &files, &files[..2]);
+    let sheet = "sample,notes,read_group,file\n\"Y, too\",,y,\nA,,,run2/a.bam\n";
+    assert_eq!(depths(sheet), "A=2 Y, too=6 a=1 b=1 old=2 ");
     assert_eq!(depths("sample,file,read_group\nA,a.bam,\nB,./b.bam,\nX,b.bam,x\n"), "A=8 B=3 X=1 ");
 
     let refusals = [

@@ -133,7 +133,8 @@ fn an_allele_gets_its_row_from_single_reads_on_different_workers() {
     let files = ["1.sam", "2.sam", "3.sam"];
     for (name, group) in files.into_iter().zip(["a", "a", "b"]) {
         let other = format!("0 two 1 4M GGAG * RG:Z:{group}");
-        bench.write(name, header.clone() + &sam_lines(&[reads[0], reads[1], &other]));
+        let lines = sam_lines(&[reads[0], reads[1], &other]).replace("r\t", &format!("{name}\t"));
+        bench.write(name, header.clone() + &lines);
     }
     let rows =
         ["one 2 C CTTTTT 6:3,3:0,3:3,0 0:0,0:0,0:0,0", "one 2 C G 6:3,3:0,3:3,0 0:0,0:0,0:0,0"];

@@ -287,6 +287,7 @@ impl<D: Disk> MappedRun<D> {
     fn join(mut self, next: MappedRun<D>) -> MappedRun<D> {
         self.mapped.join(&next.mapped);
         self.accumulators.absorb(&next.accumulators);
+        self.accumulators.reads.absorb(&next.accumulators.reads);
         self.kept.extend(next.kept);
         MappedRun { run: D::join(self.run, next.run), ..self }
     }

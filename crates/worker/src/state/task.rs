@@ -142,9 +142,13 @@ impl<D: Disk> Flush<D> {
     pub fn into_parts(self) -> (MapOutput, Vec<D::Run>) {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let (mut all, mut of_files) = (Accumulators::default(), BTreeMap::new());
+        let mut reads = BTreeMap::<_, FileReads>::new();
         for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, run_bytes, .. } = mapped;
             all.absorb(&accumulators);
+            if accumulators.reads != FileReads::default() {
+                reads.entry(split.file).or_default().absorb(&accumulators.reads);
+            }
             // Each split of a file may name thousands of samples, so each is told once for the file.
             let told: &mut Labelling = of_files.entry(split.file).or_default();
             let labelling = Labelling {
@@ -160,10 +164,11 @@ impl<D: Disk> Flush<D> {
                 watermark,
                 labelling,
                 is_reused,
+                is_foreign: accumulators.has_foreign_counters,
                 has_records: run_bytes > 0,
             });
             runs.push(run);
         }
-        (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all }, runs)
+        (MapOutput { id: self.id, splits, segments: Vec::new(), accumulators: all, reads }, runs)
     }
 }

@@ -27,6 +27,7 @@ mod planning;
 mod readers;
 mod recompute;
 mod reuse;
+mod same_reads;
 pub(super) mod shares;
 mod stalls;
 mod start;
@@ -82,6 +83,8 @@ pub(super) struct MapStage {
     /// The same for those that are being recomputed, without the splits that already have been.
     lost: BTreeMap<MapOutputId, Lineage>,
     labels: Labels,
+    /// Whether [`same_reads`] has seen all of the map outputs in use.
+    are_reads_compared: bool,
     /// Present until the plan is chosen.
     sample: Option<KeySample>,
     strata: Strata,
@@ -96,6 +99,7 @@ impl MapStage {
             input: InputCoverage::new(files.iter().map(|file| file.bytes)),
             order: InputOrder::new(files.iter().map(|file| file.bytes)),
             labels: Labels::default(),
+            are_reads_compared: false,
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),
             readers: Readers::default(),

@@ -7,6 +7,9 @@ pub(super) struct Lineage {
     pub accumulators: Accumulators,
     /// Each split's file, and what the split gave.
     pub labellings: Vec<(u32, Labelling)>,
+    /// Whether each split [is foreign](FlushedSplit::is_foreign).
+    pub are_foreign: Vec<bool>,
+    pub reads: BTreeMap<u32, FileReads>,
 }
 
 /// The labels of the map outputs in use.
@@ -121,7 +124,7 @@ impl MapStage {
     /// is taken if each of its splits is still claimed by the attempt in it, or by none, and if it is
     /// either a replacement or has nothing of a lost map output.
     pub fn flushed(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
-        let MapOutput { id, splits, segments, accumulators } = output;
+        let MapOutput { id, splits, segments, accumulators, reads } = output;
         if self.outputs.contains_key(&id) {
             return self.events.push(MapEvent::Returned { id, holder: worker });
         }
@@ -168,6 +171,7 @@ impl MapStage {
         let with_records = splits.iter().filter(|split| split.has_records);
         self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
+        let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
         let take = |FlushedSplit { split, boundaries, watermark, labelling, is_reused, .. }| {
             if is_reused {
                 self.note_reused(&split, worker);
@@ -185,7 +189,8 @@ impl MapStage {
             cx.job.fail(Accumulators::too_many_labels());
         }
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
-        self.outputs.insert(id, Lineage { splits, accumulators, labellings });
+        self.outputs.insert(id, Lineage { splits, accumulators, labellings, are_foreign, reads });
+        self.are_reads_compared = false;
         if replaces == Some(id) {
             self.events.push(MapEvent::Returned { id, holder: worker });
         } else {

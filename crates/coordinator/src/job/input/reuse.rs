@@ -32,7 +32,7 @@ pub(in crate::job) struct KeptInput {
     whole_files: u32,
     /// The input that the questions which have been answered were expected to save.
     promised_bytes: u64,
-    /// The files whose kept runs did not join up, and that are therefore mapped afresh.
+    /// The files that are mapped afresh, since their kept runs did not join up or could not be compared.
     distrusted: BTreeSet<u32>,
     /// The workers that have taken runs up, and have not been told to flush them.
     unflushed: BTreeSet<NodeId>,
@@ -372,6 +372,12 @@ impl MapStage {
         }
         self.undo(cx, file);
         true
+    }
+
+    /// Does without a file's kept runs in this job, and leaves them to others.
+    pub(super) fn map_afresh(&mut self, cx: &mut Context, file: u32) {
+        self.kept.distrusted.insert(file);
+        self.undo(cx, file);
     }
 
     /// Has the runs that workers have taken up flushed, once the job has its plan.

@@ -10,7 +10,8 @@ pub const NEEDED_TAGS: [[u8; 3]; 2] = [*b"RGZ", *b"CGB"];
 
 pub struct CompressionHeader {
     pub preserves_names: bool,
-    /// Whether read names are decoded. They are needed to find mates.
+    /// Whether read names are decoded with the records. They are needed to find mates. If not, they
+    /// can be decoded alone, from the blocks that [have them](CompressionHeader::has_names).
     pub reads_names: bool,
     /// Whether the other tags, and read names that are not needed, share no block with what counting
     /// needs. If so, they are not decoded.
@@ -25,6 +26,8 @@ pub struct CompressionHeader {
     series: Vec<Encoding>,
     /// The IDs of the external blocks that the encodings use.
     pub blocks: Vec<i32>,
+    /// How many of them, from the first on, the records need.
+    needed_blocks: usize,
 }
 
 impl CompressionHeader {
@@ -45,7 +48,12 @@ impl CompressionHeader {
     }
 
     pub fn needs(&self, block: i32) -> bool {
-        self.blocks.contains(&block)
+        self.blocks[..self.needed_blocks].contains(&block)
+    }
+
+    /// Whether a block is needed only for the names.
+    pub fn has_names(&self, block: i32) -> bool {
+        self.blocks[self.needed_blocks..].contains(&block)
     }
 
     pub fn parse(bytes: &[u8], counts_mates_once: bool) -> Option<CompressionHeader> {
@@ -59,6 +67,7 @@ impl CompressionHeader {
             tags: FxHashMap::default(),
             series: std::iter::repeat_with(Encoding::default).take(32 * 32).collect(),
             blocks: Vec::new(),
+            needed_blocks: 0,
         };
         let mut cursor = Cursor(bytes);
         let mut map = cursor.length_prefixed()?;
@@ -88,12 +97,19 @@ impl CompressionHeader {
             .into_iter()
             .try_for_each(|(key, encoding)| compression.insert(key, encoding).map(drop))?;
         let (needed_blocks, mut apart) = (compression.blocks.len(), true);
+        // The names come before the tags, which must keep out of their blocks too.
+        let mut blocks_with_names = needed_blocks;
         for (key, encoding) in extras {
-            apart &= compression.insert(key, encoding)?.avoids(needed_blocks);
+            let is_names = matches!(key, Key::Series(_));
+            apart &= compression.insert(key, encoding)?.avoids(blocks_with_names);
+            if is_names {
+                blocks_with_names = compression.blocks.len();
+            }
         }
+        compression.needed_blocks = if apart { needed_blocks } else { compression.blocks.len() };
         if apart {
             (compression.skips_extras, compression.reads_names) = (true, counts_mates_once);
-            compression.blocks.truncate(needed_blocks);
+            compression.blocks.truncate(blocks_with_names);
         }
         Some(compression)
     }

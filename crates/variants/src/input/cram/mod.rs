@@ -10,12 +10,13 @@ mod compression_header;
 mod container;
 mod encoding;
 mod mates;
+mod names;
 mod records;
 
 use super::as_uncertain_boundary;
 use super::header::Header;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::{Counter, OPERATIONS, Read, UNMAPPED};
+use crate::count::{Counter, OPERATIONS, Read, UNMAPPED, hash_of_name};
 use crate::job::Counting;
 use crate::reference::{Reference, code};
 use codecs::Decompressor;
@@ -24,7 +25,8 @@ use container::{AlignmentSpan, Block, Container, Cursor, MULTI_REFERENCE, Slice}
 use encoding::Streams;
 use mates::{DERIVED_FLAGS, FromMate};
 use md5::{Digest, Md5};
-use records::{NO_NAME, RecordDecoder};
+use names::LazyNames;
+use records::{NO_NAME, Record, RecordDecoder};
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{Emit, Failure, RecordBoundaries, Result};
 use std::ops::Range;
@@ -250,11 +252,13 @@ impl ContainerReader<'_> {
                 false => Vec::new(),
             };
             let embedded_reference = block(slice.embedded_reference);
+            let held_bytes = container.bytes() + bytes;
+            let names = LazyNames::new(&compression, slice, held_bytes);
             self.count_slice(
                 file,
                 (offset, hash, number),
                 slice,
-                records(),
+                (records(), names),
                 &mates,
                 embedded_reference,
             )?;
@@ -281,7 +285,7 @@ impl ContainerReader<'_> {
         file: &SplitReader<'_>,
         (offset, hash, number): (u64, u64, usize),
         slice: &Slice<'_>,
-        mut records: RecordDecoder<'_>,
+        (mut records, mut names): (RecordDecoder<'_>, Option<LazyNames<'_>>),
         mates: &[FromMate],
         embedded_reference: Option<&[u8]>,
     ) -> Result<()> {
@@ -334,9 +338,10 @@ impl ContainerReader<'_> {
                 out.resize(length, code(b'N'));
                 Some(())
             };
-            let Some((mut read, has_length)) = records.next(&mut bases) else {
+            let Some(Record { mut read, has_length, name_index }) = records.next(&mut bases) else {
                 return Err(failure.unwrap_or_else(|| corrupt(file, offset)));
             };
+            let stored_name = read.name;
             let made_up_name;
             if let Some(FromMate { mate, flags, template }) = mates.get(index) {
                 (read.mate, read.flags) = (*mate, read.flags | flags);
@@ -355,7 +360,13 @@ impl ContainerReader<'_> {
                     "give --min-baseq 1, which leaves such reads out, or the BAM that the file was made of",
                 ));
             }
-            self.counter.add(&read, &place)?;
+            let name = || match names.as_mut().zip(name_index) {
+                Some((names, index)) => names
+                    .hash(index, file, &mut self.decompressor)
+                    .ok_or_else(|| corrupt(file, offset)),
+                None => Ok(hash_of_name(stored_name)),
+            };
+            self.counter.add_unnamed(&read, &place, name)?;
         }
         Ok(())
     }

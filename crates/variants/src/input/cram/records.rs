@@ -42,6 +42,17 @@ pub struct RecordDecoder<'a> {
     group: Vec<u8>,
     name: Vec<u8>,
     unused: Vec<u8>,
+    /// How many names the records so far have stored.
+    stored_names: usize,
+}
+
+/// A decoded record.
+pub struct Record<'a> {
+    pub read: Read<'a>,
+    /// Whether it stores its length, without which its end is only inferred.
+    pub has_length: bool,
+    /// The place of its name among those of the slice, unless its writer has dropped that.
+    pub name_index: Option<usize>,
 }
 
 impl<'a> RecordDecoder<'a> {
@@ -64,6 +75,7 @@ impl<'a> RecordDecoder<'a> {
             group,
             name,
             unused,
+            stored_names: 0,
         }
     }
 
@@ -83,8 +95,7 @@ impl<'a> RecordDecoder<'a> {
     }
 
     /// Every series must be read, in the standard's order, since several may share a stream.
-    /// Also says whether the record stores its length, without which its end is only inferred.
-    pub fn next(&mut self, bases: &mut impl ReferenceBases) -> Option<(Read<'_>, bool)> {
+    pub fn next(&mut self, bases: &mut impl ReferenceBases) -> Option<Record<'_>> {
         let (mut flags, cram_flags) = (self.int(b"BF")? as u16, self.int(b"CF")?);
         let contig = if self.contig == MULTI_REFERENCE { self.int(b"RI")? } else { self.contig };
         (-1..self.header.contigs.len() as i32).contains(&contig).then_some(())?;
@@ -95,6 +106,9 @@ impl<'a> RecordDecoder<'a> {
             u32::try_from(contig).ok().zip(u32::try_from(self.position).ok()?.checked_sub(1));
         let listed_group = self.int(b"RG")?;
         flags |= self.name_and_mate(cram_flags)?;
+        let has_name = self.compression.preserves_names || cram_flags & DETACHED != 0;
+        let name_index = has_name.then_some(self.stored_names);
+        self.stored_names += usize::from(has_name);
         self.builder.clear();
         self.tags()?;
 
@@ -127,7 +141,8 @@ impl<'a> RecordDecoder<'a> {
             Err(_) => None,
         };
         let name = if self.name.is_empty() { NO_NAME } else { &self.name };
-        Some((Read { name, flags, mapq, place, group, ..self.builder.finish() }, length > 0))
+        let read = Read { name, flags, mapq, place, group, ..self.builder.finish() };
+        Some(Record { read, has_length: length > 0, name_index })
     }
 
     /// Decodes all `count` records of the slice, only to find what each one takes from its mate.
@@ -137,7 +152,7 @@ impl<'a> RecordDecoder<'a> {
             Some(())
         };
         let record = |_| {
-            let (read, _) = self.next(&mut any_bases)?;
+            let read = self.next(&mut any_bases)?.read;
             // A read that contradicts itself fails when it is counted.
             let span = read.span().unwrap_or(0).max(1) as u32;
             let place = read.place.filter(|_| read.flags & UNMAPPED == 0);

@@ -1,0 +1,68 @@
+//! Fails a job in which two files give a sample the same reads, as soon as all of its input is mapped.
+//!
+//! The [fingerprint](Fingerprint) of a run that a wider job has kept is of more reads than this job
+//! selects, so it can be compared only with others of that kind. If a sample has several files and
+//! both kinds of run, the kept ones are given up, and their input is mapped.
+
+use super::*;
+use rustc_hash::FxHashMap;
+
+/// What the map outputs in use have for one sample.
+#[derive(Default)]
+struct Runs {
+    files: usize,
+    has_own: bool,
+    has_foreign: bool,
+}
+
+impl MapStage {
+    pub fn compare_reads(&mut self, cx: &mut Context) {
+        if self.are_reads_compared || !self.is_complete() {
+            return;
+        }
+        self.are_reads_compared = true;
+        let refuses_duplicates = cx.job.spec.refuses_equal_inputs;
+        let unlike = if refuses_duplicates { self.files_with_unlike_runs() } else { Vec::new() };
+        if !unlike.is_empty() {
+            return unlike.into_iter().for_each(|file| self.map_afresh(cx, file));
+        }
+        let named = |file| (&*self.locality.file(file).name, FileReads::default());
+        let mut files = Vec::from_iter((0..self.input.file_count() as u32).map(named));
+        for output in self.outputs.values() {
+            for (file, reads) in &output.reads {
+                // Only a faulty worker names a file that the job lacks.
+                files.get_mut(*file as usize).into_iter().for_each(|(_, all)| all.absorb(reads));
+            }
+        }
+        if let Err(reason) = compare_reads(&files, refuses_duplicates) {
+            cx.job.fail(reason);
+        }
+    }
+
+    /// The files that have runs of a wider job, and a sample whose files cannot be compared.
+    fn files_with_unlike_runs(&self) -> Vec<u32> {
+        let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
+        for output in self.outputs.values() {
+            for (split, is_foreign) in output.splits.iter().zip(&output.are_foreign) {
+                if *is_foreign { &mut foreign } else { &mut own }.insert(split.file);
+            }
+        }
+        if foreign.is_empty() {
+            return Vec::new();
+        }
+        let (labellings, mut samples) = (self.labellings(), FxHashMap::<_, Runs>::default());
+        for (file, labelling) in (0..).zip(&labellings) {
+            for label in &labelling.labels {
+                let runs = samples.entry(label).or_default();
+                runs.files += 1;
+                runs.has_own |= own.contains(&file);
+                runs.has_foreign |= foreign.contains(&file);
+            }
+        }
+        samples.retain(|_, runs| runs.files > 1 && runs.has_own && runs.has_foreign);
+        let is_unlike = |file: &u32| {
+            labellings[*file as usize].labels.iter().any(|label| samples.contains_key(label))
+        };
+        foreign.into_iter().filter(is_unlike).collect()
+    }
+}

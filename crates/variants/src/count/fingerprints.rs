@@ -1,0 +1,116 @@
+//! Sums up a split's reads by read group, so that the engine can tell when another file has the same.
+//!
+//! Only what every format keeps goes into the sum, and nothing that marking duplicates or
+//! recalibrating qualities changes.
+
+use super::read::{FIRST_OF_PAIR, REVERSE, Read, SECOND_OF_PAIR};
+use crate::input::{Group, Samples};
+use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, RecordTotals, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
+/// one lane for each sample, and a file of more samples has one for all.
+const MAX_LANES: usize = 256;
+
+/// The hash of a read's name, if it has one.
+pub fn hash_of_name(name: &[u8]) -> Option<u64> {
+    (!matches!(name, b"" | b"*")).then(|| xxh3_64(name))
+}
+
+#[derive(Clone, Copy)]
+enum LanesBy {
+    Group,
+    Sample,
+    File,
+}
+
+pub struct Fingerprints<'a> {
+    samples: &'a Samples,
+    by: LanesBy,
+    /// Each with the number and the hash of the sample that it last had a read of.
+    lanes: Vec<(Lane, Option<(u32, u64)>)>,
+}
+
+impl<'a> Fingerprints<'a> {
+    pub fn new(samples: &'a Samples, groups: usize) -> Fingerprints<'a> {
+        let (by, lanes) = match (groups + 1, samples.names.len()) {
+            (groups @ ..=MAX_LANES, _) => (LanesBy::Group, groups),
+            (_, samples @ ..=MAX_LANES) => (LanesBy::Sample, samples),
+            _ => (LanesBy::File, 1),
+        };
+        Fingerprints { samples, by, lanes: vec![Default::default(); lanes] }
+    }
+
+    /// Adds a read that lies on this contig of the reference. `name` gives the [hash](hash_of_name) of
+    /// its name, and is called only if no read of its lane so far lies before it.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        group: Group,
+        counts: bool,
+        name: impl FnOnce() -> Result<Option<u64>>,
+    ) -> Result<()> {
+        let (lane, sample) = &mut self.lanes[match self.by {
+            LanesBy::Group => group.number as usize,
+            LanesBy::Sample => group.sample as usize,
+            LanesBy::File => 0,
+        }];
+        let of_sample = match *sample {
+            Some((number, hash)) if number == group.sample => hash,
+            _ => {
+                let hash = xxh3_64(self.samples.names[group.sample as usize].as_bytes());
+                sample.insert((group.sample, hash)).1
+            }
+        };
+        let place = u64::from(contig) << 32 | u64::from(position);
+        // The half of a byte that follows an odd number of bases may hold anything.
+        let odd_base = if read.length % 2 == 1 { 16 | read.code(read.length - 1) } else { 0 };
+        let flags = read.flags & (REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR);
+        let seed = (place ^ of_sample).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+            ^ (u64::from(flags) << 8 | u64::from(odd_base));
+        let checksum = xxh3_64_with_seed(&read.packed[..read.length / 2], seed);
+
+        let totals = RecordTotals { records: 1, checksum };
+        let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
+        if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {
+            add_first(lane, read, (place, totals), counts, name()?);
+        } else {
+            lane.mapped.totals += totals;
+            if counts {
+                lane.counted.totals += totals;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, saw_ungrouped: bool) -> FileReads {
+        let named_after_file = self.samples.named_after_file(saw_ungrouped).cloned();
+        let mut reads = FileReads { named_after_file, ..FileReads::default() };
+        for (number, (lane, sample)) in (0..).zip(self.lanes) {
+            let name = match (sample, self.by) {
+                (None, _) => continue,
+                (_, LanesBy::File) => String::new(),
+                (Some((sample, _)), _) => self.samples.names[sample as usize].clone(),
+            };
+            reads.lanes.entry(name).or_default().insert(number, lane);
+        }
+        reads
+    }
+}
+
+/// Adds a read before which its lane has none.
+#[cold]
+fn add_first(
+    lane: &mut Lane,
+    read: &Read<'_>,
+    (place, totals): (u64, RecordTotals),
+    counts: bool,
+    names: Option<u64>,
+) {
+    let given = if read.quality(0) == u8::MAX { 0 } else { read.length };
+    let qualities = xxh3_64_with_seed(&read.qualities[..given], totals.checksum);
+    let mapped = Fingerprint { totals, first: Some(FirstReads { place, names, qualities }) };
+    *lane += Lane { mapped, counted: if counts { mapped } else { Fingerprint::default() } };
+}
