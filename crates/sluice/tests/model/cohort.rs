@@ -422,6 +422,22 @@ impl Draft {
         Draft { text: lines[..header.midpoint(lines.len())].concat(), ..self.clone() }
     }
 
+    /// The same reads, shuffled and dealt out to so many files of any format that can hold them.
+    pub fn dealt_out(&self, files: usize, rng: &mut StdRng) -> Vec<Draft> {
+        let (header, mut lines): (Vec<_>, Vec<_>) =
+            self.text.split_inclusive('\n').partition(|line| line.starts_with('@'));
+        let header = header.concat().replace("SO:coordinate", "SO:unsorted");
+        lines.shuffle(rng);
+        let forms = [("sam", ""), ("bam", "-b"), (self.extension, &self.convert)];
+        let file = |number: usize| {
+            let (extension, convert) = pick(rng, &forms);
+            let reads = String::from_iter(lines.iter().skip(number).step_by(files).copied());
+            let text = header.clone() + &reads;
+            Draft { extension, text, convert: convert.into(), is_indexed: false }
+        };
+        (0..files).map(file).collect()
+    }
+
     /// The same twice, uncompressed so that all offsets agree, but in the second one read has another's
     /// place. That one cannot be indexed.
     pub fn before_and_after_a_move(&self, rng: &mut StdRng) -> (Draft, Draft) {

@@ -18,6 +18,7 @@ mod cohort;
 mod nights;
 mod options;
 mod output;
+mod refusals;
 mod rules;
 mod sam;
 #[path = "../sandbox/mod.rs"]
@@ -129,6 +130,16 @@ fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Ta
     tally
 }
 
+/// Whether the job is refused for files that give a sample the same reads.
+#[derive(Clone, Copy, PartialEq)]
+enum Repeats {
+    None,
+    /// The files agree only within the regions, or only in having no reads there. Pileups that were
+    /// kept of whole files are compared as wholes.
+    InSomePlans,
+    InAnyPlan,
+}
+
 /// What the model makes of some files, against which any number of runs can be checked.
 struct Expected<'a> {
     sandbox: &'a Sandbox,
@@ -137,6 +148,9 @@ struct Expected<'a> {
     counters: BTreeMap<String, u64>,
     /// Whether the options leave some reads out of the counters.
     is_partial: bool,
+    repeats: Repeats,
+    /// How much the last job that was refused for them had taken from kept pileups.
+    refused_reused_bytes: u64,
     /// The command, less its format, its plan and its input.
     command: String,
     /// What the first run in each format wrote.
@@ -166,10 +180,29 @@ impl<'a> Expected<'a> {
         }
         let (table, counters) = rules::count(&genome.contigs, files, options);
         let is_partial = options.regions.is_some() || options.only_sites;
+        let whole = rules::Options { regions: None, only_sites: false, ..options.clone() };
+        let repeats = match [options, &whole]
+            .map(|of| refusals::has_repeated_reads(&genome.contigs, files, of))
+        {
+            [false, false] => Repeats::None,
+            [true, true] => Repeats::InAnyPlan,
+            _ => Repeats::InSomePlans,
+        };
         let options = options::command_line(options, genome, sandbox);
         let command = format!("run variants {options} {genotypes} --overwrite -o case/out");
         let texts = HashMap::new();
-        Expected { sandbox, genome, table, counters, is_partial, command, texts, story }
+        Expected {
+            sandbox,
+            genome,
+            table,
+            counters,
+            is_partial,
+            repeats,
+            refused_reused_bytes: 0,
+            command,
+            texts,
+            story,
+        }
     }
 
     /// Runs the job with these further words, and checks all that it gives.
@@ -177,6 +210,13 @@ impl<'a> Expected<'a> {
         let command = format!("{} --format {format} {words}", self.command);
         let what = format!("{}: sluice {command}", self.story);
         let mut answer = self.sandbox.start(&command).ends();
+        let is_refused =
+            answer["error"].as_str().is_some_and(|error| error.contains("--allow-duplicates"));
+        assert!(is_refused || self.repeats != Repeats::InAnyPlan, "{what}: it was not refused");
+        if is_refused && self.repeats != Repeats::None {
+            self.refused_reused_bytes = answer["report"]["reused_bytes"].as_u64().unwrap_or(0);
+            answer = self.sandbox.start(&format!("{command} --allow-duplicates")).ends();
+        }
         assert!(answer["error"].is_null(), "{what}: {answer}");
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
         let read = if format == "vcf" { output::read_vcf } else { output::read_parquet };

@@ -3,12 +3,13 @@
 //! have kept is damaged.
 
 mod confusions;
+mod repeats;
 
 use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
 use crate::sam::SamFile;
 use crate::sandbox::Sandbox;
-use crate::{Expected, Tally, explore, options};
+use crate::{Expected, Repeats, Tally, explore, options};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
@@ -143,6 +144,11 @@ impl<'a> Study<'a> {
         self.tally.add("nights on a base", settled > 0);
         self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
+        if expected.repeats == Repeats::InAnyPlan {
+            self.tally.add("nights with repeated reads", true);
+            self.tally.add("of which some were kept", expected.refused_reused_bytes > 0);
+            self.tally.add("and in regions", self.options.regions.is_some());
+        }
         self.tally.add("rows", expected.table.rows.len() as u64);
         self.tally.add("nights that reused pileups", report.reused_bytes > 0);
         self.tally.add("and mapped too", (1..bytes).contains(&report.reused_bytes));

@@ -154,10 +154,7 @@ pub fn remove_refused(
     };
     options.sites.retain(|allele| !(has_genotypes && is_unshifted(allele)));
 
-    let counts = |read: &&Read| {
-        let contig = reference.iter().position(|contig| contig.name == read.contig);
-        is_reported(read, contig, options) && placed_on(contig, read, reference, options).is_ok()
-    };
+    let counts = |read: &&Read| counts_on(read, reference, options).is_some();
     let unlisted = BTreeSet::from_iter(files.iter().flat_map(|file| {
         let groups = file.reads.iter().filter(counts).filter_map(|read| read.group.clone());
         groups.filter(|id| file.groups.iter().all(|group| group.id != *id))
@@ -171,7 +168,7 @@ pub fn remove_refused(
 
 // Whose read is it?
 
-fn sample_of(file: &SamFile, group: Option<&str>, options: &Options) -> String {
+pub fn sample_of(file: &SamFile, group: Option<&str>, options: &Options) -> String {
     if options.pooled {
         return "pooled".into();
     }
@@ -192,7 +189,7 @@ fn sample_of(file: &SamFile, group: Option<&str>, options: &Options) -> String {
 }
 
 /// The samples that get a column even if they have no reads.
-fn declared_samples(file: &SamFile, options: &Options) -> Vec<String> {
+pub fn declared_samples(file: &SamFile, options: &Options) -> Vec<String> {
     if file.groups.is_empty() {
         return vec![sample_of(file, None, options)];
     }
@@ -200,6 +197,12 @@ fn declared_samples(file: &SamFile, options: &Options) -> Vec<String> {
 }
 
 // Which reads count?
+
+/// The contig on which a read counts, if it does.
+pub fn counts_on(read: &Read, reference: &[Contig], options: &Options) -> Option<usize> {
+    let contig = reference.iter().position(|contig| contig.name == read.contig);
+    placed_on(contig, read, reference, options).ok().filter(|_| is_reported(read, contig, options))
+}
 
 /// Reads that lie outside the regions, or away from the only sites, are not even reported.
 fn is_reported(read: &Read, contig: Option<usize>, options: &Options) -> bool {

@@ -105,7 +105,18 @@ impl Study<'_> {
         crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, has_genotypes);
         let (setting, story) = ((self.sandbox, &self.genome), self.story.clone());
         let mut expected = Expected::new(setting, &files, &options, self.genotypes, story);
-        expected.run(self.format, &format!("--split-size 5kB {} data:{second}", self.input()));
+        let words = format!("--split-size 5kB {} data:{second}", self.input());
+        if crate::refusals::has_namesakes(&self.genome.contigs, &files, &options) {
+            let command = format!("{} --allow-duplicates {words}", expected.command);
+            let answer = self.sandbox.start(&command).ends();
+            let says_so = |error: &str| error.contains(&name) && error.contains("--sample-sheet");
+            let is_refused = answer["error"].as_str().is_some_and(says_so);
+            assert!(is_refused, "{}: {command}: {answer}", self.story);
+            // They are still counted side by side, in the one way that needs no names.
+            let (options, story) = (Options { pooled: true, ..options }, self.story.clone());
+            expected = Expected::new(setting, &files, &options, self.genotypes, story);
+        }
+        expected.run(self.format, &words);
         self.sandbox.ok(&format!("data rm {second}"));
     }
 
