@@ -385,7 +385,7 @@ impl Draft {
         let path = format!("{folder}/{name}");
         if *extension == "sam" {
             sandbox.write(&path, text);
-            return SamFile::parse(name, text);
+            return SamFile::parse(name, text, text.clone().into());
         }
         sandbox.write("case/draft", text);
         let index = match (*is_indexed, *extension) {
@@ -403,7 +403,7 @@ impl Draft {
             {index}
             samtools view -h -T case/ref.fa {path}"
         ));
-        SamFile::parse(name, &text)
+        SamFile::parse(name, &text, std::fs::read(sandbox.path(&path)).unwrap())
     }
 
     /// The same with a mark after this sample's name, and one at the end of a long comment. Drafts that

@@ -135,7 +135,7 @@ fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Ta
 enum Repeats {
     None,
     /// The files agree only within the regions, or only in having no reads there. Pileups that were
-    /// kept of whole files are compared as wholes.
+    /// kept of whole files are compared as wholes. Or they are equal, but may give no counts.
     InSomePlans,
     InAnyPlan,
 }
@@ -184,7 +184,7 @@ impl<'a> Expected<'a> {
         let repeats = match [options, &whole]
             .map(|of| refusals::has_repeated_reads(&genome.contigs, files, of))
         {
-            [false, false] => Repeats::None,
+            [false, false] if !refusals::has_equal_files(files) => Repeats::None,
             [true, true] => Repeats::InAnyPlan,
             _ => Repeats::InSomePlans,
         };

@@ -300,7 +300,10 @@ impl<'a> Study<'a> {
         let mut options = self.options.clone();
         crate::rules::remove_refused(&self.genome.contigs, &files, &mut options, false);
         let options = options::command_line(&options, &self.genome, self.sandbox);
-        let command = format!("run variants {options} --overwrite -o case/out {}", self.input());
+        let command = format!(
+            "run variants {options} --allow-duplicates --overwrite -o case/out {}",
+            self.input()
+        );
         let answer = self.sandbox.start(&command).ends();
         let is_refused = answer["error"].as_str().is_some_and(|error| error.contains(name));
         assert!(is_refused, "{}: sluice {command}: {answer}", self.story);

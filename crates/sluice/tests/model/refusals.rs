@@ -16,6 +16,12 @@ struct Identity {
     name: String,
 }
 
+/// Whether two files that have reads are equal byte for byte, whatever samples they are of.
+pub fn has_equal_files(files: &[SamFile]) -> bool {
+    let mut seen = BTreeSet::new();
+    files.iter().filter(|file| !file.reads.is_empty()).any(|file| !seen.insert(&file.bytes))
+}
+
 /// Whether two files give a sample the same reads, or one gives it those of several others.
 pub fn has_repeated_reads(reference: &[Contig], files: &[SamFile], options: &Options) -> bool {
     let unfiltered = Options { exclude_flags: 0, min_mapq: 0, ..options.clone() };

@@ -6,6 +6,8 @@ pub struct SamFile {
     pub name: String,
     pub groups: Vec<ReadGroup>,
     pub reads: Vec<Read>,
+    /// As it is stored, in any format.
+    pub bytes: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -34,10 +36,11 @@ pub struct Read {
 }
 
 impl SamFile {
-    pub fn parse(name: &str, text: &str) -> SamFile {
+    pub fn parse(name: &str, text: &str, bytes: Vec<u8>) -> SamFile {
         let group = |line| ReadGroup { id: tag(line, "ID:").unwrap(), sample: tag(line, "SM:") };
         SamFile {
             name: name.into(),
+            bytes,
             groups: text.lines().filter(|line| line.starts_with("@RG")).map(group).collect(),
             reads: text.lines().filter(|line| !line.starts_with('@')).map(Read::parse).collect(),
         }
