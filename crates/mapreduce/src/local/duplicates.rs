@@ -37,7 +37,7 @@ impl Executor<'_> {
             return Ok(true);
         }
         let mapped = self.map_files(std::slice::from_ref(file), None, &drop)?;
-        Ok(mapped.iter().any(|result| result.run.bytes() > 0))
+        Ok(mapped.iter().flatten().any(|result| result.run.bytes() > 0))
     }
 }
 
