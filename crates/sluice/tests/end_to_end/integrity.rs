@@ -189,6 +189,8 @@ fn a_file_that_is_added_again_outlasts_the_return_of_disks_that_removed_it() {
     sandbox.write("text", "word");
     sandbox.ok("data put text text");
     swap_schedulers(&sandbox, "before", "before");
+    // The schedulers answer once they have heard the workers.
+    sandbox.ok("data ls");
     sandbox.signal("worker", Signal::KILL);
     sandbox.ok("data rm text");
     swap_schedulers(&sandbox, "removed", "before");
