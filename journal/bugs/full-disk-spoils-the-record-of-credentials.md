@@ -16,3 +16,5 @@ so that its credential escaped a revocation. `revoke` therefore also takes the h
 A third tester found what is left: if a line is cut from outside and its holder is then issued another credential, the lost one escapes a revocation.
 
 **Cost.** None.
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

@@ -9,3 +9,5 @@ In 7 of 20 runs the new one won the election, and sent the revoked one entries t
 and it was found too late to be tested well.
 
 **Test.** `known-issues/new-scheduler-lets-a-revoked-one-in` is expected to fail.
+
+**Since then.** What was left is fixed, and its script has become a test: [most schedulers must admit a new one](../admitting-a-scheduler.md).

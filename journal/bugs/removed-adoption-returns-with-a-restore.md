@@ -32,3 +32,5 @@ A restore still undoes a drop, and an edit that takes files out as it adds other
 
 A restore also undoes the oldest removals once the withdrawals have outgrown 1 MB. And after a rollback, an unfinished job may read the data set when the leader learns of the removal.
 The data set then stays.
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

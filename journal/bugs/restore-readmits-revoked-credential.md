@@ -41,3 +41,5 @@ towards the 1 MB, and are all kept.
 The 1 MB must hold two records for each owner and epoch, so thousands of owners who all withdraw shares would still push some out.
 
 An independent review read both of these fixes, restored a backup of version 4 on real schedulers, and found no fault. It did not try a worker that lies.
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

@@ -24,3 +24,5 @@ only workers that missed a revocation are up, it is made again only when another
 An independent review read every way in to the leader's requests, and found that the HTTP API and lazy adoptions pass the same check. It saw `restores` and
 `a_submission_waits_for_what_the_leader_lacks` fail without their fixes. It found one more cost: Prometheus has an analyst's credential, so the leader's
 `/metrics` failed until a worker was up. That [has been fixed](metrics-fail-without-a-worker.md).
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

@@ -18,3 +18,5 @@ looks like a restart, after which analysts must be able to submit while most wor
 A worker with an empty folder counts as back, and a revoked operator can drain the workers that know of her revocation while they are away.
 
 An independent attempt to break this restored a cluster that had lost four of its five workers. The refusal said what to do, and draining three of them ended it.
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

@@ -21,3 +21,5 @@ X9 says "at once", so this is among the README's known issues. No test is expect
 **Attacked.** An independent check found nothing. In 20 idle seconds, three schedulers added nothing to their logs, their folders or the audit log, and held no more descriptors.
 A credential was revoked while the leader was paused, and the schedulers were then restored from an earlier backup. After each step all three refused that credential, and served an
 operator and an analyst named `scheduler`. Without credentials, three schedulers answered and warned of nothing. By the code, only analysts have an allowance.
+
+**Since then.** This has been redesigned: [a right is checked at every use](../rights-at-every-use.md).

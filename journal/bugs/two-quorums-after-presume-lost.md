@@ -42,3 +42,5 @@ blobs aside, and the old side's logs are kept. A clone of a running machine caus
 schedulers' own folders, also twice over and after a rename, and for a restore. It was refused for a copy, and replacing the lost ones then ended the wait.
 Reading found no way for rule 2 to stop a sound member. The copy before a snapshot had no test, and now has
 `a_running_member_keeps_its_log_before_it_takes_a_snapshot_from_beyond_a_start`.
+
+**Since then.** What was left is fixed, and its script has become a test: [most schedulers must admit a new one](../admitting-a-scheduler.md).
