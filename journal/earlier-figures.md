@@ -1,6 +1,6 @@
 # The figures of earlier engines
 
-These were our published figures up to `ddf294e`. [The present ones](../docs/reference/performance.md) have replaced them. Unless a row says
+These were our published figures up to `ddf294e`. [Later ones](figures-up-to-43c42085.md) have replaced them. Unless a row says
 otherwise, their times end at the commit. Tm is the time that the mapping alone needs, and the *bound* is the later of Tm and the time
 that the engine's own bytes need on the switch. The runs are in `docs/results/staged.jsonl` and `benchmarks.jsonl`.
 
