@@ -58,6 +58,14 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Machines that are slow and not dead](sick-machines.md)
 - [Separate machines](separate-machines.md), and [a worker that only the leader can reach](unreachable-workers.md)
 
+**Rules in place of guards**
+- [Input is complete, or the command fails](complete-input.md)
+- [A command that fails in a `stream` job fails the job](strict-shell.md)
+- [One reader for tables](tables.md)
+- [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
+- [Admitting a scheduler that has no log](admitting-a-scheduler.md), and [checking a right at every use](rights-at-every-use.md)
+- [Reading old formats through migrations](migrations.md)
+
 **The jobs**
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
 - [From a worker's last map to the commit](end-of-a-job.md)
@@ -82,7 +90,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
 - [Measuring and checking the second night](second-night.md), in the lab and at the customer's size
 - [Benchmarks in which the switch is the limit](congested-benchmarks.md), and where the engine stood on them
-- [The figures of earlier engines](earlier-figures.md)
+- [The figures of earlier engines](earlier-figures.md), and [those up to `43c42085`](figures-up-to-43c42085.md)
 - [A simulator that can be believed](simulator.md)
 - [A Spark worth racing](spark-rival.md)
 - [The cost of TLS](cost-of-tls.md)
@@ -102,11 +110,10 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Where the tests' time went](time-of-the-tests.md)
 
 **Bugs and checks**
-- [Every bug of the last round](bugs/README.md), with its cause, its fix and its test
+- [Every bug that was fixed case by case](bugs/README.md), with its cause, its fix and its test
 - [What those fixes cost](what-the-fixes-cost.md): a first night takes twice as long
 - [Checking the promises](checking-the-promises.md)
 - [Tests that were made strict again](strict-tests.md)
-- [Everything that deletes a file](what-deletes-files.md)
 
 ## Former names
 
@@ -115,7 +122,9 @@ Older entries use names that the code has since given up for the field's own.
 | former name | present name |
 |---|---|
 | the crates `schedule` and `scheduler` | `coordinator` and `server` |
-| ledger | metadata, `MetaState` |
+| ledger; the folder `meta` | metadata, `MetaState`; the crate `catalog` |
+| the folder `network` | the crate `slots` |
+| witness, referee, twins | file version, examination, duplicates |
 | installment; to seal | map output; to flush |
 | cuts | partition bounds |
 | seam | record boundaries |

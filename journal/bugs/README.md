@@ -1,7 +1,8 @@
 # Bugs
 
 Each page says how a bug showed, what caused it, how it was fixed and which test shows it. What is still open is under
-[known issues](../../README.md#known-issues).
+[known issues](../../docs/reference/known-issues.md).
+Each page is as it was written. [Rules](../README.md#all-entries) have since replaced many of these guards.
 
 - [--allow-absent left files out without naming their worker](allow-absent-omits-without-warning.md)
 - [A CIGAR in the CG tag counted only in BAM](long-cigar-in-sam.md)
