@@ -11,6 +11,10 @@ use serde::de::value::{Error, StrDeserializer};
 use sluice_sim::{Variation, run_with_faults};
 use std::collections::BTreeMap;
 
+/// With the system's allocator, an eighth of the time goes to allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("a number"))
 }

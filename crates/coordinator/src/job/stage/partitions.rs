@@ -5,6 +5,7 @@
 //! without any further bookkeeping.
 
 use super::attempts::ReduceAttempts;
+use crate::job::rechecked::Rechecked;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{MapOutputId, Partition, RecordTotals, Segment};
 use sluice_slots::NodeId;
@@ -12,7 +13,7 @@ use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(in crate::job) struct PartitionTable {
-    partitions: Vec<PartitionEntry>,
+    partitions: Vec<Rechecked<PartitionEntry>>,
     /// How many partitions each reducer has. There is no entry of zero.
     placed: FxHashMap<NodeId, u32>,
     /// The size of all segments that are to be reduced, and of those that are at their reducers.
@@ -74,6 +75,27 @@ impl PartitionEntry {
     pub fn totals(&self) -> RecordTotals {
         self.segments.iter().map(|segment| segment.totals).sum()
     }
+
+    fn check(&self) {
+        let segments = || self.segments.iter();
+        assert!(self.segments.is_sorted_by(|a, b| a.map_output < b.map_output));
+        assert_eq!(self.digest, sum(segments().map(|segment| hash(segment.map_output))));
+        assert_eq!(
+            self.undelivered,
+            segments().filter(|segment| segment.state != SegmentState::AtReducer).count()
+        );
+        let is_idle = self.attempts.running().is_none()
+            && segments().all(|segment| segment.state == SegmentState::AtMapper);
+        assert!(self.reducer.is_some() || is_idle, "a partition is at work without a reducer");
+        assert!(self.reducer.is_none() || !self.is_divided, "a divided partition has one");
+        let delivered = segments().filter(|segment| segment.state == SegmentState::AtReducer);
+        assert_eq!(self.delivered_bytes, sum(delivered.map(|segment| segment.bytes)));
+        assert_eq!(self.bytes, sum(segments().map(|segment| segment.bytes)));
+    }
+}
+
+fn sum(numbers: impl Iterator<Item = u64>) -> u64 {
+    numbers.fold(0, u64::wrapping_add)
 }
 
 fn hash(map_output: MapOutputId) -> u64 {
@@ -82,17 +104,17 @@ fn hash(map_output: MapOutputId) -> u64 {
 
 impl PartitionTable {
     pub fn new(partitions: u32) -> PartitionTable {
-        let partitions = (0..partitions).map(|_| PartitionEntry::default()).collect();
+        let partitions = (0..partitions).map(|_| Rechecked::default()).collect();
         PartitionTable { partitions, placed: FxHashMap::default(), bytes: 0, delivered_bytes: 0 }
     }
 
     pub fn grow_to(&mut self, partitions: u32) {
-        self.partitions.resize_with(partitions as usize, PartitionEntry::default);
+        self.partitions.resize_with(partitions as usize, Rechecked::default);
     }
 
     /// Notes that a partition, which has no reducer, will never have one again.
     pub fn set_divided(&mut self, partition: Partition) {
-        let entry = &mut self.partitions[partition as usize];
+        let entry = &mut *self.partitions[partition as usize];
         entry.is_divided = true;
         self.bytes = self.bytes.wrapping_sub(entry.bytes);
     }
@@ -106,7 +128,7 @@ impl PartitionTable {
     }
 
     pub fn get(&self, partition: Partition) -> Option<&PartitionEntry> {
-        self.partitions.get(partition as usize)
+        self.partitions.get(partition as usize).map(|entry| &**entry)
     }
 
     pub fn find(&self, chosen: impl Fn(&PartitionEntry) -> bool) -> Option<Partition> {
@@ -134,7 +156,7 @@ impl PartitionTable {
         map_output: MapOutputId,
         Segment { partition, bytes, totals }: Segment,
     ) {
-        let entry = &mut self.partitions[partition as usize];
+        let entry = &mut *self.partitions[partition as usize];
         let Err(at) = entry.find(map_output) else { return };
         entry
             .segments
@@ -148,7 +170,7 @@ impl PartitionTable {
 
     pub fn remove_segment(&mut self, map_output: MapOutputId, partition: Partition) {
         self.set_state(map_output, partition, SegmentState::AtMapper);
-        let entry = &mut self.partitions[partition as usize];
+        let entry = &mut *self.partitions[partition as usize];
         let Ok(at) = entry.find(map_output) else { return };
         let bytes = entry.segments.remove(at).bytes;
         entry.bytes = entry.bytes.wrapping_sub(bytes);
@@ -164,7 +186,7 @@ impl PartitionTable {
         partition: Partition,
         state: SegmentState,
     ) {
-        let entry = &mut self.partitions[partition as usize];
+        let entry = &mut *self.partitions[partition as usize];
         let Ok(at) = entry.find(map_output) else { return };
         let segment = &mut entry.segments[at];
         if std::mem::replace(&mut segment.state, state) == SegmentState::AtReducer {
@@ -188,7 +210,7 @@ impl PartitionTable {
                 SegmentState::AtMapper,
             );
         }
-        let entry = &mut self.partitions[partition as usize];
+        let entry = &mut *self.partitions[partition as usize];
         entry.was_placed = true;
         entry.attempts.stop();
         let earlier = std::mem::replace(&mut entry.reducer, reducer);
@@ -208,33 +230,26 @@ impl PartitionTable {
         &mut self.partitions[partition as usize].attempts
     }
 
-    /// Panics unless the counts and digests follow from the segments. Returns the number of those.
-    pub fn check(&self) -> usize {
-        let sum = |numbers: &mut dyn Iterator<Item = u64>| numbers.fold(0, u64::wrapping_add);
-        for entry in &self.partitions {
-            let segments = || entry.segments.iter();
-            assert!(entry.segments.is_sorted_by(|a, b| a.map_output < b.map_output));
-            assert_eq!(entry.digest, sum(&mut segments().map(|it| hash(it.map_output))));
-            assert_eq!(
-                entry.undelivered,
-                segments().filter(|it| it.state != SegmentState::AtReducer).count()
-            );
-            let is_idle = entry.attempts.running().is_none()
-                && segments().all(|it| it.state == SegmentState::AtMapper);
-            assert!(entry.reducer.is_some() || is_idle, "a partition is at work without a reducer");
-            assert!(entry.reducer.is_none() || !entry.is_divided, "a divided partition has one");
-            let delivered = segments().filter(|it| it.state == SegmentState::AtReducer);
-            assert_eq!(entry.delivered_bytes, sum(&mut delivered.map(|segment| segment.bytes)));
-            assert_eq!(entry.bytes, sum(&mut segments().map(|segment| segment.bytes)));
+    pub fn segment_count(&self) -> usize {
+        self.partitions.iter().map(|entry| entry.segments.len()).sum()
+    }
+
+    /// Panics unless the counts and digests follow from the segments. Says of each partition
+    /// whether it may have changed since the last check.
+    pub fn check(&self) -> Vec<bool> {
+        let changed: Vec<_> = self.partitions.iter().map(Rechecked::take_change).collect();
+        for (entry, _) in self.partitions.iter().zip(&changed).filter(|(_, changed)| **changed) {
+            entry.check();
         }
-        let segments = || self.partitions.iter().flat_map(|entry| &entry.segments);
-        let delivered = segments().filter(|segment| segment.state == SegmentState::AtReducer);
         let whole = self.partitions.iter().filter(|entry| !entry.is_divided);
-        assert_eq!(self.bytes, sum(&mut whole.map(|entry| entry.bytes)));
-        assert_eq!(self.delivered_bytes, sum(&mut delivered.map(|segment| segment.bytes)));
+        assert_eq!(self.bytes, sum(whole.map(|entry| entry.bytes)));
+        assert_eq!(
+            self.delivered_bytes,
+            sum(self.partitions.iter().map(|entry| entry.delivered_bytes))
+        );
         let placed = self.partitions.iter().filter_map(|entry| entry.reducer);
         assert_eq!(self.placed.values().sum::<u32>() as usize, placed.count());
-        segments().count()
+        changed
     }
 }
 
