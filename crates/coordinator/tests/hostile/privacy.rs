@@ -466,7 +466,7 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
     let edit = |owner: &str| {
         let added = Dataset {
             name: "genome".into(),
-            files: vec![file(BlobId(503))],
+            files: vec![DataFile { hash: Some(ContentHash::of(b"other")), ..file(BlobId(503)) }],
             copies: Copies::Exactly(2),
         };
         let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
