@@ -21,7 +21,7 @@ fn assert_refused(sandbox: &Sandbox, job: &str, names: [&str; 2]) {
     let refusal = said(sandbox, job);
     let is_named = |words: &&str| refusal.contains(words);
     assert!(
-        names.iter().chain(&["equal content", "--allow-duplicates"]).all(is_named),
+        names.iter().chain(&["would count twice", "--allow-duplicates"]).all(is_named),
         "{job}: {refusal}"
     );
     assert!(!sandbox.path("out").exists());

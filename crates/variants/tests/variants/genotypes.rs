@@ -125,7 +125,9 @@ fn mostly_alternative(bench: &Bench, places: &[(&str, u32)]) -> [&'static str; 4
         }
     }
     bench.write("ref.fa", fasta);
-    ["a.sam", "b.sam", "c.sam", "d.sam"].map(|name| (bench.write(name, &sam), name).1)
+    let files = ["a.sam", "b.sam", "c.sam", "d.sam"];
+    files.iter().for_each(|name| bench.write(name, format!("@CO\t{name}\n{sam}")));
+    files
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn a_sample_sheet_names_files_and_read_groups() {
     ];
     for (sheet, complaint) in refusals {
         bench.write("sheet", sheet);
-        bench.refuses("--sample-sheet @sheet", &files, &["sheet", complaint]);
+        bench.refuses("--sample-sheet @sheet --allow-duplicates", &files, &["sheet", complaint]);
     }
 }
 
