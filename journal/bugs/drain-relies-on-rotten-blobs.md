@@ -28,4 +28,4 @@ An independent attempt to break this retired four of eight workers, and killed t
 A job and two adoptions were done, and all four were shown as drained again, within seven seconds. It was not tried with terabytes.
 
 **Left.** A copy can rot after it was read, and a read may be answered from the page cache. Outside a drain, damage counts as a copy until a reader or the scrub finds it, since only a read can tell.
-`known-issues/damage-that-nothing-has-read` is expected to fail.
+The default is now [three copies](../third-copies.md), so that this takes two faults besides the rot.
