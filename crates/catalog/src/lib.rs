@@ -514,7 +514,14 @@ impl MetaState {
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
             Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
             Change::RegisterWorker(worker) => self.workers.register(worker),
-            Change::Roster(change) => self.workers.apply(change),
+            Change::Roster(change) => {
+                self.workers.apply(change);
+                if let RosterChange::Forget(worker) = change
+                    && !self.workers.contains(worker)
+                {
+                    self.racks.remove(worker);
+                }
+            }
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
             Change::SeenDraining(workers) => {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));

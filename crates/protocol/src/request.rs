@@ -325,6 +325,9 @@ pub struct DatasetSummary {
     /// Whether some of it is on several machines that are up, but only in one of several racks.
     #[serde(default)]
     pub lacks_second_rack: bool,
+    /// How many copies it was confirmed at. Any further one that is wanted is made in idle slots.
+    #[serde(default)]
+    pub needed_copies: u8,
 }
 
 /// The cluster as its leader sees it.

@@ -398,7 +398,8 @@ fn rack_warnings(workers: &[WorkerStatus]) -> Vec<String> {
              another, or drain them if they are gone for good"
         ));
     }
-    let untold = in_service().filter(|worker| worker.rack.is_none() && !racks.is_empty());
+    let untold =
+        in_service().filter(|worker| worker.up && worker.rack.is_none() && !racks.is_empty());
     warnings.extend(untold.map(|WorkerStatus { name, .. }| {
         format!("\n{name} has no --rack, so a copy there may be in the same rack as the others")
     }));

@@ -85,14 +85,17 @@ impl Exposition {
     }
 
     pub fn datasets(&mut self, all: &[DatasetSummary]) {
-        let lacks_copies =
-            |it: &&DatasetSummary| it.copies < it.wanted_copies.into() && it.files > 0;
-        let at_risk = all.iter().filter(lacks_copies).count() as u64;
+        let short_of = |copies: fn(&DatasetSummary) -> u8| {
+            all.iter().filter(|set| set.copies < copies(set).into() && set.files > 0).count() as u64
+        };
+        let at_risk = short_of(|set| set.needed_copies);
+        let unfinished = short_of(|set| set.wanted_copies) - at_risk;
         let unproved = all.iter().map(|it| it.unproved_copies).sum();
         let differing = all.iter().map(|it| it.differing_files).sum();
         self.singles([
             ("datasets", "Data sets, outputs included.", all.len() as u64),
             ("datasets_at_risk", "Those of which some part has too few copies.", at_risk),
+            ("datasets_awaiting_third_copies", "Those that lack only third copies.", unfinished),
             ("unproved_copies", "Copies of adopted files that have yet to be hashed.", unproved),
             ("differing_files", "Adopted files whose copies were found to differ.", differing),
         ]);

@@ -169,6 +169,7 @@ impl Cluster {
                 tracing::info!(worker, ?storage, "a worker's storage is on the roster");
                 self.send_storage(worker)
             }
+            Change::Roster(sluice_catalog::RosterChange::Forget(name)) => self.forget_rack(name),
             Change::Configure(setting) => self.configure(setting),
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())

@@ -2,7 +2,7 @@
 //!
 //! Workers say so when they join. The log remembers their racks, so a leader that has met only one
 //! rack still knows that there are others, and waits for them. A rack ceases to count when all of its
-//! workers are drained.
+//! workers are drained or off the roster.
 
 use super::Cluster;
 use sluice_catalog::Change;
@@ -71,6 +71,16 @@ impl Cluster {
             self.propose(change, None);
         }
         self.survey_places();
+    }
+
+    /// Follows the log, if that has taken a worker off the roster.
+    pub(super) fn forget_rack(&mut self, name: &str) {
+        if let Some(worker) = self.workers.find(name).filter(|_| !self.meta.workers.contains(name))
+        {
+            self.workers[worker].rack = None;
+            self.survey_places();
+            self.repair.review_soon(self.now);
+        }
     }
 
     /// Brings the topology up to date, after a worker has come, gone or been told to drain.

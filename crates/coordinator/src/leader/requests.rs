@@ -505,7 +505,9 @@ impl Leader {
         let unproved = || dataset.files.iter().map(|file| &file.unproved);
         let (copies, lacks_second_rack) = needed.filter_map(fewest).min().unwrap_or_default();
         // A machine that is down is missed, and adopted files get no third copy.
-        let in_service = workers.ids().filter(|id| !workers[*id].draining);
+        let in_service = workers.ids().filter(|id| {
+            !workers[*id].draining && self.cluster.meta().workers.contains(&workers[*id].name)
+        });
         let is_adopted = |file: &DataFile| matches!(file.location, Location::Adopted(_));
         let wanted_copies = match dataset.files.iter().any(is_adopted) {
             true => dataset.copies.confirmed_at(),
@@ -518,6 +520,7 @@ impl Leader {
             bytes: dataset.files.iter().map(|file| file.bytes).sum(),
             copies,
             wanted_copies,
+            needed_copies: dataset.copies.confirmed_at(),
             lacks_second_rack,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),

@@ -3,7 +3,7 @@
 use super::{WORKERS, both_plans, cluster, put};
 use crate::consensus::LeaderFault;
 use crate::world::{OPERATOR, World, ms};
-use sluice_protocol::{BlobId, Copies, JobState, Request, Setting};
+use sluice_protocol::{BlobId, Copies, JobState, Request, RosterEdit, Setting};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -83,8 +83,8 @@ fn data_that_was_stored_before_racks_were_named_is_spread_over_them() {
 }
 
 #[test]
-fn a_commit_waits_for_a_second_rack_under_any_leader_until_that_is_back_or_drained() {
-    for (seed, mut world) in both_plans(2) {
+fn a_commit_waits_for_a_second_rack_under_any_leader_until_that_is_back_or_given_up() {
+    for (seed, mut world) in both_plans(3) {
         world.name_racks();
         RACKS[1].clone().for_each(|worker| world.kill(worker));
         world.depose(LeaderFault::Killed, ms(0));
@@ -96,8 +96,12 @@ fn a_commit_waits_for_a_second_rack_under_any_leader_until_that_is_back_or_drain
         assert!(status.message.as_ref().unwrap().contains("waiting for a second rack"));
 
         for worker in RACKS[1].clone() {
-            let drain = Request::Configure(Setting::Drain(format!("w{worker}"), true));
-            if seed == 0 { world.start(worker) } else { _ = world.add_client(OPERATOR, drain) }
+            let name = format!("w{worker}");
+            match seed {
+                0 => world.start(worker),
+                1 => _ = world.add_client(OPERATOR, Request::Configure(Setting::Drain(name, true))),
+                _ => _ = world.add_client(OPERATOR, Request::EditRoster(RosterEdit::Forget(name))),
+            }
         }
         world.commits_within(ms(30_000), client, "when the wait is over");
     }
