@@ -228,3 +228,12 @@ impl Migrate for Absent {
 
 /// Who was absent from the latest adoption of all of a folder, by the folder.
 pub type Absences = BTreeMap<String, Absent>;
+
+#[cfg(test)]
+#[test]
+fn absent_workers_keep_their_names_and_a_replacement_is_counted() {
+    let down = ["a", "b (drained)", "one of --expect-workers in place of c (drained)"];
+    let (down, unmounted) = (down.map(String::from).into(), ["d".into()].into());
+    let absent = Absent { down, unmounted, never_joined: 0 }.migrate();
+    assert!(absent.workers.iter().eq(["a", "b", "d"]) && absent.unnamed == 1, "{absent:?}");
+}

@@ -77,7 +77,7 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
             .try_for_each(|success| check_listed_whole(success, Some(&found)))?;
         let listed = Vec::from_iter(found.iter().map(|it| PathBuf::from(&it.url)));
         let folders: HashSet<_> = listed.iter().flat_map(|it| it.ancestors().skip(1)).collect();
-        found.retain(|it| it.bytes > 0 || !folders.contains(Path::new(&it.url)));
+        found.retain(|object| object.bytes > 0 || !folders.contains(Path::new(&object.url)));
         let keep = |listed: ObjectInfo| {
             let Some(below) = listed.url.strip_prefix(&prefix) else { return Ok(None) };
             let head = || match listed.bytes.min(HEAD_BYTES) {

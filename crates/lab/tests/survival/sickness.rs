@@ -37,16 +37,13 @@ fn a_worker_whose_syncs_hang_as_it_first_joins_is_named() {
 }
 
 #[test]
-fn a_disk_whose_syncs_hold_up_an_adoption_is_named() {
+fn a_disk_whose_syncs_hang_holds_up_no_adoption() {
     let (scenario, worker) = (Scenario::begin(3, 2), Node::Worker(0));
     let folder = scenario.lab.input_dir(worker).join("reads");
     std::fs::create_dir_all(&folder).unwrap();
     std::fs::write(folder.join("sample"), "word").unwrap();
     scenario.inflict([Fault::SlowSync(worker, Duration::from_secs(3600))]);
-    let _adoption = scenario.start("data adopt reads reads");
-    until("`nodes` names the disk", || {
-        matches!(scenario.nodes().workers[0].symptom, Some(Symptom::SlowSync { .. }))
-    });
+    assert_eq!(scenario.ok("data adopt reads reads")["files"], 1);
 }
 
 #[test]

@@ -162,6 +162,10 @@ impl Old {
 /// Whether `new` says all that `old` said. It may have further fields.
 fn says_the_same(new: &Value, old: &Value) -> bool {
     match (new, old) {
+        // Version 5 said in other words that no worker was absent.
+        _ if *old == serde_json::json!({ "down": [], "unmounted": [], "never_joined": 0 }) => {
+            *new == serde_json::json!({ "workers": [], "unnamed": 0 })
+        }
         (_, Value::Object(old)) => old.iter().all(|(key, old)| says_the_same(&new[key], old)),
         (Value::Array(new), Value::Array(old)) => {
             new.len() == old.len() && new.iter().zip(old).all(|(new, old)| says_the_same(new, old))

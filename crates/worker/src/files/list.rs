@@ -151,7 +151,7 @@ impl Listing {
             let covered = covered_since(host, &walked.folders)
                 .map(|point| format!("what is mounted at {} keeps changing", point.display()));
             let has_changed = covered.is_some() || mounts::mounted() != mounted;
-            let has_files = !walked.files.is_empty();
+            let has_files = !walked.files.is_empty() || walked.has_skipped_folders;
             let doubt =
                 worker.mounts.doubt(host, folder, &walked.linked, has_files, &mounted).or(covered);
             if (files.is_ok() && doubt.is_none()) || !has_changed || repeats.next().is_none() {
@@ -287,6 +287,7 @@ struct Walked {
     linked: Vec<PathBuf>,
     /// The folders that were read.
     folders: Vec<(PathBuf, Mount)>,
+    has_skipped_folders: bool,
 }
 
 fn walk(host: &Host, top: &Path, is_flat: bool) -> Result<Walked> {
@@ -309,7 +310,7 @@ fn walk(host: &Host, top: &Path, is_flat: bool) -> Result<Walked> {
                 continue;
             }
             match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
-                Ok(_) if is_flat => {}
+                Ok(_) if is_flat => walked.has_skipped_folders = true,
                 Ok((real, _)) => {
                     walked.linked.extend((real != path).then_some(real));
                     folders.push(below);
