@@ -132,7 +132,8 @@ pub fn init(options: Init) -> Result<Outcome> {
         "{dir} has the credentials, and settings that you may edit: scheduler.toml and worker.toml.
 Now do this for each scheduler, and for any other machine that is to work:
   sluice cluster installer {dir} {first} | ssh root@{first} sh
-Then look at the cluster:
+Then say how many workers there are, so that no adoption misses one, and look at the cluster:
+  sluice admin roster-size N --cluster {dir}
   sluice nodes --cluster {dir}"
     );
     Ok(Outcome::new(json!({ "dir": dir }), text))
