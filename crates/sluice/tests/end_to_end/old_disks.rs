@@ -139,10 +139,26 @@ impl Old {
         self.sandbox.fails("data ls removed", "removed");
     }
 
+    /// The old catalog did not say which data sets were an operator's, and so rest on no share.
+    fn checks_the_right_to_adopted_files(&self) {
+        let sandbox = &self.sandbox;
+        let count = format!("--credential cluster/credentials/client-ada.pem {COUNT}");
+        sandbox.ok(&format!("{count} data:adas"));
+        sandbox.fails(&format!("{count} data:adas-withdrawn"), "not shared with its owner");
+        for operators in ["reads", "lazy"] {
+            sandbox.ok(&format!("share data:{operators} ada"));
+            sandbox.ok(&format!("{count} data:{operators}"));
+            sandbox.ok(&format!("unshare data:{operators} ada"));
+        }
+    }
+
     /// Adopted files can be read only by jobs. Those may use what the old program kept, or may not.
     #[track_caller]
     fn counts_its_data_sets_right(&self) {
         let sandbox = &self.sandbox;
+        if self.version > 4 {
+            self.checks_the_right_to_adopted_files();
+        }
         let all = [("reads", "bcd"), ("eager", "abc"), ("lazy", "cd"), ("second-lazy", "ab")];
         for (name, samples) in all.into_iter().filter(|_| self.version > 3) {
             let files =
