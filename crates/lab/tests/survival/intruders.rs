@@ -108,10 +108,9 @@ fn a_revoked_worker_and_a_revoked_leader_cost_a_job_only_time() {
     assert!(scenario.lab.leader().unwrap() != leader && schedulers_up() == 2 && !is_up());
     // A worker refuses that scheduler even if it restarts and hears from no other.
     for other in scenario.lab.shape().worker_nodes().filter(|other| *other != worker) {
-        assert_eq!(
-            fs::read_to_string(scenario.lab.disk(other).join("revoked")).unwrap().lines().count(),
-            1
-        );
+        let revoked = fs::read_to_string(scenario.lab.disk(other).join("revoked")).unwrap();
+        let [_serial, holder] = Vec::from_iter(revoked.lines())[..] else { panic!("{revoked}") };
+        assert!(holder.starts_with(&format!("sluice:scheduler/{leader} ")), "{revoked}");
     }
 
     scenario
