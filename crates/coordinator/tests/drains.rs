@@ -64,13 +64,18 @@ impl Site {
                     self.log.apply(&change);
                     Event::Applied(change)
                 }
-                Command::Send(worker, FromLeader::LookAt((number, copies))) => {
-                    let state = |copy: &AdoptedCopy| match copy.hash {
-                        Some(NOT_ON_DISK) => CopyState::Unsound,
+                Command::Send(
+                    worker,
+                    FromLeader::Examine(Examination { number, questions, .. }),
+                ) => {
+                    let state = |question: &Question| match question {
+                        Question::Soundness(copy) if copy.hash == Some(NOT_ON_DISK) => {
+                            CopyState::Unsound
+                        }
                         _ => CopyState::Read,
                     };
-                    let states = copies.iter().map(state).collect();
-                    Event::Received(worker, ToLeader::Looked((number, states)))
+                    let findings = questions.iter().map(state).map(Finding::Soundness).collect();
+                    Event::Received(worker, ToLeader::Examined(number, findings))
                 }
                 Command::Send(_, FromLeader::Reply(_, answer)) => {
                     reply = Some(answer.unwrap());

@@ -201,9 +201,11 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
             commands.extend(happen(leader, now, Event::Received(operator, heartbeat())));
             commands.extend(happen(leader, now, Event::Tick));
             for command in commands {
-                if let Command::Send(_, FromLeader::LookAt((number, copies))) = command {
-                    let state = copies[0].drain.map_or(CopyState::Unchanged, |_| answer);
-                    let looked = ToLeader::Looked((number, vec![state]));
+                if let Command::Send(_, FromLeader::Examine(asked)) = command
+                    && let [Question::Soundness(copy)] = &asked.questions[..]
+                {
+                    let state = copy.drain.map_or(CopyState::Unchanged, |_| answer);
+                    let looked = ToLeader::Examined(asked.number, vec![Finding::Soundness(state)]);
                     happen(leader, now, Event::Received(worker, looked));
                 }
             }

@@ -4,7 +4,7 @@
 //! one [`FileVersion`]: either every read is checked against the hash of its content, or the file is
 //! valid only while its [`Stamp`] stands. `docs/internals/file-versions.md` has the whole story.
 
-use crate::{ContentHash, FileId, JobId, Source};
+use crate::{ContentHash, FileId, JobId, PlainFile, Source, Term};
 use serde::{Deserialize, Serialize};
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
@@ -126,6 +126,11 @@ pub enum Question {
         /// How much of it to hash.
         bytes: u64,
     },
+    /// The hash of this unproved copy, for which a job waits. It is sent as a
+    /// [`HashedCopy`](crate::HashedCopy), as when maps have found it.
+    Proof(PlainFile),
+    /// Whether this copy is still what was adopted. A copy that is in doubt is read after the answer.
+    Soundness(AdoptedCopy),
 }
 
 /// The answer to a [`Question`].
@@ -135,8 +140,36 @@ pub enum Finding {
     Stamp(Sighting),
     /// Those bytes have this hash.
     Hash(ContentHash),
+    /// The copy's hash has been sent.
+    Proof,
+    /// The copy is in this state.
+    Soundness(CopyState),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
+}
+
+/// What the catalog says of one worker's copy of an adopted file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdoptedCopy {
+    /// The copy as it was listed.
+    pub listed: PlainFile,
+    /// Its length.
+    pub bytes: u64,
+    /// The hash of its content, if that is known.
+    pub hash: Option<ContentHash>,
+    /// Names the drain that relies on it, if one does. All of it is read once for each.
+    pub drain: Option<(Term, u64)>,
+}
+
+/// What a worker has found of an [`AdoptedCopy`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It is gone, has changed or is in doubt.
+    Unsound,
+    /// Nothing speaks against it. But rot moves no time, and shows only when a file is read.
+    Unchanged,
+    /// All of it has been read for the drain that relies on it, and it is sound.
+    Read,
 }
 
 /// The file that one machine has at a path.

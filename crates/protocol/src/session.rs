@@ -131,7 +131,7 @@ pub enum ToLeader {
     /// The worker's syncs take at least this long. It says so every second, and says nothing while
     /// they take less than one.
     SlowSync(std::time::Duration),
-    /// The worker has hashed an unproved copy, by mapping it or as [`FromLeader::Hash`] asked.
+    /// The worker has hashed an unproved copy, by mapping it or as it was asked to.
     HashedCopy(HashedCopy),
     /// A change to [`Inventory::kept`].
     KeptFiles {
@@ -152,14 +152,10 @@ pub enum ToLeader {
     FoundBlob(BlobId),
     /// A blob that a transfer has brought is slow to sync, and has got through one of its syncs.
     Syncing(BlobId),
-    /// The answer to [`FromLeader::LookAt`]: its number, and the state of each copy.
-    Looked((u64, Vec<CopyState>)),
     /// Comes before the [`ToLeader::Listed`] with this number, and says why that may lack files.
     Unmounted((u64, String)),
     /// What the roster should have of this worker, in place of the latest [`FromLeader::Storage`].
     Storage(crate::Storage),
-    /// The worker is getting on with a [`FromLeader::HashNow`]. It says so every second.
-    Hashing(()),
     /// The next findings of the [`Examination`] with this number. Without any, it says that work goes on.
     Examined(u64, Vec<Finding>),
     /// The answer to [`FromLeader::ReadBlobs`]: its number, and the blobs that were sound.
@@ -273,10 +269,6 @@ pub enum FromLeader {
     AskAbout(BlobId),
     /// These blobs have enough good copies, so delete any that has failed a read.
     DropDamaged(Vec<BlobId>),
-    /// Say whether these copies are still what was adopted. The number is for the answer.
-    LookAt((u64, Vec<AdoptedCopy>)),
-    /// Hash these unproved copies at once, since a job waits for them.
-    HashNow(Vec<PlainFile>),
     /// To a worker: keep these, and show them to every later leader.
     Memos(Vec<Memo>),
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
@@ -289,30 +281,6 @@ pub enum FromLeader {
     Recover(Vec<(BlobId, ContentHash)>),
     /// Read all of these blobs, which should have these hashes. The number is for the answer.
     ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
-}
-
-/// What the catalog says of one worker's copy of an adopted file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AdoptedCopy {
-    /// The copy as it was listed.
-    pub listed: PlainFile,
-    /// Its length.
-    pub bytes: u64,
-    /// The hash of its content, if that is known.
-    pub hash: Option<ContentHash>,
-    /// Names the drain that relies on it, if one does. All of it is read once for each.
-    pub drain: Option<(Term, u64)>,
-}
-
-/// What a worker has found of an [`AdoptedCopy`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum CopyState {
-    /// It is gone, has changed or is in doubt.
-    Unsound,
-    /// Nothing speaks against it. But rot moves no time, and shows only when a file is read.
-    Unchanged,
-    /// All of it has been read for the drain that relies on it, and it is sound.
-    Read,
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

@@ -142,8 +142,6 @@ impl ToLeader {
                 halves(all, |it| ToLeader::BlobsRead((number, it)))
             }
             ToLeader::Warning(..) => Instead::Send(Vec::new()),
-            // Copies for which no answer comes cease to count.
-            ToLeader::Looked(_) => Instead::Send(Vec::new()),
             ToLeader::Request(number, _) => refuse(number),
             ToLeader::Try(tried) => refuse(tried.number),
             ToLeader::Heartbeat { .. }
@@ -159,7 +157,6 @@ impl ToLeader {
             | ToLeader::BorrowForStorage { .. }
             | ToLeader::SlowSync(_)
             | ToLeader::HashedCopy(_)
-            | ToLeader::Hashing(())
             | ToLeader::TooLarge(_) => Instead::HangUp,
         }
     }
@@ -197,9 +194,6 @@ impl FromLeader {
             FromLeader::ReadBlobs((number, all)) => {
                 halves(all, |it| FromLeader::ReadBlobs((number, it)))
             }
-            FromLeader::LookAt((number, copies)) => {
-                Instead::Assume(ToLeader::Looked((number, vec![CopyState::Unsound; copies.len()])))
-            }
             FromLeader::Memos(all) => halves(all, FromLeader::Memos),
             FromLeader::Revoked(revoked) => halves(revoked, FromLeader::Revoked),
             FromLeader::Trash(blobs) => halves(blobs, FromLeader::Trash),
@@ -207,7 +201,6 @@ impl FromLeader {
             FromLeader::Hash(copies) => halves(copies, FromLeader::Hash),
             // An examination that is not answered is given up.
             FromLeader::Examine(_) => Instead::Send(Vec::new()),
-            FromLeader::HashNow(copies) => halves(copies, FromLeader::HashNow),
             FromLeader::DropKept(files, user) => {
                 halves(files, |files| FromLeader::DropKept(files, user.clone()))
             }

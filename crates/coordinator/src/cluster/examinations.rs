@@ -1,9 +1,10 @@
 //! The questions about files that workers have been asked, and their answers until those are taken.
 //!
-//! Nothing here is replicated or repeated. An examination is lost with its worker's session, or when
-//! that makes no progress, and whoever still needs the answer asks again.
+//! Nothing here is replicated or repeated. An examination is lost with its worker's session, and whoever
+//! still needs the answer asks again.
 
 use super::Cluster;
+use super::workers::WorkerRegistry;
 use crate::tuning::HASHING_IS_STUCK_AFTER;
 use sluice_protocol::{Examination, Finding, FromLeader, Question, Time};
 use sluice_slots::NodeId;
@@ -21,13 +22,19 @@ struct Open {
     has_rejoined: bool,
 }
 
+impl Open {
+    fn is_interrupted(&self, workers: &WorkerRegistry) -> bool {
+        self.has_rejoined || !workers[self.worker].up
+    }
+}
+
 /// How an examination has ended.
 pub(crate) enum Examined {
     /// With a finding for each question.
     Done(Vec<Finding>),
     /// Its worker has left, and may come back.
     Interrupted,
-    /// Its worker has long said nothing of it.
+    /// Its worker has long said nothing of it. It may be done yet.
     Stuck,
 }
 
@@ -54,8 +61,11 @@ impl Cluster {
         questions: Vec<Question>,
     ) -> u64 {
         let (number, now) = (self.fresh_id(), self.now());
-        // Those that nobody has come for.
-        self.examinations.0.retain(|_, open| now - open.last_news < 2 * HASHING_IS_STUCK_AFTER);
+        // Those that have ended, and that nobody has come for.
+        self.examinations.0.retain(|_, open| {
+            now - open.last_news < 2 * HASHING_IS_STUCK_AFTER
+                || open.findings.len() < open.questions && !open.is_interrupted(&self.workers)
+        });
         let open = Open {
             worker,
             questions: questions.len(),
@@ -68,20 +78,17 @@ impl Cluster {
         number
     }
 
-    /// Takes an examination out of the table, if it has ended.
+    /// How an examination has ended, if it has. Its findings can be taken only once.
     pub fn take_examined(&mut self, number: u64) -> Option<Examined> {
         let (now, all) = (self.now(), &mut self.examinations.0);
-        let end = match all.get_mut(&number) {
+        match all.get(&number) {
             Some(open) if open.findings.len() == open.questions => {
-                Examined::Done(std::mem::take(&mut open.findings))
+                all.remove(&number).map(|open| Examined::Done(open.findings))
             }
-            Some(open) if open.has_rejoined || !self.workers[open.worker].up => {
-                Examined::Interrupted
+            Some(open) if !open.is_interrupted(&self.workers) => {
+                (now - open.last_news >= HASHING_IS_STUCK_AFTER).then_some(Examined::Stuck)
             }
-            Some(open) if now - open.last_news < HASHING_IS_STUCK_AFTER => return None,
-            _ => Examined::Stuck,
-        };
-        all.remove(&number);
-        Some(end)
+            _ => Some(Examined::Interrupted),
+        }
     }
 }

@@ -306,7 +306,6 @@ impl Cluster {
                     self.workers[node].free_bytes = free_bytes;
                 }
             }
-            ToLeader::Hashing(()) if is_worker => self.workers[node].last_hashed = now,
             ToLeader::SlowSync(took) if is_worker => self.note_slow_sync(node, took),
             ToLeader::KeptFiles { gained, lost } if is_worker => {
                 self.note_kept(node, &gained, &lost)
@@ -326,10 +325,8 @@ impl Cluster {
             }
             ToLeader::Examined(number, ref findings) if is_worker => {
                 self.examinations.answered(node, number, findings, now);
+                self.take_looks(node);
                 return Some((node, message));
-            }
-            ToLeader::Looked((number, verdicts)) if is_worker => {
-                self.adopted.answered(node, number, &verdicts)
             }
             ToLeader::Reduced(_, ref part) if is_worker => {
                 self.replicas.add(part.blob, node);

@@ -49,8 +49,6 @@ pub(crate) struct WorkerInfo {
     calibration: f64,
     /// By kind of job.
     throughputs: BTreeMap<String, Throughput>,
-    /// When it last said that it is getting on with the hashes that jobs wait for.
-    pub last_hashed: Time,
 }
 
 /// What a job has on a worker.
@@ -147,7 +145,6 @@ impl WorkerRegistry {
         let id = NodeId(self.workers.len() as u32);
         self.by_name.insert(name.to_owned(), id);
         self.workers.push(WorkerInfo {
-            last_hashed: Time(0),
             name: name.to_owned(),
             machine: String::new(),
             // Until it is seen, it is taken to be a machine of its own.

@@ -1,6 +1,7 @@
 //! Answering the leader's [questions about files](Examination).
 
 use crate::files::plain::open_regular;
+use crate::files::{look, unproved};
 use crate::input::Input;
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
@@ -8,25 +9,43 @@ use sluice_protocol::{
     ContentHash, Examination, FileId, Finding, Question, Sighting, Stamp, ToLeader,
 };
 use sluice_wire::Uplink;
-use std::mem::take;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 
 const ANSWER_EVERY: Duration = Duration::from_secs(1);
 
+/// Clients can have any path looked at, and a mount that hangs would take a thread each time.
+static LOOKS_AT_PATHS: Semaphore = Semaphore::const_new(64);
+
+/// Answers on a thread of its own, since that can take hours, and must not hold up the disk's other work.
+pub async fn answer(worker: Arc<Worker>, examination: Examination, uplink: Uplink) {
+    let is_of_paths = examination.questions.iter().all(|asked| matches!(asked, Question::Stamp(_)));
+    let permit = if is_of_paths { LOOKS_AT_PATHS.acquire().await.ok() } else { None };
+    let work = Arc::new(move || {
+        let _permit = &permit;
+        answer_now(&worker, &examination, &uplink)
+    });
+    let own = work.clone();
+    if std::thread::Builder::new().name("examination".into()).spawn(move || own()).is_err() {
+        tokio::task::spawn_blocking(move || work());
+    }
+}
+
 /// Sends the findings as they come, and so shows that it is getting on. It reads no further for a job
 /// that has been closed.
-pub fn answer(worker: &Arc<Worker>, examination: Examination, uplink: &Uplink) {
-    let Examination { number, folders, questions } = examination;
-    let host = worker.host.confined_to(&folders);
-    let (mut findings, mut sent_at) = (Vec::new(), Instant::now());
-    for question in questions {
-        let mut report_if_due = || {
-            if sent_at.elapsed() >= ANSWER_EVERY {
-                uplink.send(ToLeader::Examined(number, take(&mut findings)));
-                sent_at = Instant::now();
-            }
-        };
+fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) {
+    let (host, mut doubted) = (worker.host.confined_to(&examination.folders), Vec::new());
+    let (findings, sent_at) = (RefCell::new(Vec::new()), Cell::new(Instant::now()));
+    let report = || uplink.send(ToLeader::Examined(examination.number, findings.take()));
+    let report_if_due = || {
+        if sent_at.get().elapsed() >= ANSWER_EVERY {
+            sent_at.set(Instant::now());
+            report();
+        }
+    };
+    for question in examination.questions.iter().cloned() {
         report_if_due();
         let finding = match question {
             Question::Stamp(path) => sight(worker, &host, &path).map(Finding::Stamp),
@@ -40,10 +59,21 @@ pub fn answer(worker: &Arc<Worker>, examination: Examination, uplink: &Uplink) {
                     input.check_unchanged().and(hash).map(Finding::Hash)
                 })
             }
+            Question::Proof(copy) => {
+                unproved::report_hash(worker, &copy, &|_| report_if_due()).map(|()| Finding::Proof)
+            }
+            Question::Soundness(copy) => {
+                let (state, needs_reading) = look::judge(worker, &copy);
+                doubted.extend(needs_reading.then_some(copy));
+                Ok(Finding::Soundness(state))
+            }
         };
-        findings.push(finding.unwrap_or_else(Finding::Failed));
+        findings.borrow_mut().push(finding.unwrap_or_else(Finding::Failed));
     }
-    uplink.send(ToLeader::Examined(number, findings));
+    report();
+    if !doubted.is_empty() {
+        look::read_all(worker, &doubted);
+    }
 }
 
 fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {

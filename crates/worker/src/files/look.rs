@@ -10,8 +10,7 @@ use crate::files::plain::open_regular;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::Host;
-use sluice_protocol::{AdoptedCopy, ContentHash, CopyState, Term, ToLeader};
-use sluice_wire::Uplink;
+use sluice_protocol::{AdoptedCopy, ContentHash, CopyState, Term};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -49,16 +48,18 @@ fn note(path: &str, finding: Finding) {
     findings.insert(path.into(), finding);
 }
 
-/// Answers the order with this number, and then reads the copies that are in doubt.
-pub fn answer(worker: &Worker, number: u64, copies: Vec<AdoptedCopy>, uplink: &Uplink) {
-    let verdicts = Vec::from_iter(copies.iter().map(|copy| state_of(&worker.host, copy)));
-    let states = verdicts.iter().map(|it| it.unwrap_or(CopyState::Unsound));
-    uplink.send(ToLeader::Looked((number, states.collect())));
+/// The state of a copy, and whether it should then be read.
+pub fn judge(worker: &Worker, copy: &AdoptedCopy) -> (CopyState, bool) {
+    match state_of(&worker.host, copy) {
+        Some(state) => (state, state == CopyState::Unchanged && copy.drain.is_some()),
+        None => (CopyState::Unsound, true),
+    }
+}
+
+/// Reads copies that are in doubt, unless others are being read.
+pub fn read_all(worker: &Worker, copies: &[AdoptedCopy]) {
     let Ok(_reading) = READING.try_lock() else { return };
-    let needs_reading = |(copy, verdict): &(&AdoptedCopy, Option<CopyState>)| {
-        verdict.is_none_or(|it| it == CopyState::Unchanged && copy.drain.is_some())
-    };
-    for (copy, _) in copies.iter().zip(verdicts).filter(needs_reading) {
+    for copy in copies {
         let failed = || Finding::Suspect(Instant::now() + READ_AGAIN_AFTER);
         note(&copy.listed.path, read(worker, copy).unwrap_or_else(failed));
     }

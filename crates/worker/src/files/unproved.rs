@@ -1,7 +1,7 @@
 //! Hashing the copies of lazily adopted files that no job has read in full.
 //!
-//! Those that a job waits for are hashed at once. The others are hashed only while no job wants the
-//! worker, and that stops within one read when a task comes. A copy that cannot be read is tried again.
+//! They are hashed only while no job wants the worker, and that stops within one read when a task comes. A
+//! copy that cannot be read is tried again. A job that waits for one [asks](super::examination) for it.
 
 use crate::worker::Worker;
 use crate::{files::plain, lock};
@@ -26,22 +26,13 @@ const IDLE_LOOKS_BESIDE_A_JOB: u32 = 100;
 /// and the leader asks again in each session and for each job.
 const RETRY_STEP: Duration = Duration::from_millis(500);
 const MAX_TRIES: u32 = 600;
-/// Later tries do not count as progress, or a file that is always being written would hold up a job.
-const TRIES_WITH_PROGRESS: u32 = 5;
 /// A huge file is hashed for so long at a time, and then lets the others go first.
 const TURN: Duration = Duration::from_secs(10);
-const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// The copies that the leader wants hashed. It asks again in each session for those that it has not
 /// heard of, so a report may be lost.
 #[derive(Default)]
 pub struct UnprovedCopies {
-    at_leisure: Arc<Queue>,
-    urgent: Arc<Queue>,
-}
-
-#[derive(Default)]
-struct Queue {
     waiting: Mutex<Waiting>,
     added: Notify,
 }
@@ -56,47 +47,6 @@ struct Waiting {
 
 impl UnprovedCopies {
     pub fn add(&self, copies: Vec<PlainFile>) {
-        self.at_leisure.add(copies);
-    }
-
-    pub fn hurry(&self, copies: Vec<PlainFile>) {
-        self.urgent.add(copies);
-    }
-
-    pub async fn hash(self: Arc<Self>, worker: Arc<Worker>, exchange: Arc<Exchange>) -> Infallible {
-        let own = worker.clone();
-        let at_leisure = self.at_leisure.work_off(move |queue| {
-            let idle_looks = Cell::new(0);
-            queue.hash_all(&own, |_| wait_until_idle(&own, &exchange, &idle_looks))
-        });
-        let urgent = self.urgent.work_off(move |queue| {
-            let reported = Cell::new(Instant::now());
-            queue.hash_all(&worker, |is_progress| {
-                if is_progress && reported.get().elapsed() >= REPORT_EVERY {
-                    reported.set(Instant::now());
-                    worker.report(ToLeader::Hashing(()));
-                }
-            })
-        });
-        tokio::select! { never = at_leisure => never, never = urgent => never }
-    }
-}
-
-fn wait_until_idle(worker: &Arc<Worker>, exchange: &Exchange, idle_looks: &Cell<u32>) {
-    loop {
-        let is_idle = worker.pool.is_idle() && exchange.transfers() == 0;
-        let has_jobs = worker.update(|state| state.jobs().next().is_some());
-        let enough = if has_jobs { IDLE_LOOKS_BESIDE_A_JOB } else { IDLE_LOOKS };
-        if is_idle && idle_looks.get() >= enough {
-            return;
-        }
-        idle_looks.set(if is_idle { idle_looks.get() + 1 } else { 0 });
-        std::thread::sleep(LOOK_EVERY);
-    }
-}
-
-impl Queue {
-    fn add(&self, copies: Vec<PlainFile>) {
         let (Waiting { failures, due }, copies) =
             (&mut *lock(&self.waiting), BTreeSet::from_iter(copies));
         failures.retain(|copy, _| !copies.contains(copy));
@@ -105,11 +55,8 @@ impl Queue {
         self.added.notify_one();
     }
 
-    /// Runs `work` on another thread whenever some copy is due.
-    async fn work_off(
-        self: &Arc<Self>,
-        work: impl Fn(&Queue) + Clone + Send + 'static,
-    ) -> Infallible {
+    /// Hashes on another thread whenever some copy is due.
+    pub async fn hash(self: Arc<Self>, worker: Arc<Worker>, exchange: Arc<Exchange>) -> Infallible {
         loop {
             let next =
                 lock(&self.waiting).due.first().map(|(at, _)| at.unwrap_or_else(Instant::now));
@@ -117,8 +64,8 @@ impl Queue {
                 Some(at) => _ = tokio::time::timeout_at(at.into(), self.added.notified()).await,
                 None => self.added.notified().await,
             }
-            let (queue, work) = (self.clone(), work.clone());
-            _ = spawn_blocking(move || work(&queue)).await;
+            let (queue, worker, exchange) = (self.clone(), worker.clone(), exchange.clone());
+            _ = spawn_blocking(move || queue.hash_all(&worker, &exchange)).await;
         }
     }
 
@@ -131,13 +78,12 @@ impl Queue {
         Some((copy, failed))
     }
 
-    /// Hashes those that are due, one at a time. `step` is called around each read, and is told
-    /// whether that was progress.
-    fn hash_all(&self, worker: &Arc<Worker>, step: impl Fn(bool)) {
+    /// Hashes those that are due, one at a time.
+    fn hash_all(&self, worker: &Arc<Worker>, exchange: &Exchange) {
+        let idle_looks = Cell::new(0);
+        let progress = |_| wait_until_idle(worker, exchange, &idle_looks);
         while let Some((listed, failed)) = self.next() {
-            let progress =
-                |more: HashProgress| step(more.bytes > 0 && failed < TRIES_WITH_PROGRESS);
-            step(false);
+            progress(HashProgress::default());
             let (began, has_yielded) = (Instant::now(), Cell::new(false));
             let has_turn = || {
                 has_yielded.set(began.elapsed() >= TURN && !lock(&self.waiting).due.is_empty());
@@ -161,6 +107,19 @@ impl Queue {
                 due.insert((Some(Instant::now() + RETRY_STEP * (failed + 1)), listed));
             }
         }
+    }
+}
+
+fn wait_until_idle(worker: &Arc<Worker>, exchange: &Exchange, idle_looks: &Cell<u32>) {
+    loop {
+        let is_idle = worker.pool.is_idle() && exchange.transfers() == 0;
+        let has_jobs = worker.update(|state| state.jobs().next().is_some());
+        let enough = if has_jobs { IDLE_LOOKS_BESIDE_A_JOB } else { IDLE_LOOKS };
+        if is_idle && idle_looks.get() >= enough {
+            return;
+        }
+        idle_looks.set(if is_idle { idle_looks.get() + 1 } else { 0 });
+        std::thread::sleep(LOOK_EVERY);
     }
 }
 

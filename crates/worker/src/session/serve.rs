@@ -13,7 +13,7 @@ use crate::tasks::budget::{Budget, tune_allocator};
 use crate::tasks::pool::Pool;
 use crate::transfer::item_store::WorkerItemStore;
 use crate::worker::Worker;
-use crate::{Config, files::examination, files::look, session::speed};
+use crate::{Config, files::examination, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
@@ -325,14 +325,8 @@ impl Node {
             }
             FromLeader::StopList(number) => self.listings.stop(number),
             FromLeader::Hash(copies) => self.unproved.add(copies),
-            FromLeader::HashNow(copies) => self.unproved.hurry(copies),
             FromLeader::Examine(asked) => {
-                let (worker, uplink) = (worker.clone(), session.uplink());
-                spawn_blocking(move || examination::answer(&worker, asked, &uplink));
-            }
-            FromLeader::LookAt((number, copies)) => {
-                let (worker, uplink) = (worker.clone(), session.uplink());
-                spawn_blocking(move || look::answer(&worker, number, copies, &uplink));
+                tokio::spawn(examination::answer(worker.clone(), asked, session.uplink()));
             }
             FromLeader::ReadBlobs((number, blobs)) => {
                 let (store, uplink) = (worker.store.clone(), session.uplink());

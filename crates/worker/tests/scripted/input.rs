@@ -220,6 +220,10 @@ async fn a_folder_that_is_swapped_for_a_link_during_a_listing_reveals_no_name() 
     }
 }
 
+fn examine(question: Question) -> FromLeader {
+    FromLeader::Examine(Examination { number: 0, folders: None, questions: vec![question] })
+}
+
 /// A task over all of a file that is listed as an unproved copy, and that listing.
 fn unproved(rig: &Rig, attempt: u64, text: &str) -> (MapTask, PlainFile) {
     let task = rig.task(attempt, text);
@@ -280,13 +284,14 @@ async fn a_copy_whose_ctime_has_moved_may_have_been_written_whatever_was_read_of
         let file = fs::File::options().write(true).open(&listed.path).unwrap();
         let modified = file.metadata().unwrap().modified().unwrap();
         file.write_all_at(first_byte, 0).and_then(|()| file.set_modified(modified)).unwrap();
-        leader.send(FromLeader::HashNow(vec![listed]));
+        leader.send(examine(Question::Proof(listed)));
         let copy = loop {
             if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
                 break copy;
             }
         };
         assert!(copy.may_be_written && copy.found != copy.listed);
+        assert_eq!(leader.hear().await, Some(ToLeader::Examined(0, vec![Finding::Proof])));
     }
 }
 
@@ -304,13 +309,14 @@ async fn a_copy_whose_ctime_has_moved_may_have_been_written_also_after_a_restart
         let file = fs::File::options().write(true).open(&listed.path).unwrap();
         let modified = file.metadata().unwrap().modified().unwrap();
         file.write_all_at(byte, 1_000_004).and_then(|()| file.set_modified(modified)).unwrap();
-        leader.send(FromLeader::HashNow(vec![listed]));
+        leader.send(examine(Question::Proof(listed)));
         let copy = loop {
             if let ToLeader::HashedCopy(copy) = leader.hear().await.unwrap() {
                 break copy;
             }
         };
         assert!(copy.may_be_written && copy.found != copy.listed);
+        assert_eq!(leader.hear().await, Some(ToLeader::Examined(0, vec![Finding::Proof])));
     }
 }
 
@@ -324,9 +330,13 @@ async fn a_copy_on_which_a_drain_relies_is_read_and_so_its_rot_is_found() {
         let (_, listed) = unproved(&rig, number, content);
         let mut look = async |drain| {
             let copy = AdoptedCopy { listed: listed.clone(), bytes: 4, hash, drain };
-            leader.send(FromLeader::LookAt((number, vec![copy])));
+            leader.send(examine(Question::Soundness(copy)));
             match leader.hear().await {
-                Some(ToLeader::Looked((_, states))) => states[0],
+                Some(ToLeader::Examined(_, found))
+                    if let [Finding::Soundness(state)] = found[..] =>
+                {
+                    state
+                }
                 other => panic!("{other:?}"),
             }
         };

@@ -205,6 +205,7 @@ impl Call {
                     up = ups.recv() => match up {
                         Ok(ToLeader::Heartbeat { .. }) => FromLeader::Heartbeat,
                         // These tell only that a sync or a listing is slow, as on a busy machine.
+                        Ok(ToLeader::Examined(_, findings)) if findings.is_empty() => continue,
                         Ok(ToLeader::SlowSync(_) | ToLeader::Syncing(_) | ToLeader::Hashed(..)) => continue,
                         Ok(report) => { _ = heard.send(report); continue }
                         Err(_) => return,

@@ -5,6 +5,7 @@
 //! worker that is down or makes no progress, and its report then names the copies.
 
 use super::*;
+use crate::cluster::examinations::Examined;
 use sluice_catalog::dataset_names;
 
 /// A report names at most so many unproved copies.
@@ -12,13 +13,62 @@ const MAX_REPORTED: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Comparison {
-    /// The files that each worker was told to hash in its present session, and when it last was.
-    ordered: BTreeMap<NodeId, (BTreeSet<u32>, Time)>,
+    /// How far each worker has come in its present session.
+    provers: BTreeMap<NodeId, Prover>,
     /// Whether the catalog may have any copy of the input to compare.
     pub is_in_doubt: bool,
     pub look_at: Time,
     /// A worker that the job waited for when it last looked.
     awaited: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct Prover {
+    /// The examination under way, and its files.
+    asked: Option<(u64, Vec<u32>)>,
+    /// The files whose hashes it has sent.
+    proved: BTreeSet<u32>,
+    /// When it last did so, or else was first asked.
+    last_news: Time,
+    /// Those that it could not read are asked for again after a pause, while it counts as getting on.
+    failed: BTreeSet<u32>,
+    ask_at: Time,
+}
+
+impl Prover {
+    /// Has a worker hash these of its copies. Returns whether it is worth waiting for.
+    fn advance(&mut self, cluster: &mut Cluster, id: NodeId, copies: &[(u32, &PlainFile)]) -> bool {
+        let now = cluster.now();
+        if let Some((number, files)) = &self.asked {
+            match cluster.take_examined(*number) {
+                None => return true,
+                Some(Examined::Stuck) => return false,
+                Some(Examined::Interrupted) => {}
+                Some(Examined::Done(findings)) => {
+                    for (file, finding) in files.iter().zip(findings) {
+                        match finding {
+                            Finding::Proof => {
+                                (_, self.last_news) = (self.proved.insert(*file), now)
+                            }
+                            _ => (_, self.ask_at) = (self.failed.insert(*file), now + FIRST_PAUSE),
+                        }
+                    }
+                }
+            }
+            self.asked = None;
+        }
+        let is_patient = now - self.last_news < HASHING_IS_STUCK_AFTER;
+        let is_due =
+            |file| !self.proved.contains(file) && (is_patient || !self.failed.contains(file));
+        let open = copies.iter().filter(|(file, _)| is_due(file));
+        let ask = |(file, copy): &(u32, &PlainFile)| (*file, Question::Proof((*copy).clone()));
+        let (files, questions): (Vec<_>, _) = open.take(COPIES_PER_HASH_ORDER).map(ask).unzip();
+        let has_open = !files.is_empty();
+        if has_open && now >= self.ask_at {
+            self.asked = Some((cluster.examine(id, None, questions), files));
+        }
+        is_patient || has_open
+    }
 }
 
 /// Whether a worker that is down may well be alive. So it looks to a new leader at first, and for a
@@ -32,7 +82,7 @@ pub(super) fn may_return(cx: &Context, worker: NodeId) -> bool {
 impl MapStage {
     /// A worker has left, and will be asked again if it comes back. It may have had no tasks.
     pub fn forget_questions_to(&mut self, worker: NodeId) {
-        self.comparison.ordered.remove(&worker);
+        self.comparison.provers.remove(&worker);
     }
 
     /// Like [`MapStage::compare_copies`], but only now and then, and only once the input is mapped.
@@ -63,22 +113,15 @@ impl MapStage {
                 unproved.entry(id).or_default();
             }
         }
-        for (id, mut copies) in unproved {
-            let worker = &cx.cluster.workers()[id];
-            let last_hashed = worker.last_hashed;
-            if !worker.up {
-                self.comparison.awaited =
-                    self.comparison.awaited.or(may_return(cx, id).then_some(id));
-                continue;
-            }
-            let (files, since) = self.comparison.ordered.entry(id).or_insert(([].into(), now));
-            copies.retain(|(file, _)| files.insert(*file));
-            for some in copies.chunks(COPIES_PER_HASH_ORDER) {
-                *since = now;
-                let some = some.iter().map(|(_, copy)| (*copy).clone());
-                cx.cluster.send(id, FromLeader::HashNow(some.collect()));
-            }
-            if now - last_hashed.max(*since) < HASHING_IS_STUCK_AFTER {
+        for (id, copies) in unproved {
+            let is_awaited = if cx.cluster.workers()[id].up {
+                let first_asked = || Prover { last_news: now, ..Prover::default() };
+                let prover = self.comparison.provers.entry(id).or_insert_with(first_asked);
+                prover.advance(cx.cluster, id, &copies)
+            } else {
+                may_return(cx, id)
+            };
+            if is_awaited {
                 self.comparison.awaited = Some(id);
             }
         }
