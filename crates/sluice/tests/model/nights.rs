@@ -286,7 +286,6 @@ impl<'a> Study<'a> {
         self.tally.add("forged files", is_as_long && has_changed);
         self.tell(&format!("{name} was forged"));
         match member.place {
-            Place::Trusted if is_as_long => return drop(self.members.insert(name.into(), member)),
             Place::Adopted | Place::Trusted if has_changed => self.expect_a_refusal(name),
             _ => {}
         }
