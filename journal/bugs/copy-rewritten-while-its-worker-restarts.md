@@ -24,3 +24,5 @@ all along and got a `chmod` in nothing that was recorded. To record the mode, th
 `chmod -R` moves the `ctime` of files whose mode stays. A rule can only fail both, and a `chmod` is promised to cost only time
 (`a_copy_that_is_touched_before_it_is_hashed_costs_only_time`). The job counts one whole content, which is the one that the data set then has, as if the write had come before the listing.
 `data adopt` without `--lazy` hashes each copy before any job reads it.
+
+**Since then** the rule does fail both, and the record is gone: see [file versions](../file-versions.md).
