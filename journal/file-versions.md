@@ -56,6 +56,6 @@ those over 16 MiB are refused at once.
 ## What it did not gain
 
 We expected to delete about 1,300 lines. The referee, the witnesses and the originals were replaced by almost nothing, but comparing content on a cluster and
-asking the workers before a submission are new, and took back most of that: the product is @@ lines shorter.
+asking the workers before a submission are new, and took back most of that: the product is only about 300 lines shorter.
 
 A worker that joins late with copies of its own now idles in a job whose client did not hash, where it used to help after a comparison.

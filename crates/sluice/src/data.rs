@@ -186,8 +186,9 @@ pub struct AdoptArgs {
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     flat: bool,
     /// Do not read the files, but compare only their lengths and their first and last 4 KiB.
-    /// RISK: if files of one name differ elsewhere, or one is later changed but keeps its
-    /// length and time of writing, jobs read a mixture and give wrong answers without an error
+    /// A file that is touched later, even by chmod, must be adopted again.
+    /// RISK: if files of one name differ elsewhere, jobs read a mixture and give wrong answers
+    /// without an error
     // Saves hashing every copy, which took 55 s for the lab's `second-night` (10 GB, two copies,
     // 100 workers with limited disks). It is off since this very comparison once gave a wrong
     // answer with status 0. Turn it on only for copies that are known to be equal and never change,
