@@ -1,7 +1,7 @@
 # Copies in two racks
 
 **Problem.** Placement kept a blob's copies off one machine, and otherwise scattered the pairs on purpose, so that work can shift between any two
-workers. So any rack that fails holds both copies of something. In a lab of 40 workers in ten racks, 23 of an upload's 283 blocks and 25 of an output's
+workers. So any rack that fails holds both copies of something. The figures that follow are from before this change. In a lab of 40 workers in ten racks, 23 of an upload's 283 blocks and 25 of an output's
 333 parts had both copies in one rack. With the simulator's 1,728 parts on 400 machines, the loss of 40 destroyed the output in 99.98% of 20,000 draws,
 and in 77% with three copies. More copies alone do not help.
 
