@@ -122,6 +122,7 @@ impl Migrate for Program {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a job that has many inputs has files")]
 pub enum Input {
     File(DataFile),
     Dataset(String),
