@@ -173,7 +173,9 @@ impl<'a> Expected<'a> {
             let given = options::command_line(given, genome, sandbox);
             let paths =
                 String::from_iter(files.iter().map(|it| format!(" case/reads/{}", it.name)));
-            let command = format!("run variants --cluster= {given} {genotypes} -o case/no {paths}");
+            let command = format!(
+                "run variants --cluster= {given} {genotypes} --allow-duplicates -o case/no {paths}"
+            );
             let error = sandbox.start(&command).ends()["error"].to_string();
             let is_due = error.contains("not shifted left") || error.contains("the header lacks");
             assert!(is_due, "{story}: sluice {command}: {error}");
