@@ -19,7 +19,17 @@ install)
 use)
     source "$root/scripts/installs/scene.sh"
     install -D "$into/bin/sluice" bin/sluice
-    venv/bin/pip install --quiet "git+file://$root@$commit#subdirectory=python"
+    # Pip asks for a partial clone. If the repository is shallow, git 2.39 then starts fetches without end.
+    from=$root
+    if [[ $(git -C "$root" rev-parse --is-shallow-repository) == true ]]; then
+        from=$work/whole
+        git init --quiet "$from"
+        git -C "$root" archive "$commit" | tar -x -C "$from"
+        git -C "$from" add --force --all
+        git -C "$from" -c user.name=test -c user.email=test@localhost commit --quiet --message "$commit"
+        commit=$(git -C "$from" rev-parse HEAD)
+    fi
+    venv/bin/pip install --quiet "git+file://$from@$commit#subdirectory=python"
     as_a_user PATH="$PWD/bin:/usr/bin:/bin" venv/bin/python count.py sluice
     echo "ok: the program and the client from the git URL count the demo's cohort on a cluster"
     ;;
