@@ -26,7 +26,8 @@ for name in "${names[@]}"; do
         cargo build --quiet --release --workspace --bin sluice --bin sluice-lab --test randomized
         cp target/release/sluice target/release/sluice-lab "$name"
         "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
-        env -u SEED SEEDS=1000 cargo test --quiet --release --workspace --test randomized every_promise >"$name/simulator" 2>&1 || true
+        # All seeds share one pool of threads, whose output would be captured by the first test, and lost if that passed.
+        env -u SEED SEEDS=1000 cargo test --quiet --release --workspace --test randomized every_promise -- --nocapture >"$name/simulator" 2>&1 || true
     fi
     git apply --reverse "$patches/$name.patch"
 done
