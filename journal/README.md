@@ -60,6 +60,7 @@ These ten, in this order, explain most of the design. They use today's names and
 
 **Rules in place of guards**
 - [Input is complete, or the command fails](complete-input.md)
+- [One version of a file, and equal inputs](file-versions.md), and [the same reads in two files](same-reads-twice.md)
 - [A command that fails in a `stream` job fails the job](strict-shell.md)
 - [One reader for tables](tables.md)
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
@@ -108,7 +109,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Trying the operator's commands](trying-the-operators-commands.md)
 - [Backup, restore and a third copy](backup.md)
 - [Upgrades, packages and the pinned toolchain](upgrades-and-packages.md)
-- [Where the tests' time went](time-of-the-tests.md)
+- [Where the tests' time went](time-of-the-tests.md), and [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
 
 **Bugs and checks**
 - [Every bug that was fixed case by case](bugs/README.md), with its cause, its fix and its test
