@@ -166,19 +166,18 @@ impl Corpus {
         let works = Work::ALL.into_iter().chain([Work::ANY_NIGHT]);
         let files = works.flat_map(|work| self.files(work).iter().map(move |f| (work, f)));
         for (index, (work, file)) in files.enumerate() {
-            // A link to the file itself would let a fault on a worker move the `ctime` of a file on
-            // shared storage, after which a repeated submission is rightly refused.
-            let original = file.with_added_extension("for-workers");
-            if !original.exists() {
-                fs::copy(file, &original)?;
-            }
             for holder in
                 [index, index + 1].map(|place| Node::Worker(place % lab.shape().workers.len()))
             {
                 let folder = lab.input_dir(holder).join(Corpus::folder(work));
                 let copy = folder.join(file.file_name().context("an input file has no name")?);
                 if !copy.exists() {
-                    fs::create_dir_all(folder).and_then(|()| fs::hard_link(&original, copy))?;
+                    // A link would move the `ctime` of the other copy, which then no longer counts
+                    // unless it has its hash.
+                    let draft = folder.join(".draft");
+                    fs::create_dir_all(folder).and_then(|()| fs::copy(file, &draft))?;
+                    fs::File::open(&draft)?.set_modified(file.metadata()?.modified()?)?;
+                    fs::rename(draft, copy)?;
                 }
             }
         }

@@ -195,6 +195,25 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
 }
 
 #[test]
+fn equal_objects_are_refused_beside_each_other_and_beside_a_file() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.write("one.fq", "@r\nACGT\n+\nIIII\n");
+    sandbox.write("other.fq", "@r\nACGA\n+\nIIII\n");
+    s3(&sandbox, "s3 /a.fq -T one.fq; s3 /b.fq -T one.fq; s3 /c.fq -T other.fq");
+    sandbox.up("--workers 2 --schedulers 1 --threads 1");
+    for place in ["--cluster=", ""] {
+        let run = format!("run kmers -k 3 {place} --overwrite -o out s3://lab/a.fq");
+        sandbox.fails(&format!("{run} s3://lab/b.fq"), "equal content");
+        sandbox.fails(&format!("{run} one.fq"), "equal content");
+        sandbox.ok(&format!("{run} s3://lab/c.fq"));
+    }
+}
+
+#[test]
 fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     if !has_tool(&format!("{WEED} version")) {
         return;
