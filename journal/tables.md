@@ -15,7 +15,7 @@ lose a sample with status 0.
 | Try each on the whole table, and take the first that reads it | Chosen. A line of titles makes the choice final, so that an error further down is not hidden by a worse separator. |
 
 Skipping any first line that does not parse would accept every title, but it would also skip `chr1,1O,20` in silence. So titles are recognized by their names, and a caption
-is forgiven only above them.
+is forgiven only above them. That still skipped rows in silence where `sort` had moved the titles down, so a caption that could be a row is refused.
 
 Two mistakes were caught by older tests. A separator under which every line looks like a comment "read" the table as empty, which lost a sample called `#1`. And cells were
 trimmed before they were searched for a swallowed line, which hid a stray quotation mark at the end of a line.

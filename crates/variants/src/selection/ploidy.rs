@@ -1,6 +1,6 @@
 //! How many copies of each place a sample has, from files in the formats of `bcftools call`.
 
-use super::regions::{CONTIG, FIRST, LAST};
+use super::regions::CONTIG;
 use super::table::{Column, Row, at, read_table};
 use super::unknown_contig;
 use crate::reference::Reference;
@@ -14,7 +14,8 @@ use std::path::Path;
 const ANY: &str = "*";
 const EVERYWHERE: RangeInclusive<u64> = 0..=u64::MAX;
 
-const RULE_COLUMNS: [Column; 5] = [CONTIG, FIRST, LAST, SEX, &["ploidy"]];
+const RULE_COLUMNS: [Column; 5] =
+    [CONTIG, &["from", "start", "begin"], &["to", "end", "stop"], SEX, &["ploidy"]];
 const SAMPLE_COLUMNS: [Column; 3] =
     [&["sample", "sampleid", "samplename", "name", "id"], SEX, &["ploidy"]];
 const SEX: Column = &["sex", "gender"];

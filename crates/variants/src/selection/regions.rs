@@ -9,8 +9,9 @@ use sluice_mapreduce::{Failure, Result};
 use std::path::{Path, PathBuf};
 
 pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
-pub const FIRST: Column = &["start", "chromstart", "from", "begin"];
-pub const LAST: Column = &["end", "chromend", "to", "stop"];
+/// "From" and "to" are the titles of bcftools' regions, which count from 1.
+const FIRST: Column = &["start", "chromstart", "begin"];
+const LAST: Column = &["end", "chromend", "stop"];
 
 /// Positions from `start` up to `end`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 //!
 //! Cells are separated by tabs, semicolons, commas or spaces: the first of these with which the table
 //! can be read. Empty rows are skipped. A line of titles may name the columns, in any order and either
-//! case, and a few lines of caption may stand above it. Every other line is a row, or an error.
+//! case, and a few lines of caption may stand above it, unless they could be rows. Every other line is a
+//! row, or an error.
 
 use super::{BYTE_ORDER_MARK, open_text, unreadable};
 use crate::zeros::refuse_zeros;
@@ -101,7 +102,16 @@ fn read_rows<T>(
 ) -> std::result::Result<Table<T>, Problem> {
     let mut table = Table { titles: Vec::new(), rows: Vec::new() };
     // Where each column is, and the lines that are errors unless titles follow them.
-    let (mut places, mut caption) = (None::<Vec<Option<usize>>>, Vec::new());
+    let (mut places, mut caption) =
+        (None::<Vec<Option<usize>>>, Vec::<(Problem, Vec<String>)>::new());
+    let parse_titled = |cells: &[&str], places: &[Option<usize>], titles: usize| {
+        if cells.len() > titles {
+            return Err("it has more cells than there are titles; give each column one".into());
+        }
+        let cell = |place: &Option<usize>| place.and_then(|at| cells.get(at).copied());
+        let ordered = places.iter().map(|place| cell(place).unwrap_or_default());
+        parse(Row::Titled(&Vec::from_iter(ordered)))
+    };
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(separator).has_headers(false).flexible(true);
     for record in reader.from_reader(text.as_bytes()).records() {
@@ -123,31 +133,38 @@ fn read_rows<T>(
         let is_at_top = !is_titled && table.rows.is_empty() && caption.len() < MAX_CAPTION_LINES;
         let is_unread = || parse(Row::Plain(&cells)).is_err();
         if is_at_top && let Some(found) = find_titles(&cells, columns).filter(|_| is_unread()) {
-            places = Some(found.map_err(|text| Problem { is_titled: true, ..problem(text) })?);
+            let found = found.map_err(|text| Problem { is_titled: true, ..problem(text) })?;
+            // Sorting a table can put its titles below some of its rows.
+            for (above, its_cells) in caption.drain(..) {
+                let its_cells = Vec::from_iter(its_cells.iter().map(String::as_str));
+                let is_row = matches!(parse_titled(&its_cells, &found, cells.len()), Ok(Some(_)));
+                if is_row && !its_cells[0].starts_with('#') {
+                    let text = format!(
+                        "this may be a row, but stands above the titles in line {line}; move it \
+                         below them, or begin it with #"
+                    );
+                    return Err(Problem { is_titled: true, text, ..above });
+                }
+            }
+            places = Some(found);
             table.titles = cells.into_iter().map(String::from).collect();
-            caption.clear();
             continue;
         }
         let row = match &places {
             None => parse(Row::Plain(&cells)),
-            Some(_) if cells.len() > table.titles.len() => {
-                Err("it has more cells than there are titles; give each column one".into())
-            }
-            Some(places) => {
-                let cell = |place: &Option<usize>| place.and_then(|at| cells.get(at).copied());
-                let ordered = places.iter().map(|place| cell(place).unwrap_or_default());
-                parse(Row::Titled(&Vec::from_iter(ordered)))
-            }
+            Some(places) => parse_titled(&cells, places, table.titles.len()),
         };
         match row {
             Ok(None) => {}
             Ok(Some(row)) if caption.is_empty() => table.rows.push((line, row)),
-            Err(text) if is_at_top => caption.push(problem(text)),
+            Err(text) if is_at_top => {
+                caption.push((problem(text), cells.iter().copied().map(String::from).collect()))
+            }
             Err(text) if caption.is_empty() => return Err(problem(text)),
             Ok(Some(_)) | Err(_) => break,
         }
     }
-    caption.into_iter().next().map_or(Ok(table), Err)
+    caption.into_iter().next().map_or(Ok(table), |(problem, _)| Err(problem))
 }
 
 /// Where each column is, if these cells are titles.

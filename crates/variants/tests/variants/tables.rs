@@ -104,6 +104,11 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         ("--sample-sheet", "sample,file\nSmith, J,lane.sam\n", ["line 2", "more cells"]),
         ("--sample-sheet", "sample,file,Sample\na,lane.sam,b\n", ["line 1", "two columns"]),
         ("--sample-sheet", "first,lane.sam\n", ["line 1", "titles"]),
+        // `sort` has moved the titles down.
+        ("--sample-sheet", "he,a\nsample,read_group\nshe,b\n", ["line 1", "may be a row"]),
+        (sexes, "man,M,old\nsample,sex,note\nwoman,F,new\n", ["line 1", "may be a row"]),
+        // These positions count from 1.
+        ("--regions", "CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not a region"]),
     ] {
         bench.write("table", table);
         bench.refuses(&format!("{option} @table"), &["lane.sam"], &words);
