@@ -19,6 +19,8 @@ exec 9<&-
 # has closed the output. Options that are given in the environment reach every bash below, too.
 set -o pipefail
 [[ $strict ]] && options=(SHELLOPTS=errexit:pipefail BASHOPTS=inherit_errexit)
+# `sh` reads no options there, and `sh FILE` ignores those in the file's first line.
+[[ $strict ]] && options+=('BASH_FUNC_sh%%=() { command sh -e "$@"; }')
 exec {running}< <(
     { /usr/bin/env "${options[@]}" /bin/bash -c "$command" | /bin/cat; } \
         <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&-

@@ -101,8 +101,10 @@ fn a_shipped_script_for_sh_stops_at_its_first_error_too() {
     let fixture = with_one_line();
     for program in ["/bin/sh", " /usr/bin/env sh"] {
         let script = fixture.write("script", format!("#!{program}\nnosuchtool\necho short"));
-        let why = failure_message(&fixture, &["--file", &script, "--mapper", "script"]);
-        assert!(why.contains("nosuchtool"), "{why}");
+        for mapper in ["script", "sh script"] {
+            let why = failure_message(&fixture, &["--file", &script, "--mapper", mapper]);
+            assert!(why.contains("nosuchtool"), "{mapper}: {why}");
+        }
     }
 }
 

@@ -170,8 +170,9 @@ impl OpenJob {
             Call::Repartition(extents) => self.answer(worker, || {
                 repartition(code, extents, bounds(), workspace).map(Run::detach)
             }),
-            Call::MergePartitions(inputs) => worker
-                .answer(|| merge_partitions(code, inputs, bounds(), workspace).map(Run::detach)),
+            Call::MergePartitions(inputs) => self.answer(worker, || {
+                merge_partitions(code, inputs, bounds(), workspace).map(Run::detach)
+            }),
             Call::MergeAhead(segments) => {
                 self.answer(worker, || merge_ahead(code, &segments, workspace).map(detach))
             }
