@@ -19,9 +19,10 @@ folder that the data set's owner may read now. Kept pileups and bases need no ch
 This made it needless to [remember an operator's removals](bugs/removed-adoption-returns-with-a-restore.md), and closed the drops and edits
 which that could not repeat. A removal alone is now undone by a restore, but while the folder is shared she could adopt it again anyway.
 
-An operator's data sets rest on no share, and the catalog did not say whose those were. The audit log does, in the entry that comes just before
-each new data set. That is read when a data set is made, and when an old snapshot is, and the answer is stored. If an old entry was dropped,
-the owner's latest one about any of her data sets stands in for it.
+What an operator adopts rests on no share, so each adopted file records whether an operator adopted it. The first try had one flag for a data set, read from the
+audit log when the data set was made. That was wrong for edits both ways: an analyst could not read what an operator had added for her, and one who had made a data set
+with an operator's credential kept what she later added with an analyst's. Old catalogs still need the audit log, whose entry comes just before each new data set.
+If that entry was dropped, the owner's latest one about any of her data sets stands in for it.
 
 ## Credentials
 

@@ -14,7 +14,8 @@
 //! worker opens nothing outside them.
 //!
 //! An adoption copies nothing, so it gives no right of its own. The workers list each file by its path
-//! without links, and at every use that must lie in a folder which the data set's owner may read now.
+//! without links, and at every use that must lie in a folder which the data set's owner may read now,
+//! unless an operator has adopted the file.
 
 use crate::{AdoptionStep, Change, MetaState};
 use crate::{dataset_names, output_name};
@@ -238,10 +239,10 @@ impl MetaState {
     fn closed_folder(&self, dataset: &Resource, job: Option<JobId>) -> Option<String> {
         let Resource::Dataset(name) = dataset else { return None };
         let entry = self.datasets.get(name)?;
-        let is_operator = entry.is_operators;
-        let folders = Caller { user: entry.owner.clone(), is_operator }.folders(self)?;
+        let folders = Caller { user: entry.owner.clone(), is_operator: false }.folders(self)?;
         let mut last_open = None;
-        let copies = entry.files_for(job).into_iter().flat_map(DataFile::adopted_copies);
+        let files = entry.files_for(job).into_iter().filter(|file| !file.by_operator);
+        let copies = files.flat_map(DataFile::adopted_copies);
         let mut paths = copies.map(|(_, copy)| Path::new(&copy.path));
         // A data set may have 100,000 files, of which most lie beside the one before.
         let closed = paths.find(|path| {

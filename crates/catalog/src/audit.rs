@@ -114,8 +114,9 @@ impl From<AuditLog> for Stored {
 
 impl AuditLog {
     /// Whether its owner had an operator's credential when she asked for a data set to be made. If that
-    /// entry has been dropped, the latest of her entries about her own things stands in for it.
-    pub fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
+    /// entry has been dropped, the latest of her entries about her own things stands in for it. So this
+    /// is a guess, and only for the migration of catalogs that did not record it.
+    pub(crate) fn was_made_by_operator(&self, owner: &str, dataset: &str) -> bool {
         let Some(pair) = self.pairs.get(&(owner.into(), Some(owner.into()))) else { return false };
         let making = (Action::Write as u8, Resource::Dataset(dataset.into()).to_string(), true);
         let made = pair.0.iter().find_map(|kinds| kinds.queues.get(&making)?.back());

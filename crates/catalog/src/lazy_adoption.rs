@@ -107,7 +107,7 @@ impl Entry {
     fn take_listings(&mut self, listings: &Listings) {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
-        let mut found = BTreeMap::<_, Vec<_>>::new();
+        let (by_operator, mut found) = (adoption.by_operator, BTreeMap::<_, Vec<_>>::new());
         for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
             files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
@@ -126,7 +126,8 @@ impl Entry {
         }
         for (name, copies) in found.into_iter().filter(|_| is_growing) {
             let (bytes, location) = (copies[0].1.bytes, Location::Adopted(Vec::new()));
-            let mut file = DataFile::new(name.clone(), bytes, None, location);
+            let mut file =
+                DataFile { by_operator, ..DataFile::new(name.clone(), bytes, None, location) };
             add_copies(&mut file, copies);
             files.push(file);
         }
@@ -217,13 +218,7 @@ impl MetaState {
         let absent =
             Some(Absent::from_roll_call(&adoption.options.roll_call)).filter(|all| !all.is_empty());
         let absences = absent.map(|absent| (folder.clone(), absent)).into_iter().collect();
-        Entry {
-            identity,
-            absences,
-            is_operators: adoption.by_operator,
-            adoption: Some(adoption.clone()),
-            ..entry
-        }
+        Entry { identity, absences, adoption: Some(adoption.clone()), ..entry }
     }
 
     /// Puts the data set that a change would begin in the catalog, so that a job on it can be judged.

@@ -153,8 +153,6 @@ pub struct Entry {
     /// The [`identity`] of its files or, from a lazy adoption until the first edit, of that request.
     pub identity: ContentHash,
     pub owner: String,
-    /// Whether its owner made it as an operator, whose right to adopted files rests on no share.
-    is_operators: bool,
     pub origin: Origin,
     history: edits::History,
     pub adoption: Option<LazyAdoption>,
@@ -328,7 +326,6 @@ impl Entry {
             identity,
             dataset,
             owner: owner.into(),
-            is_operators: false,
             origin,
             history,
             adoption: None,
@@ -477,7 +474,6 @@ impl MetaState {
                 let origin = Origin::Client { token: token.clone() };
                 self.add(Entry {
                     absences: absences.clone(),
-                    is_operators: self.audit.was_made_by_operator(owner, &dataset.name),
                     ..Entry::new(dataset.clone(), owner, origin)
                 });
             }

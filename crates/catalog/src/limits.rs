@@ -136,15 +136,14 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
 /// A client names a shared file by its path, length and stamp, and perhaps its hash. All else that a [`DataFile`] can say
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
-    let Input::File(DataFile { name, bytes: _, hash: _, location, unproved, ids }) = input else {
-        return Ok(());
-    };
+    let Input::File(file) = input else { return Ok(()) };
+    let DataFile { name, bytes: _, hash: _, location, unproved, ids, by_operator } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
     ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {
-        Location::Shared(plain) if !has_copies => check_path(&plain.path),
+        Location::Shared(plain) if !has_copies && !by_operator => check_path(&plain.path),
         _ => Err(Refusal::invalid(format!(
             "{name} is not a shared file: those have no copies on workers"
         ))),

@@ -69,6 +69,10 @@ pub struct DataFile {
     /// an upload was read from, is under [`FileId::CLIENT`].
     #[serde(default)]
     pub ids: BTreeMap<String, FileId>,
+    /// Whether an operator has adopted it. If not, analysts read its adopted copies only while their
+    /// folders are shared with the data set's owner.
+    #[serde(default)]
+    pub by_operator: bool,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -132,6 +136,7 @@ impl DataFile {
             location,
             unproved: Unproved::default(),
             ids: BTreeMap::new(),
+            by_operator: false,
         }
     }
 

@@ -56,6 +56,7 @@ impl Migrate for DataFile {
             location,
             unproved: self.unproved.migrate(),
             ids,
+            by_operator: false,
         }
     }
 }

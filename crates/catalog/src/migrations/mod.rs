@@ -75,7 +75,19 @@ impl MetaState {
     /// Applies changes that were written in an old version.
     pub(crate) fn replay(&mut self, version: Version, changes: &[crate::Change]) {
         self.replayed = Some(version);
-        changes.iter().for_each(|change| self.apply(change));
+        for change in changes {
+            self.apply(change);
+            for part in change.parts() {
+                let name = match part {
+                    crate::Change::Add { dataset, .. } => &dataset.name,
+                    crate::Change::Edit(edit) => &edit.added.name,
+                    _ => continue,
+                };
+                if let Some(entry) = self.datasets.get_mut(name) {
+                    state::mark_operators_files(entry, &self.audit);
+                }
+            }
+        }
         self.replayed = None;
     }
 

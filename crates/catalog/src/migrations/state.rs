@@ -11,7 +11,7 @@ use crate::rereads::Rereads;
 use crate::{AdoptionState, PendingUpload, Profiles, Provenance};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
-use sluice_protocol::{self as protocol, ContentHash, JobId, Role, Serial, Term};
+use sluice_protocol::{self as protocol, ContentHash, JobId, Location, Role, Serial, Term};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,10 +56,7 @@ impl Migrate for MetaState {
 
     fn migrate(self) -> Self::Live {
         let mut datasets = self.datasets.migrate();
-        for (name, entry) in datasets.iter_mut().filter(|(_, entry)| entry.adoption.is_none()) {
-            entry.is_operators = matches!(entry.origin, crate::Origin::Client { .. })
-                && self.audit.was_made_by_operator(&entry.owner, name);
-        }
+        datasets.values_mut().for_each(|entry| mark_operators_files(entry, &self.audit));
         Self::Live {
             cluster: self.cluster,
             last_job: self.last_job,
@@ -91,6 +88,19 @@ impl Migrate for MetaState {
             racks: BTreeMap::new(),
             replayed: None,
         }
+    }
+}
+
+/// These versions did not record who had adopted each file. All of a data set's count as an operator's
+/// if she made it, which only an open lazy adoption or else the audit log says.
+pub fn mark_operators_files(entry: &mut crate::Entry, audit: &AuditLog) {
+    let is_adopted = |file: &protocol::DataFile| matches!(file.location, Location::Adopted(_));
+    let is_operators = || match &entry.adoption {
+        Some(lazy) => lazy.by_operator,
+        None => audit.was_made_by_operator(&entry.owner, &entry.dataset.name),
+    };
+    if entry.kept_files().any(is_adopted) && is_operators() {
+        entry.kept_files_mut().for_each(|file| file.by_operator = is_adopted(file));
     }
 }
 
@@ -136,7 +146,6 @@ impl Migrate for Entry {
             dataset: self.dataset.migrate(),
             identity: self.identity,
             owner: self.owner,
-            is_operators: self.adoption.as_ref().is_some_and(|lazy| lazy.by_operator),
             origin: self.origin.migrate(),
             history: self.history.migrate(),
             adoption: self.adoption.migrate(),

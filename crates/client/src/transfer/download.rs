@@ -239,14 +239,7 @@ mod tests {
             holders: vec![],
         };
         let blocks: Vec<Block> = ranges.iter().map(block).collect();
-        let file = DataFile {
-            name: "reads".into(),
-            bytes,
-            hash: None,
-            location: Location::Blocks(blocks.clone()),
-            unproved: Default::default(),
-            ids: Default::default(),
-        };
+        let file = DataFile::new("reads".into(), bytes, None, Location::Blocks(blocks.clone()));
         let dataset = Dataset {
             name: "cohort".into(),
             files: vec![file],

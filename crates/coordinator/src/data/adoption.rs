@@ -222,7 +222,8 @@ impl Adoption {
                 verdict.map(|()| Success::Reply(Reply::Done))
             }
             (None, None) => self.absences(cluster).and_then(|absences| {
-                Ok(Success::Change(self.dataset.change_without(self.join(cluster)?, absences)))
+                let files = self.join(cluster, cluster.caller(request_id).is_operator)?;
+                Ok(Success::Change(self.dataset.change_without(files, absences)))
             }),
         })
     }
@@ -479,7 +480,7 @@ impl Adoption {
             let found = self.found.values().flatten().map(|(_, it)| (&it.name, it.bytes, &it.file));
             return !self.found.is_empty() && stamps(found) == earlier.first_files();
         }
-        let found = self.join(cluster).unwrap_or_default();
+        let found = self.join(cluster, false).unwrap_or_default();
         !found.is_empty()
             && identity(found.iter().map(|it| (&it.name, it.identity()))) == earlier.first_files()
     }
@@ -504,7 +505,7 @@ impl Adoption {
         })
     }
 
-    fn join(&self, cluster: &Cluster) -> Result<Vec<DataFile>, Refusal> {
+    fn join(&self, cluster: &Cluster, by_operator: bool) -> Result<Vec<DataFile>, Refusal> {
         self.check_complete(cluster)?;
         let present = cluster.meta().datasets.get(&self.dataset.name).into_iter();
         let present = present.flat_map(|entry| &entry.dataset.files).map(|it| (&it.name, it));
@@ -564,6 +565,7 @@ impl Adoption {
                 location: Location::Adopted(held),
                 unproved: Default::default(),
                 ids,
+                by_operator,
             });
         }
         let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));

@@ -278,6 +278,7 @@ impl Upload {
                 location: Location::Blocks(blocks),
                 unproved: Default::default(),
                 ids: file.source.iter().map(id).collect(),
+                by_operator: false,
             })
             .collect()
     }

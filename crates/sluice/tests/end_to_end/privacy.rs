@@ -157,6 +157,31 @@ fn nobody_reads_an_unshared_folder_through_a_data_set_that_was_adopted_from_it()
 }
 
 #[test]
+fn each_adopted_file_rests_on_the_right_of_whoever_adopted_it() {
+    const CLOSED: &str = "not shared with its owner";
+    let sandbox = two_analysts();
+    fs::create_dir(sandbox.path("closed")).unwrap();
+    sandbox.write("closed/more", "handed over\n");
+    let [hers, closed] = ["ada", "closed"].map(|name| sandbox.path(name).display().to_string());
+    sandbox.ok(&format!("{ADA} data adopt analysts {hers}"));
+    sandbox.ok(&format!("data add analysts --adopt {closed}"));
+    sandbox.ok(&format!("{ADA} run wordcount data:analysts"));
+
+    // She has had an operator's credential too, and made a data set with that.
+    sandbox.ok("credentials issue cluster/credentials --operator ada");
+    let as_operator = "--credential cluster/credentials/operator-ada.pem";
+    sandbox.ok(&format!("{as_operator} data adopt operators {closed}"));
+    sandbox.ok(&format!("{ADA} data add operators --adopt {hers}"));
+
+    sandbox.ok(&format!("unshare {hers} group:team-ada"));
+    for name in ["analysts", "operators"] {
+        sandbox.fails(&format!("{ADA} run wordcount data:{name}"), CLOSED);
+        sandbox.ok(&format!("{ADA} data drop {name} text"));
+        sandbox.ok(&format!("{ADA} run wordcount data:{name}"));
+    }
+}
+
+#[test]
 fn what_one_analysts_job_makes_of_its_input_does_not_change_anothers_plan() {
     let sandbox = two_analysts();
     sandbox.write("eve/text", "word\n".repeat(4 << 20));
