@@ -23,13 +23,16 @@
 
 mod error;
 mod input;
+mod job;
+mod local_file;
 mod output;
 mod session;
 mod transfer;
 
 pub use error::{Error, Result};
 pub use input::s3::{cached_copy, copy_objects};
-pub use input::{LocalFile, check_as_listed, inputs, inputs_of_kind};
+pub use input::{check_as_listed, inputs, inputs_of_kind};
+pub use local_file::LocalFile;
 pub use output::destination::{Destination, StagingFolder};
 pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};
 pub use output::folder::marks::delivered_among;
@@ -61,4 +64,12 @@ pub fn private_folder() -> Result<tempfile::TempDir> {
     made.map_err(|error| {
         Error::Local(format!("cannot make a temporary folder ({error}); set TMPDIR"))
     })
+}
+
+/// Runs work that may block, on another thread.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let ended = tokio::task::spawn_blocking(work).await;
+    ended.map_err(|panic| Error::Local(format!("the job's code failed: {panic}")))?
 }

@@ -6,7 +6,7 @@
 //! catalog. All else is in the [`Leader`]'s memory, and is rebuilt in each term from what the
 //! workers say they hold.
 //!
-//! The modules are layers. Each uses only those below it, which `tests/layers.rs` checks.
+//! The modules are layers. Each uses only those below it, which the test `layers` checks.
 //! Under them all lie two crates: [`sluice_catalog`], which is what is replicated, and
 //! [`sluice_slots`], which decides which transfer goes next.
 //!

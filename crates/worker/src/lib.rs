@@ -11,17 +11,34 @@
 //! the crate carries out its effects. One thread serves every socket, and never touches the disk.
 //! The tasks' share of a job's code runs in child processes, called executors. What a worker holds
 //! for jobs outlives a session but not its process. Only blobs are durable.
+//!
+//! The modules are layers, and each uses only those below it.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `session` | the process, and its session with the leader |
+//! | `upkeep` | the scrub, and the room of kept runs |
+//! | `tasks`, `item_store`, `export` | maps and reduces, what transfers send and store, and deliveries |
+//! | `input` | a job's input, and the leader's questions about files |
+//! | `worker` | the driver of the state, and all that tasks share |
+//! | `pool`, `executor` | the threads and the processes that run tasks |
+//! | `disk` | what lies in the worker's own folder |
+//! | `files` | files that are not its own |
+//! | [`state`], `budget`, `config` | its bookkeeping, its memory and its settings |
 
+mod budget;
 mod config;
 mod disk;
 mod executor;
 mod export;
 mod files;
 mod input;
+mod item_store;
+mod pool;
 mod session;
 pub mod state;
 mod tasks;
-mod transfer;
+mod upkeep;
 mod worker;
 
 pub use config::Config;

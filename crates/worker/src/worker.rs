@@ -4,18 +4,18 @@
 //! so reports leave in the order of the changes. No effect waits: whatever is slow in one goes to
 //! another thread.
 
+use crate::budget::Budget;
+use crate::disk::attachments::Arrivals;
 use crate::disk::context::JobContext;
 use crate::disk::kept::KeptFolder;
 use crate::files::chunk_hashes::HashFolder;
 use crate::files::file_hashes::FileHashes;
 use crate::files::mounts::Mounts;
-use crate::input::attachments::Arrivals;
-use crate::input::storage_slots::StorageSlots;
-use crate::state::{Effect, OpenJob, Task, Work, WorkerState};
-use crate::tasks::budget::Budget;
-use crate::tasks::pool::{Pool, TaskThread};
-use crate::tasks::run_queues::{Queue, Ticket};
-use crate::{Config, lock, tasks};
+use crate::files::storage_slots::StorageSlots;
+use crate::pool::run_queues::{Queue, Ticket};
+use crate::pool::{Pool, TaskThread};
+use crate::state::{Effect, OpenJob, Product, Task, Work, WorkerState};
+use crate::{Config, lock};
 use sluice_mapreduce::{Host, LocalPool, Registry};
 use sluice_protocol::*;
 use sluice_store::{Draft, Store};
@@ -29,6 +29,14 @@ use tokio::sync::Semaphore;
 /// So many parts may be synced beside the tasks. Any further one holds its task's thread.
 const MAX_BACKGROUND_SYNCS: usize = 8;
 
+/// Does one task on a thread of the pool. Tasks use the worker, so it is told how to run them.
+type RunTask = fn(
+    &Arc<Worker>,
+    JobId,
+    Work<Store>,
+    &mut TaskThread,
+) -> Result<(Product<Store>, Option<Draft>), Failure>;
+
 pub struct Worker {
     pub store: Store,
     pub kept: KeptFolder,
@@ -40,8 +48,9 @@ pub struct Worker {
     pub machine: u64,
     pub budget: Budget,
     pub pool: Arc<Pool>,
+    run_task: RunTask,
     pub arrivals: Arrivals,
-    pub scrub_watch: crate::disk::scrub::Watch,
+    pub scrub_watch: crate::disk::read_watch::Watch,
     pub storage_slots: Arc<StorageSlots>,
     /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
     memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,
@@ -63,7 +72,7 @@ impl Worker {
     pub fn new(
         store: Store,
         kept: KeptFolder,
-        pool: Arc<Pool>,
+        (pool, run_task): (Arc<Pool>, RunTask),
         registry: Registry,
         host: Host,
         budget: Budget,
@@ -78,6 +87,7 @@ impl Worker {
             store,
             kept,
             pool,
+            run_task,
             registry,
             host,
             budget,
@@ -188,7 +198,7 @@ impl Worker {
         let step = if let Work::Stage(task) = &work { Some((task.stage, task.step)) } else { None };
         let (id, waited, began) = (work.id(), ordered.elapsed(), Instant::now());
         let span = tracing::info_span!("job", job = key.job.0);
-        let made = span.in_scope(|| tasks::run(self, key.job, work, thread));
+        let made = span.in_scope(|| (self.run_task)(self, key.job, work, thread));
         let (worker, took) = (self.clone(), began.elapsed());
         // The next task need not wait for the disk, and syncs that overlap share their flushes.
         let has_draft = matches!(made, Ok((_, Some(_))));

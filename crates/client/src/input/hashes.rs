@@ -54,7 +54,7 @@ impl Client {
             };
             files.par_iter().map(hash).collect()
         };
-        for (number, hash) in crate::output::export::blocking(hash_all).await? {
+        for (number, hash) in crate::blocking(hash_all).await? {
             if let Input::File(file) = &mut inputs[number] {
                 file.hash = Some(hash);
             }

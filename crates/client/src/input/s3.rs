@@ -1,7 +1,7 @@
 //! Input on S3: listed for the workers to read, or copied to this machine.
 
 use crate::error::{Error, Result, at};
-use crate::input::text;
+use crate::local_file::text;
 use crate::output::read_back::consists_of;
 use crate::output::s3::{
     changed_between, check_listed_whole, half_published, is_being_published, success_of,

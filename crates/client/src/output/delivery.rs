@@ -5,9 +5,10 @@
 //! one's length and place are known.
 //! The client makes the empty files in between, and afterwards checks them, adds the index and publishes.
 
+use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::destination::LOST_WRITE;
-use crate::output::export::{Output, blocking};
+use crate::output::export::Output;
 use crate::transfer::download::below;
 use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
@@ -67,7 +68,9 @@ impl Client {
         if !destination.may_replace() {
             return Ok(());
         }
-        destination.check_holds_none_of(&self.input_paths(job, destination).await?)?;
+        destination.check_holds_none_of(
+            &self.input_paths(job, destination.path(), destination.doomed_files()?).await?,
+        )?;
         destination.spare_adopted(self.cluster)
     }
 

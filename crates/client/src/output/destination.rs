@@ -12,8 +12,8 @@
 //! open to everyone until they are published, but only the workers are told where they are.
 //! What they have written is read back and checked against its hashes before it is published.
 
+use crate::blocking;
 use crate::error::{Error, Result, at};
-use crate::output::export::blocking;
 use crate::output::folder::marks::{self, not_ours};
 use crate::output::folder::previous::Replaced;
 use crate::output::read_back::consists_of;
@@ -62,7 +62,7 @@ impl Destination {
     pub fn unread(path: &Path, overwrite: bool) -> Result<Destination> {
         let given = path.to_owned();
         let path = match is_s3(path) {
-            true => Object::parse(crate::input::text(path)?)?.url().into(),
+            true => Object::parse(crate::local_file::text(path)?)?.url().into(),
             false => resolve(path).map_err(at(path))?,
         };
         let (through_client, allows_unguarded, inputs) = Default::default();
@@ -236,7 +236,7 @@ impl Destination {
     /// Creates the staging folder.
     pub fn stage(&self) -> Result<StagingFolder> {
         if is_s3(&self.path) {
-            let url = crate::input::text(&self.path)?;
+            let url = crate::local_file::text(&self.path)?;
             let s3 = S3Output::new(url, self.overwrite, self.allows_unguarded)?;
             return self.stage_in(&std::env::temp_dir(), Some(s3));
         }
@@ -450,7 +450,7 @@ impl StagingFolder {
     async fn upload(&self, s3: &mut S3Output, paths: Vec<PathBuf>) -> Result<BTreeSet<String>> {
         let folder = self.folder();
         let describe = |path: &PathBuf| {
-            let name = crate::input::text(path.strip_prefix(&folder).unwrap_or(path))?;
+            let name = crate::local_file::text(path.strip_prefix(&folder).unwrap_or(path))?;
             Ok(name.to_owned())
         };
         let files = files_among(&paths).map_err(at(&folder))?.into_iter().map(describe);

@@ -5,7 +5,6 @@
 
 use crate::Contact;
 use crate::error::{Error, Result};
-use crate::output::export::TaskResult;
 use crate::session::requests::done;
 use sluice_exchange::{Exchange, ItemStore};
 use sluice_protocol::{
@@ -18,6 +17,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
+
+/// What has come of one task of an export.
+pub(crate) type TaskResult =
+    std::result::Result<sluice_protocol::Exported, sluice_protocol::Failure>;
 
 /// An election takes less than this, so the user is told only of longer waits.
 const NOTIFY_AFTER: Duration = Duration::from_secs(2);

@@ -1,25 +1,16 @@
 //! The requests other than uploads and downloads.
 
 use crate::error::{Error, Result};
-use crate::input::attachments::detach_options;
 use crate::session::call::Deadline;
-use crate::{Client, Command, EarlyUpload, Notice};
+use crate::{Client, Command};
 use sluice_protocol::*;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-/// How often [`Client::wait`] hears of progress. It hears of a job's end at once.
-const REPORT_EVERY: Duration = Duration::from_millis(400);
-/// A new leader does not know that it was asked to render ahead, so it is asked again after so many
-/// reports.
-const REPORTS_PER_HINT: u64 = 8;
 const BACKUP_TRIES: usize = 5;
 
-/// The longest pause between two tries to upload a file that a worker lacks.
-const MAX_UPLOAD_PAUSE: Duration = Duration::from_secs(16);
-
 /// Takes the one kind of reply that a request can have.
-macro_rules! expect {
+macro_rules! expect_reply {
     ($reply:expr, $kind:pat => $value:expr) => {
         match $reply {
             $kind => Ok($value),
@@ -27,100 +18,22 @@ macro_rules! expect {
         }
     };
 }
+pub(crate) use expect_reply;
 
 impl Client {
-    /// Submits a job. After [`Error::Unanswered`], submitting the same token again gives one job.
-    /// Large options are uploaded first, which needs workers on two machines.
-    pub async fn submit(&mut self, spec: &JobSpec) -> Result<JobStatus> {
-        self.submit_as(&Command::new(None), spec).await
-    }
-
-    /// Submits a job as this command, which may [adopt](Proviso::Adopting) its input in the same step.
-    /// If the command has submitted it before, the answer is that job, whatever has changed since.
-    pub async fn submit_as(&mut self, command: &Command, spec: &JobSpec) -> Result<JobStatus> {
-        let (mut spec, attached) = detach_options(spec)?;
-        self.hash_where_needed(&mut spec.inputs).await?;
-        self.hold(&spec.program.on_demand);
-        // The output cannot be fetched without its options, so they need as many copies.
-        let (copies, submit) = (spec.copies, Request::Submit(spec));
-        // To check the repeat of an adoption, the workers list its folder.
-        let deadline =
-            if command.proviso.is_some() { Deadline::SinceContact } else { Deadline::SinceStart };
-        // The first try finds a job that was submitted before, without any upload. An attachment
-        // that waits too long for its job is removed, so the upload may be needed twice.
-        let mut uploads = 0;
-        loop {
-            match (self.call_as(command.clone(), submit.clone(), deadline).await, &attached) {
-                (Err(Error::Refused(refusal)), Some((dataset, options)))
-                    if refusal.code == RefusalCode::NotFound && uploads < 2 =>
-                {
-                    self.put_attachment(dataset, options.as_bytes(), copies).await?;
-                    uploads += 1;
-                }
-                (reply, _) => return expect!(reply?, Reply::Job(status) => *status),
-            }
-        }
-    }
-
     /// What the planner would do with a job now.
     pub async fn plan(&mut self, spec: &JobSpec) -> Result<Forecast> {
         // The planner does not look at the options.
         let Program { kind, revision, .. } = &spec.program;
         let program = Program { revision: *revision, ..Program::new(kind, "") };
         let spec = JobSpec { program, ..spec.clone() };
-        expect!(self.ask(Request::Plan(spec)).await?, Reply::Forecast(plan) => plan)
+        expect_reply!(self.ask(Request::Plan(spec)).await?, Reply::Forecast(plan) => plan)
     }
 
     /// Where a job stands.
     pub async fn status(&mut self, job: JobId) -> Result<JobStatus> {
         self.ask_of_job(Request::Status { job, timeout: Duration::ZERO }, Deadline::SinceStart)
             .await
-    }
-
-    /// Waits for a job's end, however long the cluster is without a leader. `progress` hears of it
-    /// till then. Meanwhile this uploads the job's on-demand files, if a worker lacks them.
-    ///
-    /// If the [name](sluice_mapreduce::OutputFormat::name) of the job's output format is given, its
-    /// parts are rendered as they are made, for a fetch that will follow. With `upload`, they are
-    /// also uploaded.
-    pub async fn wait(
-        &mut self,
-        job: JobId,
-        format: Option<&str>,
-        mut upload: Option<&mut EarlyUpload<'_>>,
-        mut progress: impl FnMut(&JobStatus),
-    ) -> Result<JobStatus> {
-        let (mut reports, mut upload_at, mut pause) =
-            (0, Instant::now(), Duration::from_millis(500));
-        let mut last_error = String::new();
-        loop {
-            if let Some(format) = format.filter(|_| reports % REPORTS_PER_HINT == 0) {
-                let hint = Request::RenderAhead { job, format: format.into() };
-                // If it is refused, the fetch only takes longer.
-                let _ = self.call(hint, Deadline::Never).await;
-            }
-            reports += 1;
-            let status = self
-                .ask_of_job(Request::Status { job, timeout: REPORT_EVERY }, Deadline::Never)
-                .await?;
-            if status.state.is_final() {
-                return Ok(status);
-            }
-            progress(&status);
-            if let Some(upload) = &mut upload {
-                upload.advance(self, &status).await;
-            }
-            // The job may be able to end without the file, so a failure does not end the wait.
-            if let Some(file) = status.wanted.first().filter(|_| Instant::now() >= upload_at)
-                && let Err(error) = self.supply(file).await
-            {
-                (upload_at, pause) = (Instant::now() + pause, MAX_UPLOAD_PAUSE.min(2 * pause));
-                let why = format!("cannot upload a file that a worker lacks: {error}");
-                if std::mem::replace(&mut last_error, why.clone()) != why {
-                    (self.observer)(Notice::Waiting(why));
-                }
-            }
-        }
     }
 
     /// Cancels a job, unless it has ended. The status says which came first.
@@ -131,7 +44,7 @@ impl Client {
     /// Where a job stands, and its history if the leader has that.
     pub async fn trace(&mut self, job: JobId) -> Result<(JobStatus, Option<Arc<JobTrace>>)> {
         let reply = self.ask(Request::Trace(job)).await?;
-        expect!(reply, Reply::Trace(status, trace) => (*status, trace))
+        expect_reply!(reply, Reply::Trace(status, trace) => (*status, trace))
     }
 
     /// Makes any request that moves no bulk bytes, for a caller that only passes the reply on.
@@ -146,23 +59,23 @@ impl Client {
 
     /// Every job that the cluster remembers, oldest first.
     pub async fn jobs(&mut self) -> Result<Vec<JobStatus>> {
-        expect!(self.ask(Request::Jobs).await?, Reply::Jobs(jobs) => jobs)
+        expect_reply!(self.ask(Request::Jobs).await?, Reply::Jobs(jobs) => jobs)
     }
 
     /// The workers and the slots.
     pub async fn cluster(&mut self) -> Result<ClusterStatus> {
-        expect!(self.ask(Request::Cluster).await?, Reply::Cluster(status) => status)
+        expect_reply!(self.ask(Request::Cluster).await?, Reply::Cluster(status) => status)
     }
 
     /// The catalog.
     pub async fn datasets(&mut self) -> Result<Vec<DatasetSummary>> {
-        expect!(self.ask(Request::Datasets).await?, Reply::Datasets(all) => all)
+        expect_reply!(self.ask(Request::Datasets).await?, Reply::Datasets(all) => all)
     }
 
     /// One data set and, if it is a job's output, the program that made it.
     pub async fn dataset(&mut self, name: &str) -> Result<(Dataset, Option<Program>)> {
         let reply = self.ask(Request::Dataset(name.into())).await?;
-        expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
+        expect_reply!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 
     /// See [`Request::FinishedParts`].
@@ -172,7 +85,7 @@ impl Client {
         from: u32,
     ) -> Result<(Dataset, Option<Program>)> {
         let reply = self.ask(Request::FinishedParts { job, from }).await?;
-        expect!(reply, Reply::Dataset(dataset, program) => (dataset, program))
+        expect_reply!(reply, Reply::Dataset(dataset, program) => (dataset, program))
     }
 
     /// Makes a data set of the files that the workers have in `folder`, where they lie, or with an
@@ -212,28 +125,28 @@ impl Client {
 
     /// What this user has shared, and what is shared with this user.
     pub async fn sharings(&mut self) -> Result<Vec<Sharing>> {
-        expect!(self.ask(Request::Sharings).await?, Reply::Sharings(all) => all)
+        expect_reply!(self.ask(Request::Sharings).await?, Reply::Sharings(all) => all)
     }
 
     /// The `last` entries of the audit log, of those that this user may see.
     pub async fn audit(&mut self, last: u32) -> Result<AuditReport> {
-        expect!(self.ask(Request::Audit { last }).await?, Reply::Audit(report) => report)
+        expect_reply!(self.ask(Request::Audit { last }).await?, Reply::Audit(report) => report)
     }
 
     /// Paths of files that the cluster reads where they lie: see [`Request::InputPaths`].
     pub(crate) async fn input_paths(
         &mut self,
         job: Option<JobId>,
-        destination: &crate::Destination,
+        folder: &std::path::Path,
+        stamps: Vec<FileStamp>,
     ) -> Result<Vec<String>> {
-        let path = destination.path().to_string_lossy().into_owned();
-        let request = Request::InputPaths((job, path, destination.doomed_files()?));
-        expect!(self.ask(request).await?, Reply::Paths(paths) => paths)
+        let request = Request::InputPaths((job, folder.to_string_lossy().into_owned(), stamps));
+        expect_reply!(self.ask(request).await?, Reply::Paths(paths) => paths)
     }
 
     /// The credentials that have been revoked.
     pub async fn revoked(&mut self) -> Result<Vec<Serial>> {
-        expect!(self.ask(Request::Revoked).await?, Reply::Revoked(all) => all)
+        expect_reply!(self.ask(Request::Revoked).await?, Reply::Revoked(all) => all)
     }
 
     /// A backup of the schedulers' metadata, as the content of a file for `--restore`.
@@ -243,7 +156,7 @@ impl Client {
             let (mut backup, mut first_hash) = (Vec::new(), None);
             loop {
                 let reply = self.ask(Request::Backup { offset: backup.len() as u64 }).await?;
-                let piece = expect!(reply, Reply::Backup(piece) => piece)?;
+                let piece = expect_reply!(reply, Reply::Backup(piece) => piece)?;
                 if *first_hash.get_or_insert(piece.hash) != piece.hash || piece.bytes.is_empty() {
                     break;
                 }
@@ -260,14 +173,18 @@ impl Client {
     /// Measures the switch, which takes up to a minute. The cluster must be idle.
     pub async fn probe(&mut self) -> Result<ProbeResult> {
         let reply = self.call(Request::Probe, Deadline::SinceContact).await?;
-        expect!(reply, Reply::Probe(findings) => findings)
+        expect_reply!(reply, Reply::Probe(findings) => findings)
     }
 
-    async fn ask_of_job(&mut self, request: Request, deadline: Deadline) -> Result<JobStatus> {
-        expect!(self.call(request, deadline).await?, Reply::Job(status) => *status)
+    pub(crate) async fn ask_of_job(
+        &mut self,
+        request: Request,
+        deadline: Deadline,
+    ) -> Result<JobStatus> {
+        expect_reply!(self.call(request, deadline).await?, Reply::Job(status) => *status)
     }
 }
 
 pub(crate) fn done(reply: Reply) -> Result<()> {
-    expect!(reply, Reply::Done => ())
+    expect_reply!(reply, Reply::Done => ())
 }

@@ -4,9 +4,9 @@
 //! catalog, and a worker stores a block only if it matches. They also tell a repeat of an upload
 //! from a different upload that has the same token.
 
+use crate::blocking;
 use crate::error::{Error, Result, at};
-use crate::input::text;
-use crate::output::export::blocking;
+use crate::local_file::text;
 use crate::session::call::{Abort, Observer};
 use crate::{Client, LocalFile, Notice};
 use rayon::prelude::*;

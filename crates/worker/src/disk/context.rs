@@ -4,8 +4,8 @@
 //! Tasks and transfers each hold a reference to the context, and its folder is removed when the
 //! last of them ends. Nothing touches the disk until it is needed.
 
-use crate::input::remote_ranges::RemoteRanges;
-use crate::transfer::inbox::Inbox;
+use crate::disk::inbox::Inbox;
+use crate::disk::remote_ranges::RemoteRanges;
 use sluice_mapreduce::{Host, Result, remove_tree};
 use sluice_protocol::{BlobId, Failure, Program};
 use sluice_store::Store;
@@ -35,7 +35,7 @@ impl JobContext {
         make_folder(&self.folder).map(|()| self.folder.as_path())
     }
 
-    /// Where a part's [compressed form](crate::transfer::compressed_part) lies, if it has one.
+    /// Where a part's [compressed form](crate::disk::compressed_part) lies, if it has one.
     pub fn compressed_part(&self, blob: BlobId) -> Result<PathBuf> {
         Ok(self.folder()?.join(format!("part-{blob}.zst")))
     }

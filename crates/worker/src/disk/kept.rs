@@ -4,22 +4,15 @@
 //! link to the file that the map wrote, and so costs no second write. A job that takes a run up
 //! makes a link of its own, which outlasts any deletion.
 
-use crate::files::plain::open_regular;
 use crate::state::{Audience, KeptRun};
-use crate::worker::Worker;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations::{self, KeptTrailer};
 use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
-use sluice_mapreduce::{Host, remove_tree};
+use sluice_mapreduce::remove_tree;
 use sluice_protocol::encoding::Version;
-use sluice_protocol::{
-    Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split, Stamp, StorageAccess,
-};
-use sluice_storage::{Object, is_s3};
+use sluice_protocol::{Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -27,8 +20,6 @@ use std::{fs, io};
 /// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
 const FORMAT: &str = "2";
 const IN_USE: &str = "in-use";
-/// Pileups are a twenty-fifth of their input, which is on the same disk.
-const DEFAULT_DISK_PART: u64 = 10;
 
 /// All that is known of a kept run besides its name.
 #[derive(Serialize, Deserialize)]
@@ -147,57 +138,6 @@ impl KeptFolder {
     fn path(&self, run: &KeptRun) -> PathBuf {
         self.0.join(name(run))
     }
-}
-
-/// Takes over the runs that were found at the start, and has them give way when the disk is full.
-pub fn adopt(worker: &Arc<Worker>, runs: Vec<KeptRun>) {
-    worker.update(|state| state.restore_kept(runs));
-    let weak = Arc::downgrade(worker);
-    worker.store.on_shortage(move |bytes| {
-        if let Some(worker) = weak.upgrade() {
-            worker.kept.delete(&worker.update(|state| state.yield_room(bytes)));
-        }
-    });
-}
-
-/// Fits the kept runs to their limit and to the room on the disk. Returns that room, counting
-/// theirs and the trash's, since they give way to all else.
-pub fn measure_room(worker: &Arc<Worker>, limit_bytes: Option<u64>) -> u64 {
-    let free_bytes = worker.store.free_bytes().saturating_add(worker.store.trash_bytes());
-    let limit_bytes = limit_bytes.unwrap_or_else(|| worker.store.disk_bytes() / DEFAULT_DISK_PART);
-    worker.update(|state| {
-        let room = free_bytes.saturating_add(state.kept_bytes());
-        state.limit_kept(limit_bytes.min(room / 2));
-        room
-    })
-}
-
-/// Drops the runs of files on shared storage that have been deleted or changed, of which no leader
-/// is told. It stops when the worker has other work.
-pub fn drop_orphans(worker: &Arc<Worker>) {
-    let is_shared = |run: &&KeptRun| !run.file.is_in_catalog;
-    let runs = worker.update(|state| Vec::from_iter(state.kept_runs().filter(is_shared).copied()));
-    let mut files = Vec::from_iter(runs.chunk_by(|a, b| a.file == b.file));
-    files.shuffle(&mut rand::rng());
-    for runs in files.into_iter().take_while(|_| worker.pool.is_idle()) {
-        let newest = runs.iter().max_by_key(|run| run.serial).expect("a chunk is not empty");
-        let Ok(Trailer { stamp: Some(stamp), .. }) = worker.kept.trailer(newest) else { continue };
-        if is_gone_or_changed(&worker.host, &stamp) {
-            worker.update(|state| state.drop_kept(runs));
-        }
-    }
-}
-
-/// A file that merely cannot be reached is neither.
-fn is_gone_or_changed(host: &Host, listed: &PlainFile) -> bool {
-    let stamp = match is_s3(&listed.path) {
-        true => Object::admit(&listed.path, Some(host), StorageAccess::Read)
-            .and_then(|object| object.find())
-            .map(|found| found.map(|info| info.stamp())),
-        false if host.is_missing(listed.path.as_ref()) => Ok(None),
-        false => open_regular(host, listed.path.as_ref()).map(|it| Some(Stamp::of(&it.1))),
-    };
-    stamp.is_ok_and(|now| now != Some(listed.stamp))
 }
 
 fn name(&KeptRun { file, audience, recipe, start, end, bytes, job, serial }: &KeptRun) -> String {

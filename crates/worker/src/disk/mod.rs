@@ -1,10 +1,14 @@
 //! The real worker's handles to what lies on its disk.
 
+pub(crate) mod attachments;
+pub(crate) mod compressed_part;
 pub(crate) mod context;
+pub(crate) mod inbox;
 pub(crate) mod kept;
 pub(crate) mod own_files;
+pub(crate) mod read_watch;
 pub(crate) mod remembered;
-pub(crate) mod scrub;
+pub(crate) mod remote_ranges;
 
 use crate::disk::context::JobContext;
 use crate::state::Disk;

@@ -5,10 +5,10 @@ use super::read_step::ReadStep;
 use super::{
     BaseFile, Call, FormatCall, Greeting, InputFile, MAX_READ_BYTES, Order, PartPaths, Request,
 };
-use crate::input::ShortcutReader;
+use crate::budget::{Budget, tune_allocator};
+use crate::disk::compressed_part::Compressor;
+use crate::files::shortcut::ShortcutReader;
 use crate::lock;
-use crate::tasks::budget::{Budget, tune_allocator};
-use crate::transfer::compressed_part::Compressor;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -354,7 +354,8 @@ impl ReadAt for SplitFile<'_> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let (began, buffer) = (Instant::now(), crate::input::clip(buffer, offset, self.bytes));
+        let (began, buffer) =
+            (Instant::now(), crate::files::shortcut::clip(buffer, offset, self.bytes));
         if buffer.is_empty() {
             return Ok(0);
         }

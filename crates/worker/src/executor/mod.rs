@@ -13,22 +13,20 @@
 //! ```
 //!
 //! An executor reads and writes runs, segments and parts by itself, and reads input by a
-//! [shortcut](crate::input::Shortcut) where it has one. The worker keeps all that tasks share: the
+//! [shortcut](crate::files::shortcut::Shortcut) where it has one. The worker keeps all that tasks share: the
 //! store of blobs, the slots for shared storage, and the loans of memory.
 //!
 //! This contains faults, not attacks: an executor has all the rights of its worker.
 
 mod channel;
 mod child;
-mod format;
 mod parent;
 mod read_step;
 
 pub use child::run_executor;
-pub use format::FormatInExecutor;
 pub use parent::{Executor, Services, kill_tree, process_tree};
 
-use crate::input::Shortcut;
+use crate::files::shortcut::Shortcut;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::kept::{Contents, Rewrite};
 use sluice_mapreduce::{Extent, FlushInput, Host, StageInput};
@@ -42,7 +40,7 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Greeting {
     worker_pid: i32,
-    budget: crate::tasks::budget::Budget,
+    budget: crate::budget::Budget,
 }
 
 /// From a worker to its executor. Each job is named by the folder that it has in this executor.

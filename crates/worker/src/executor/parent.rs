@@ -2,8 +2,8 @@
 
 use super::channel::Channel;
 use super::{Call, FormatCall, Greeting, MAX_READ_BYTES, Order, Request};
+use crate::budget::Budget;
 use crate::disk::context::JobContext;
-use crate::tasks::budget::Budget;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::{Host, MemoryLoan, MemoryPool, Result, TempFolder, disk};

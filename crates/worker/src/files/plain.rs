@@ -3,7 +3,7 @@
 
 use crate::files::chunk_hashes::{ChunkHashes, ChunkReader};
 use crate::files::file_hashes::{FileHashes, FileState, ReadHasher, read_directly};
-use crate::input::storage_slots::StorageSlots;
+use crate::files::storage_slots::StorageSlots;
 use crate::lock;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -266,7 +266,7 @@ impl Plain {
         };
         // The hashes of the chunks may be what is damaged. The next attempt finds out.
         hashes.doubt(self.opened);
-        crate::files::look::suspect(&self.path.to_string_lossy());
+        crate::files::findings::suspect(&self.path.to_string_lossy());
         Failure::Damaged(format!("a read of {} does not match its hash", self.path.display()))
     }
 

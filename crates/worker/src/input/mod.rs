@@ -1,25 +1,21 @@
 //! One input file, pieced together from whatever this worker has of it: the file itself, blobs, or
 //! remote ranges.
 
-pub(crate) mod attachments;
-pub(crate) mod remote_ranges;
+pub(crate) mod examination;
+pub(crate) mod list;
+pub(crate) mod look;
 pub(crate) mod shared_input;
-pub(crate) mod storage_slots;
+pub(crate) mod unproved;
 
-use crate::files::plain::{FileIdentity, Plain, Reopened};
-use crate::files::unproved;
-use crate::input::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
+use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
+use crate::files::plain::Plain;
+use crate::files::shortcut::{Extent, Shortcut, clip, find};
 use crate::input::shared_input::SharedInput;
 use crate::lock;
 use crate::worker::Worker;
-use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Host, Result, disk};
 use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
 use sluice_store::{Blob, Store, checked};
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 pub struct Input {
@@ -31,15 +27,6 @@ enum Backing {
     Plain(Plain),
     Shared(SharedInput),
     Blobs { store: Store, extents: Vec<Extent>, open: Mutex<Open> },
-}
-
-/// A range of the file that a blob holds.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Extent {
-    range: Range<u64>,
-    blob: BlobId,
-    hash: ContentHash,
-    offset_in_blob: u64,
 }
 
 /// Reads are mostly in order, so it is enough to keep open what was read last.
@@ -86,7 +73,7 @@ impl Input {
             Source::Adopted(listed, hash) => Backing::Plain(match hash {
                 Some(hash) => {
                     Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
-                        .inspect_err(|_| crate::files::look::suspect(&listed.path))?
+                        .inspect_err(|_| crate::files::findings::suspect(&listed.path))?
                 }
                 None => Plain::open(&host_with(listed)?, listed, bytes)?,
             }),
@@ -127,7 +114,7 @@ impl Input {
             _ if buffer.is_empty() => Ok(0),
             Backing::Plain(plain) => {
                 let read = plain.read_exact_at(offset, buffer).map(|()| buffer.len());
-                read.inspect_err(|_| crate::files::look::suspect(&plain.stamp().path))
+                read.inspect_err(|_| crate::files::findings::suspect(&plain.stamp().path))
             }
             Backing::Shared(shared) => shared.read_at(offset, buffer),
             Backing::Blobs { store, extents, open } => {
@@ -258,73 +245,4 @@ impl Open {
             Err(error) => Err(disk(remote_range.path())(error)),
         }
     }
-}
-
-impl Extent {
-    fn in_blob(&self, offset: u64) -> u64 {
-        self.offset_in_blob.saturating_add(offset - self.range.start)
-    }
-}
-
-/// The extent from which to read at `offset`. Every blob has the file's header, so this prefers the
-/// one that is `open`, which is known to be here.
-fn find(extents: &[Extent], offset: u64, open: Option<BlobId>) -> Option<&Extent> {
-    let holders = extents.iter().filter(|extent| extent.range.contains(&offset));
-    holders.max_by_key(|extent| (open == Some(extent.blob), extent.range.end))
-}
-
-/// How an executor can read an [`Input`] by itself, which saves copying it through a socket.
-///
-/// It has no failures of its own. Whatever it cannot read is asked of the worker, which then meets
-/// the same fault and knows what to do about it.
-#[derive(Serialize, Deserialize)]
-pub enum Shortcut {
-    File(FileIdentity),
-    Blobs { paths: BTreeMap<BlobId, PathBuf>, extents: Vec<Extent> },
-}
-
-pub enum ShortcutReader {
-    File(Reopened),
-    Blobs {
-        paths: BTreeMap<BlobId, PathBuf>,
-        extents: Vec<Extent>,
-        open: Option<(BlobId, checked::Reader)>,
-    },
-}
-
-impl ShortcutReader {
-    pub fn open(shortcut: Shortcut) -> Option<ShortcutReader> {
-        match shortcut {
-            Shortcut::File(identity) => identity.reopen().map(ShortcutReader::File),
-            Shortcut::Blobs { paths, extents } => {
-                Some(ShortcutReader::Blobs { paths, extents, open: None })
-            }
-        }
-    }
-
-    /// Reads up to the end of one piece. The buffer must not reach past the end of the file.
-    pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Option<usize> {
-        match self {
-            ShortcutReader::File(file) => file.read_at(offset, buffer).ok(),
-            ShortcutReader::Blobs { paths, extents, open } => {
-                let extent = find(extents, offset, open.as_ref().map(|(id, _)| *id))?;
-                let (_, reader) = match open {
-                    Some(open) if open.0 == extent.blob => open,
-                    other => {
-                        let file = File::open(paths.get(&extent.blob)?).ok()?;
-                        let reader = checked::Reader::open(file, extent.blob.0).ok();
-                        other.insert((extent.blob, reader.filter(|it| it.hash() == extent.hash)?))
-                    }
-                };
-                let buffer = clip(buffer, offset, extent.range.end);
-                reader.read_exact_at(extent.in_blob(offset), buffer).ok().map(|()| buffer.len())
-            }
-        }
-    }
-}
-
-/// As much of `buffer` as lies before `end`, if it begins at `offset`.
-pub fn clip(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
-    let bytes = end.saturating_sub(offset).min(buffer.len() as u64);
-    &mut buffer[..bytes as usize]
 }

@@ -2,7 +2,7 @@
 //! behind the switch. It is read ahead, in steps that grow while the reads are in order.
 
 use crate::files::plain::Plain;
-use crate::input::storage_slots::StorageSlots;
+use crate::files::storage_slots::StorageSlots;
 use crate::lock;
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::{Failure, PlainFile, StorageAccess};

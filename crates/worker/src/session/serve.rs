@@ -1,19 +1,21 @@
 //! The worker's process: it starts up, then keeps a session with whichever scheduler leads, for
 //! ever.
 
+use crate::budget::{Budget, tune_allocator};
 use crate::disk::context::remove_leftovers;
-use crate::disk::kept::{self, KeptFolder};
+use crate::disk::kept::KeptFolder;
 use crate::disk::remembered::Remembered;
-use crate::disk::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::export::Exports;
-use crate::files::list::{Listing, Listings};
-use crate::files::unproved::UnprovedCopies;
+use crate::input::list::{Listing, Listings};
+use crate::input::unproved::UnprovedCopies;
+use crate::item_store::WorkerItemStore;
+use crate::pool::Pool;
 use crate::session::sync_timer::{self, SyncTimer};
-use crate::tasks::budget::{Budget, tune_allocator};
-use crate::tasks::pool::Pool;
-use crate::transfer::item_store::WorkerItemStore;
+use crate::tasks;
+use crate::upkeep::kept_runs;
+use crate::upkeep::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
 use crate::worker::Worker;
-use crate::{Config, files::examination, session::speed};
+use crate::{Config, input::examination, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
@@ -159,8 +161,16 @@ impl Node {
         let pool = Pool::new(budget, config.executor_arguments.clone());
         let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
             .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
-        let worker = Arc::new(Worker::new(store, folder, pool, registry, host, budget, &config));
-        kept::adopt(&worker, runs);
+        let worker = Arc::new(Worker::new(
+            store,
+            folder,
+            (pool, tasks::run),
+            registry,
+            host,
+            budget,
+            &config,
+        ));
+        kept_runs::adopt(&worker, runs);
         scrub::report_changes(&worker);
         let machine = config.machine();
         let name =
@@ -223,7 +233,7 @@ impl Node {
         self.worker.scrub_watch.check()?;
         let address = self.config.advertise(self.listening).await?;
         let store = self.worker.store.clone();
-        let free_bytes = kept::measure_room(&self.worker, self.config.keep_limit);
+        let free_bytes = kept_runs::measure_room(&self.worker, self.config.keep_limit);
         let hello = || {
             let held = self.worker.update(|state| state.take_inventory(&store));
             let (threads, speed) = (self.worker.budget.threads as u32, self.speed);
@@ -280,7 +290,7 @@ impl Node {
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
                     self.worker.scrub_watch.check()?;
-                    session.set_free_bytes(kept::measure_room(&self.worker, self.config.keep_limit));
+                    session.set_free_bytes(kept_runs::measure_room(&self.worker, self.config.keep_limit));
                     self.exports.trim_renderings(&self.worker.store);
                 }
                 _ = watch.tick() => for job in self.worker.pool.advancing_jobs() {
@@ -377,7 +387,7 @@ async fn sweep_kept(worker: &Arc<Worker>) -> Infallible {
         }
         let worker = worker.clone();
         _ = spawn_blocking(move || {
-            kept::drop_orphans(&worker);
+            kept_runs::drop_orphans(&worker);
             worker.hashes.folder.remove_unused();
         })
         .await;

@@ -1,24 +1,20 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
-pub(crate) mod budget;
 pub(crate) mod pieces;
-pub(crate) mod pool;
-pub(crate) mod progress;
 mod reuse;
-pub(crate) mod run_queues;
 
 use crate::disk::RunFiles;
+use crate::disk::attachments::with_options;
 use crate::disk::context::JobContext;
 use crate::disk::kept::Trailer;
+use crate::disk::remote_ranges::FileContent;
 use crate::executor::{BaseFile, Call, Executor, InputFile, PartPaths, Services};
 use crate::input::Input;
-use crate::input::attachments::with_options;
-use crate::input::remote_ranges::FileContent;
 use crate::lock;
+use crate::pool::TaskThread;
 use crate::state::{Flush, MappedRun, MergeInputs, OpenJob, PremergedRun, Product, Work};
 use crate::tasks::pieces::divide;
-use crate::tasks::pool::TaskThread;
 use crate::worker::Worker;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::kept::ReusedRun;

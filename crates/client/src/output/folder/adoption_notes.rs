@@ -8,9 +8,9 @@
 //! Where a path that is relative to the workers' roots leads is known only once they have listed it. Until
 //! then the note lies in the user's own state folder, and holds that path.
 
+use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::destination::is_absent;
-use crate::output::export::blocking;
 use crate::output::folder::marks::with_write_permission;
 use crate::{Client, delivered_among};
 use rustix::fs::{Access, AtFlags, CWD, accessat};

@@ -1,11 +1,11 @@
 //! Where the items of a transfer lie on this worker, and where they go when they arrive.
 
+use crate::disk::compressed_part::{self, Decompressor};
 use crate::disk::context::JobContext;
+use crate::disk::inbox::Reservation;
+use crate::disk::remote_ranges::RemoteRangeWriter;
 use crate::input::Input;
-use crate::input::remote_ranges::RemoteRangeWriter;
 use crate::state::SegmentId;
-use crate::transfer::compressed_part::{self, Decompressor};
-use crate::transfer::inbox::Reservation;
 use crate::worker::Worker;
 use sluice_exchange::{Incoming, ItemStore, Outgoing};
 use sluice_mapreduce::{Result, disk};

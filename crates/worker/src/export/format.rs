@@ -1,7 +1,7 @@
 //! An output's format whose code runs in an executor, like a task's. So a delivery can be stopped
 //! whatever it is doing, and one that takes too much memory ends only its executor.
 
-use super::{Executor, FormatCall, Services};
+use crate::executor::{Executor, FormatCall, Services};
 use crate::export::cancel::CancelToken;
 use crate::worker::Worker;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes};

@@ -1,10 +1,12 @@
 //! How `--memory` is shared out. Each thread gets a fixed share, so a task waits for memory only if
 //! one record is larger than that.
 
-use crate::tasks::run_queues::SPARE_THREADS;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::HostBudget;
+
+/// The threads that a worker has beyond `--threads`, for tasks that must not wait.
+pub const SPARE_THREADS: usize = 2;
 
 const MIB: u64 = 1 << 20;
 const MIN_BYTES: u64 = 32 * MIB;

@@ -1,8 +1,8 @@
 //! Answering the leader's [questions about files](Examination).
 
 use crate::files::plain::open_regular;
-use crate::files::{look, unproved};
 use crate::input::Input;
+use crate::input::{look, unproved};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{

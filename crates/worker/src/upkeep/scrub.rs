@@ -1,6 +1,7 @@
 //! Keeping the leader's count of this worker's blobs true: reading them all now and then, reading
 //! again those that have failed, and reporting what any read finds.
 
+use crate::disk::read_watch::HUNG_AFTER_S;
 use crate::export::Exports;
 use crate::worker::Worker;
 use rand::seq::IndexedRandom;
@@ -9,9 +10,8 @@ use sluice_protocol::{BlobId, ContentHash, Failure, ToLeader};
 use sluice_store::{Blob, Scrub, Store};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -26,29 +26,8 @@ pub const SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 const GIVE_WAY_FOR: Duration = Duration::from_secs(30);
 const BUSY_TURN: Duration = Duration::from_millis(200);
 const BUSY_SHARE: u32 = 50;
-/// A disk that has not answered a read for so many seconds hangs.
-const HUNG_AFTER_S: u32 = 150;
 /// The wait before a damaged copy is read again doubles from a second up to this.
 const MAX_READ_AGAIN_S: u32 = 60;
-
-/// What has become of the reads of the blobs.
-#[derive(Default)]
-pub struct Watch {
-    /// How long the scrub's step has taken. These are counted, since a pause of the whole process
-    /// says nothing about its disk.
-    waited_s: AtomicU32,
-    losses: AtomicU64,
-}
-
-impl Watch {
-    /// Fails while the disk hangs. The worker then stays away, so that its blobs are copied anew.
-    pub fn check(&self) -> io::Result<()> {
-        match self.waited_s.load(Relaxed) {
-            ..HUNG_AFTER_S => Ok(()),
-            _ => Err(io::Error::other("the disk has stopped answering reads; check it")),
-        }
-    }
-}
 
 /// Has a copy fail whose read hangs, whoever began it. The worker stays, since it may have the last
 /// copies of other blobs. That loss wakes the scrub, which finds out whether the whole disk hangs.

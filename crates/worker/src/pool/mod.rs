@@ -1,6 +1,6 @@
 //! Runs tasks: each on a thread of its own, with an [executor](crate::executor) for the job's code.
 //!
-//! The [run queues](crate::tasks::run_queues) say which may start. A thread keeps its executor from task
+//! The [run queues](crate::pool::run_queues) say which may start. A thread keeps its executor from task
 //! to task, and both end when they have been idle for a while, except that one is always ready. A task that is stopped loses its
 //! executor and its place at once, even if its thread is waiting for a disk.
 //!
@@ -8,12 +8,15 @@
 //! Running the two side by side would halve the speed of both, and make the worker look slow to the
 //! planner. At most one map is paused at a time, and each preemption pauses it for a bounded time.
 
+pub(crate) mod progress;
+pub(crate) mod run_queues;
+
+use crate::budget::Budget;
 use crate::executor::{Executor, kill_tree};
 use crate::lock;
+use crate::pool::progress::{ProgressMeter, Usage};
+use crate::pool::run_queues::{Queue, RunQueues, Running, Ticket};
 use crate::state::TaskKey;
-use crate::tasks::budget::Budget;
-use crate::tasks::progress::{ProgressMeter, Usage};
-use crate::tasks::run_queues::{Queue, RunQueues, Running, Ticket};
 use rustix::process::{Pid, Signal, kill_process};
 use sluice_protocol::{BlobId, Failure, JobId, PROGRESS_INTERVAL};
 use std::collections::BTreeSet;

@@ -9,11 +9,11 @@
 //! running, the places of long tasks count as free. That takes one task's memory beyond the budget
 //! for each such user.
 
+use crate::budget::SPARE_THREADS;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub const SPARE_THREADS: usize = 2;
 /// A task is long once it has run for this time.
 pub const LONG_TASK: Duration = Duration::from_secs(2);
 

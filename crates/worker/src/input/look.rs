@@ -6,47 +6,22 @@
 //! way, but it counts meanwhile.
 
 use crate::files::file_hashes::FileState;
+use crate::files::findings::{Finding, note, recall};
 use crate::files::plain::open_regular;
-use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::Host;
-use sluice_protocol::{AdoptedCopy, ContentHash, CopyState, Term};
-use std::collections::BTreeMap;
+use sluice_protocol::{AdoptedCopy, ContentHash, CopyState};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-const MAX_FINDINGS: usize = 100_000;
 /// A copy that could not be read to its end is left alone for this long.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-/// By path.
-static FINDINGS: Mutex<BTreeMap<String, Finding>> = Mutex::new(BTreeMap::new());
 /// Held while copies are being read, so that only one is at a time.
 static READING: Mutex<()> = Mutex::new(());
-
-#[derive(Clone, Copy)]
-enum Finding {
-    /// A read has failed, and the next should come no sooner than this.
-    Suspect(Instant),
-    /// The last field names the drain for which it was read, if any.
-    Hashed(FileState, ContentHash, Option<(Term, u64)>),
-}
-
-/// Notes that a read of this file has failed, or has returned the wrong bytes.
-pub fn suspect(path: &str) {
-    note(path, Finding::Suspect(Instant::now()));
-}
-
-fn note(path: &str, finding: Finding) {
-    let mut findings = lock(&FINDINGS);
-    if findings.len() >= MAX_FINDINGS {
-        findings.pop_first();
-    }
-    findings.insert(path.into(), finding);
-}
 
 /// The state of a copy, and whether it should then be read.
 pub fn judge(worker: &Worker, copy: &AdoptedCopy) -> (CopyState, bool) {
@@ -80,11 +55,11 @@ fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
     if state.bytes != *bytes || (hash.is_none() && !is_untouched) {
         return Some(CopyState::Unsound);
     }
-    match lock(&FINDINGS).get(&listed.path) {
-        Some(Finding::Suspect(until)) => (Instant::now() < *until).then_some(CopyState::Unsound),
-        Some(Finding::Hashed(then, found, read_for)) if *then == state => Some(match hash {
-            Some(hash) if hash != found => CopyState::Unsound,
-            _ if drain.is_some() && drain == read_for => CopyState::Read,
+    match recall(&listed.path) {
+        Some(Finding::Suspect(until)) => (Instant::now() < until).then_some(CopyState::Unsound),
+        Some(Finding::Hashed(then, found, read_for)) if then == state => Some(match hash {
+            Some(hash) if *hash != found => CopyState::Unsound,
+            _ if drain.is_some() && *drain == read_for => CopyState::Read,
             _ => CopyState::Unchanged,
         }),
         _ => is_untouched.then_some(CopyState::Unchanged),
@@ -94,7 +69,7 @@ fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
 fn read(worker: &Worker, copy: &AdoptedCopy) -> Option<Finding> {
     let (path, (file, state)) = (&copy.listed.path, open(&worker.host, copy)?);
     // For a copy that was only touched, this pass is shared with the jobs that read it.
-    if copy.drain.is_none() && !matches!(lock(&FINDINGS).get(path), Some(Finding::Suspect(_))) {
+    if copy.drain.is_none() && !matches!(recall(path), Some(Finding::Suspect(_))) {
         let (state, hash) =
             worker.hashes.hash_while(&|| true, &file, Path::new(path), &drop).ok()?;
         return Some(Finding::Hashed(state, hash, None));

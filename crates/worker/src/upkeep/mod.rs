@@ -1,0 +1,4 @@
+//! What a worker does for its disk between jobs.
+
+pub(crate) mod kept_runs;
+pub(crate) mod scrub;
