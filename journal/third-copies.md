@@ -22,6 +22,9 @@ copies are ordinary repair. Third copies also leave a fifth of each worker's roo
 
 **The alert** `SluiceDataIsAtRisk` compared the copies with those wanted, and would have fired during each large upload's third copies. It now compares them with those needed.
 
+**They find damage.** A third copy reads a blob that nothing else may have read. One that failed left its blob on one machine for the five seconds that repair
+gives a worker to return, although no worker had left. Such a blob is now repaired at once.
+
 **Tests that count copies** on the disks ask for `--copies 2`, so their scenes are as they were. The simulator and the checker demand three at rest.
 
 **Not measured.** The time that a job loses if it arrives while third copies are under way. By the design it is one blob's crossing for each port.

@@ -468,6 +468,20 @@ fn a_transfer_of_many_blobs_is_not_given_up_while_each_is_synced_in_time() {
     assert!(rig.sent.contains(&abort), "a disk that hangs is waited for without end");
 }
 
+#[test]
+fn a_blob_that_damage_leaves_with_one_copy_is_repaired_at_once() {
+    let mut rig = Rig::new(None);
+    rig.join(OTHER, PARTS.into());
+    rig.wait(10, Duration::from_secs(1));
+    rig.happen(Event::Received(OTHER, ToLeader::LostBlob(PARTS[1])));
+    rig.wait(1, Duration::from_millis(100));
+    let copied = rig.sent.iter().find_map(|sent| match sent {
+        (OTHER, FromLeader::Transfer(TransferOrder::Prepare(prepare))) => prepare.items[0].blob(),
+        _ => None,
+    });
+    assert_eq!(copied, Some(PARTS[1]));
+}
+
 /// A copy that is deleted before its transfer reports it as stored would be counted, though it is gone.
 #[test]
 fn an_uncounted_copy_is_deleted_only_when_no_transfer_can_confirm_it() {

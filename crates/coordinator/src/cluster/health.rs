@@ -267,7 +267,7 @@ impl Cluster {
                 tracing::warn!(worker = self.workers[worker].name, %blob, "a copy is lost");
                 self.replicas.note_damaged(*blob, worker);
                 self.send(worker, FromLeader::AskAbout(*blob));
-                self.repair.review_soon(self.now);
+                self.replace_damaged(*blob);
             }
             Failure::Input(_) | Failure::Fatal(_) | Failure::Unreadable(_) | Failure::Outage(_) => {
                 self.doubt_copies(worker);

@@ -69,6 +69,14 @@ impl Cluster {
         }
     }
 
+    /// Replaces a copy that has failed a read. The grace is for a worker that may return, so this has none.
+    pub(super) fn replace_damaged(&mut self, blob: BlobId) {
+        if !self.is_confirmable(blob) {
+            self.repair.waiting.push_back((blob, self.now));
+        }
+        self.repair.review_soon(self.now);
+    }
+
     /// Whether a blob's next copy can wait for an idle slot. A drain waits for it, so then it cannot.
     fn can_wait(&self, blob: BlobId) -> bool {
         self.is_confirmable(blob)
