@@ -12,6 +12,7 @@ use crate::store::{Store, TEMPORARY_PREFIX, lock, unlink};
 use sluice_protocol::{BlobId, ContentHash, KEEP_TRASH};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -237,15 +238,20 @@ impl Store {
     }
 
     /// Not synced: a blob that comes back after a crash is reported, and moved again. So is one that
-    /// cannot be moved.
+    /// cannot be moved, unless that is for lack of room, which is when the trash would give it up anyway.
     fn move_to_trash(&self, id: BlobId) {
         for path in [self.path(id), self.damaged_path(id)] {
             let Ok(found) = path.symlink_metadata() else { continue };
             let minute = lock(&self.0.trash.contents).minute();
             let file = Trashed { minute, id, inode: found.ino(), bytes: found.len() };
-            _ = fs::DirBuilder::new().mode(0o700).create(self.trash_folder());
-            match fs::rename(&path, self.trash_path(&file)) {
+            let made = fs::DirBuilder::new().mode(0o700).create(self.trash_folder());
+            let moved = match made {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+                _ => fs::rename(&path, self.trash_path(&file)),
+            };
+            match moved {
                 Ok(()) => lock(&self.0.trash.contents).add(file),
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => unlink(&path),
                 Err(error) => tracing::warn!(blob = %id, %error, "cannot move a blob to the trash"),
             }
         }

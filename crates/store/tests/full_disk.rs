@@ -12,11 +12,14 @@ const MOUNTED_AT: &str = "SLUICE_TEST_SMALL_DISK";
 fn a_full_disk_fails_the_write_and_leaves_no_debris() {
     if let Some(disk) = env::var_os(MOUNTED_AT) {
         fill(Path::new(&disk));
+        give_up_a_blob_with_no_room_for_a_trash(Path::new(&disk));
         return fill_the_trash(Path::new(&disk));
     }
     let disk = tempfile::TempDir::new().unwrap();
     let on_small_disk = |program: &Path| {
-        let script = format!("mount -t tmpfs -o size=16m tmpfs \"${MOUNTED_AT}\" && exec \"$0\"");
+        let script = format!(
+            "mount -t tmpfs -o size=16m,nr_inodes=99 tmpfs \"${MOUNTED_AT}\" && exec \"$0\""
+        );
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(program);
         command.env(MOUNTED_AT, disk.path()).status().is_ok_and(|status| status.success())
@@ -54,6 +57,16 @@ fn fill(disk: &Path) {
         BlobWriter::create(&store, BlobId(3), None).unwrap().commit().map(|(bytes, _)| bytes),
         Ok(0)
     );
+}
+
+/// Whoever lets outputs expire to make room must get it. On ext4 a new folder takes a block, and here an inode.
+fn give_up_a_blob_with_no_room_for_a_trash(disk: &Path) {
+    let (store, fillers) = (Store::open(&disk.join("store")).unwrap(), disk.join("fillers"));
+    fs::create_dir(&fillers).unwrap();
+    assert!((0..99).any(|name| fs::write(fillers.join(name.to_string()), "").is_err()));
+    store.trash(vec![BlobId(3)])();
+    assert!(!disk.join("store/blobs/3").exists(), "it keeps its room");
+    fs::remove_dir_all(fillers).unwrap();
 }
 
 /// The trash gives way, its oldest blob first: to new blobs, and to whoever else fills the disk.
