@@ -31,7 +31,7 @@ impl Cluster {
 
     /// How many it should have in the end, on the machines that are there to take them.
     pub fn wanted_copies(&self, blob: BlobId) -> u8 {
-        self.replicas.copies(blob).kept_on(self.staying_machines)
+        self.replicas.copies(blob).kept_on(self.places.staying_machines())
     }
 
     pub fn is_confirmable(&self, blob: BlobId) -> bool {

@@ -130,8 +130,7 @@ pub(crate) struct Cluster {
     meta: MetaState,
     log: Proposals,
     workers: WorkerRegistry,
-    /// How many machines have a worker that is up and not draining.
-    staying_machines: u32,
+    places: places::Places,
     sessions: SessionTable,
     reachability: ReachabilityChecks,
     links: links::Links,
@@ -194,7 +193,7 @@ impl Cluster {
             uploads: PendingUploads::inherit(&meta.uploads, now),
             meta,
             workers,
-            staying_machines: 0,
+            places: Default::default(),
             log: Proposals::default(),
             sessions: SessionTable::default(),
             reachability: ReachabilityChecks::default(),

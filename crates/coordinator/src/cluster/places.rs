@@ -10,6 +10,19 @@ use sluice_protocol::{Hello, Inventory};
 use sluice_slots::NodeId;
 use std::collections::BTreeSet;
 
+/// What the latest survey has found, besides the racks, which it tells the topology.
+#[derive(Default)]
+pub(super) struct Places {
+    staying_machines: u32,
+}
+
+impl Places {
+    /// How many machines have a worker that is up and not draining.
+    pub fn staying_machines(&self) -> u32 {
+        self.staying_machines
+    }
+}
+
 impl Cluster {
     /// Gives a worker that was not told its machine the same as the others on its kernel.
     pub fn settle_machine(&self, hello: &mut Hello) {
@@ -94,6 +107,6 @@ impl Cluster {
         let racks = told.filter_map(|worker| Some((worker.port, worker.rack.as_deref()?)));
         self.table.topology_mut().set_racks(racks, in_service.len());
         let staying = self.workers.ids().filter(|id| self.workers[*id].is_staying());
-        self.staying_machines = self.workers.machines(staying);
+        self.places.staying_machines = self.workers.machines(staying);
     }
 }

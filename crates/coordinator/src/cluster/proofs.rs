@@ -39,7 +39,7 @@ impl Cluster {
     /// The holders of a blob that are to stay, and whether each has read it since then and since it joined.
     fn readers_of(&self, blob: BlobId, since: Time) -> impl Iterator<Item = (NodeId, bool)> {
         let holders = self.replicas.holders(blob).iter().map(|id| (*id, &self.workers[*id]));
-        holders.filter(|(_, it)| it.up && !it.draining).map(move |(id, it)| {
+        holders.filter(|(_, holder)| holder.is_staying()).map(move |(id, it)| {
             (id, self.replicas.last_read(blob, id) >= it.since.max(Some(since)))
         })
     }

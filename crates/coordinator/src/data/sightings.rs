@@ -21,7 +21,7 @@ pub(crate) struct Sightings {
 impl Sightings {
     /// The workers look only in `folders`.
     pub fn new(cluster: &mut Cluster, folders: Option<Vec<String>>, paths: Vec<String>) -> Self {
-        let up = cluster.workers().iter().filter(|(_, worker)| worker.up && !worker.draining);
+        let up = cluster.workers().iter().filter(|(_, worker)| worker.is_staying());
         let up = Vec::from_iter(up.map(|(id, _)| id));
         let questions = Vec::from_iter(paths.into_iter().map(Question::Stamp));
         let ask = |worker: &_| cluster.examine(*worker, folders.clone(), questions.clone());
