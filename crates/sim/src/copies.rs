@@ -83,6 +83,20 @@ impl World {
         self.take_off_disk(node, blob);
     }
 
+    /// Describes a blob that a user has removed, and that a cluster at rest still has in a trash.
+    pub fn removed_blob_in_trash(&self, promised: &BTreeSet<BlobId>) -> Option<String> {
+        let is_removed = |blob: &&BlobId| {
+            self.checker.confirmed.contains(blob)
+                && !promised.contains(blob)
+                && !self.checker.expired.contains(blob)
+                && !self.may_be_set_aside(**blob)
+        };
+        self.nodes.iter().find_map(|node| {
+            let blob = node.worker.as_ref()?.disk.trash.iter().find(is_removed)?;
+            Some(format!("blob {blob} was removed, and is in the trash of {}", node.name))
+        })
+    }
+
     pub fn trash(&mut self, node: usize, blob: BlobId) {
         let disk = &mut self.worker(node).disk;
         if disk.blobs.contains(&blob) || disk.unreadable.contains(&blob) {

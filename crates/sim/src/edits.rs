@@ -107,6 +107,7 @@ impl World {
                 files.extend(added.files.iter().cloned());
                 let is_copied = |blob| checker.synced[&blob].len() >= 2;
                 assert!(blobs(&added.files).all(is_copied), "P3: a file was added with one copy");
+                checker.confirmed.extend(blobs(files));
                 checker.promised.insert(added.name.clone(), blobs(files).collect());
                 let is_read = checker.promised.keys().any(|it| it.starts_with("input of"));
                 self.marks.note(if is_read {

@@ -52,6 +52,8 @@ fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
     sandbox.ok("wait 1 -o first");
     assert_eq!(sandbox.parts("first"), b"a\t1\nb\t1\n");
     until("the old block is gone", || sandbox.blobs().iter().all(|it| !old_blobs.contains(it)));
+    let trashed = sandbox.trashed();
+    assert!(!trashed.iter().any(|id| old_blobs[0].ends_with(id)), "it is in a trash");
     assert_eq!(words(&sandbox), "b ");
 }
 

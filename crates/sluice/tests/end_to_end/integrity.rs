@@ -127,14 +127,7 @@ fn rolled_back_schedulers_reuse_no_id_and_destroy_nothing() {
 
     roll("older");
     sandbox.ok("admin purge");
-    until("they are purged", || sandbox.blobs().is_empty());
-}
-
-/// The blobs in all the workers' trash.
-fn trashed(sandbox: &Sandbox) -> usize {
-    let folders = (1..=3).map(|worker| sandbox.path(&format!("cluster/worker-{worker}/trash")));
-    let entries = folders.flat_map(fs::read_dir).flatten().flatten();
-    entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with("minute")).count()
+    until("they are purged", || sandbox.blobs().is_empty() && sandbox.trashed().is_empty());
 }
 
 /// Stops the schedulers, saves their disks as `now`, and starts the cluster with those saved as `then`.
@@ -160,10 +153,10 @@ fn a_blob_that_the_log_knows_nothing_of_waits_in_the_trash_until_a_purge() {
 
     sandbox.restart();
     sandbox.ok("data rm text");
-    until("only that blob is left", || sandbox.blobs().is_empty() && trashed(&sandbox) == 1);
-    assert!(sandbox.names("cluster/worker-1/trash")[0].starts_with(&format!("{id}-")));
+    until("only that blob is left", || sandbox.blobs().is_empty() && sandbox.trashed().len() == 1);
+    assert_eq!(sandbox.trashed(), [id.to_string()]);
     sandbox.ok("admin purge");
-    until("it is purged", || trashed(&sandbox) == 0);
+    until("it is purged", || sandbox.trashed().is_empty());
 }
 
 #[test]
@@ -173,14 +166,14 @@ fn an_output_expires_after_a_restart_and_comes_back_with_a_log_that_has_it() {
     sandbox.ok("run wordcount text");
     swap_schedulers(&sandbox, "older", "older");
     sandbox.ok("admin keep-outputs 1s");
-    until("it is in the trash", || sandbox.blobs().is_empty() && trashed(&sandbox) > 0);
+    until("it is in the trash", || sandbox.blobs().is_empty() && !sandbox.trashed().is_empty());
     assert_eq!(sandbox.set_aside(), 0);
 
     swap_schedulers(&sandbox, "newer", "older");
     sandbox.ok("fetch 1 -o out");
     assert_eq!(sandbox.parts("out"), b"word\t1\n");
     sandbox.ok("data rm job-1");
-    until("it is gone for good", || sandbox.blobs().is_empty() && trashed(&sandbox) == 0);
+    until("it is gone for good", || sandbox.blobs().is_empty() && sandbox.trashed().is_empty());
 }
 
 #[test]
@@ -212,7 +205,7 @@ fn a_data_set_that_was_removed_is_deleted_even_by_a_worker_that_missed_a_cold_st
     sandbox.signal("scheduler", Signal::KILL);
     sandbox.restart();
     until("its blobs are gone", || sandbox.blobs().is_empty());
-    assert_eq!(trashed(&sandbox), 0);
+    assert!(sandbox.trashed().is_empty());
 }
 
 #[test]

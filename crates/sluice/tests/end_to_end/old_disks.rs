@@ -223,6 +223,11 @@ fn restarts_with_all_that_it_had(version: u8) {
     sandbox.ok("data drop reads b.bam");
     let left = sandbox.ok("data ls reads")["files"].to_string();
     assert!(left.contains(".bam") && !left.contains("b.bam"), "{left}");
+    // The later versions' data sets of that name have adopted files, which cannot be downloaded.
+    if version == 3 {
+        sandbox.ok("data get reads -o reads");
+        assert_eq!(sandbox.names("reads"), ["a.bam"]);
+    }
 }
 
 fn is_restored_from_its_backup(version: u8) {

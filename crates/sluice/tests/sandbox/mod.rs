@@ -74,6 +74,15 @@ impl Sandbox {
         (1..=3).flat_map(of_worker).collect()
     }
 
+    /// The ids of the blobs in all the workers' trash.
+    pub fn trashed(&self) -> Vec<String> {
+        let folders = (1..=3).map(|worker| self.path(&format!("cluster/worker-{worker}/trash")));
+        let entries = folders.flat_map(std::fs::read_dir).flatten().flatten();
+        let ids = entries
+            .filter_map(|entry| Some(entry.file_name().to_str()?.split_once('-')?.0.to_owned()));
+        ids.filter(|id| id != "minute").collect()
+    }
+
     pub fn set_aside(&self) -> usize {
         self.nodes().workers.iter().map(|worker| worker.set_aside_blobs as usize).sum()
     }
