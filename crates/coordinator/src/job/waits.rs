@@ -48,6 +48,9 @@ struct Wait {
     /// Whether it has a respite, and how many have ended.
     has_respite: bool,
     relapses: u32,
+    /// Tasks that overlap never let a respite end. So this counts the tasks that have failed during
+    /// one, each of which began after the one before had failed, and says when the last did.
+    failed_in_turn: (u32, Time),
 }
 
 impl Wait {
@@ -62,6 +65,8 @@ pub(super) struct Waits {
     all: BTreeMap<Need, Wait>,
     /// Since when each worker has been running tasks of which none has ended.
     working: BTreeMap<NodeId, Time>,
+    /// The last of those to end a task since the last review. It may yet be reported to have failed.
+    just_ended: Option<(NodeId, Time)>,
 }
 
 impl Waits {
@@ -73,11 +78,28 @@ impl Waits {
         if self.is_empty() {
             self.working.clear();
         }
-        failed_on.into_iter().for_each(|worker| self.task_ended(worker));
+        let ended = self.just_ended.take().filter(|(worker, _)| Some(*worker) == failed_on);
+        let began = ended.map(|(_, began)| began);
+        failed_on.into_iter().for_each(|worker| _ = self.working.remove(&worker));
         let wait = self.all.entry(need).or_insert_with(|| {
             let (reason, failed_on, reports, has_respite, relapses) = Default::default();
-            Wait { reason, since: now, reported: now, reports, failed_on, has_respite, relapses }
+            let (since, reported, failed_in_turn) = (now, now, (0, now));
+            Wait {
+                reason,
+                since,
+                reported,
+                reports,
+                failed_on,
+                has_respite,
+                relapses,
+                failed_in_turn,
+            }
         });
+        let (count, last) = wait.failed_in_turn;
+        if wait.has_respite && began.is_some_and(|began| began >= last && now - began > MIN_RESPITE)
+        {
+            wait.failed_in_turn = (count + 1, now);
+        }
         (wait.reason, wait.reported, wait.reports) = (reason, now, wait.reports.saturating_add(1));
         wait.failed_on.extend(failed_on);
     }
@@ -87,7 +109,7 @@ impl Waits {
     }
 
     pub fn task_ended(&mut self, worker: NodeId) {
-        self.working.remove(&worker);
+        self.just_ended = self.working.remove_entry(&worker);
     }
 
     /// Returns why the job should give up, if it should.
@@ -100,12 +122,14 @@ impl Waits {
         // These are reported again and again for as long as they hold.
         let lapses = |need: &Need| matches!(need, Need::Worker | Need::Room);
         self.all.retain(|need, wait| !lapses(need) || now - wait.reported < WAIT_LAPSES);
+        self.just_ended = None;
         self.working.retain(|worker, _| busy.contains(worker));
         busy.iter().for_each(|worker| _ = self.working.entry(*worker).or_insert(now));
         let long = (timeout / 2).clamp(MIN_RESPITE, MAX_RESPITE);
         let is_going_on = self.working.values().any(|since| now - *since > long);
         for (need, wait) in &mut self.all {
-            let has_respite = is_going_on && need.is_of_tasks() && wait.relapses < MAX_RELAPSES;
+            let is_believed = wait.relapses.max(wait.failed_in_turn.0) < MAX_RELAPSES;
+            let has_respite = is_going_on && need.is_of_tasks() && is_believed;
             wait.relapses += u32::from(wait.has_respite && !has_respite);
             wait.has_respite = has_respite;
             if has_respite {
