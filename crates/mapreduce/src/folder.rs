@@ -5,14 +5,17 @@
 
 use crate::{Failure, Result};
 use flate2::read::MultiGzDecoder;
-use sluice_protocol::{FileKind, Subfolders};
+use sluice_protocol::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
 use std::io::Read;
 use std::path::Path;
 
 /// So many of a file's first bytes tell its kind.
 pub const HEAD_BYTES: u64 = 4096;
 
-const INDEX_EXTENSIONS: [&str; 7] = ["bai", "crai", "csi", "dict", "fai", "gzi", "tbi"];
+/// Such files can begin as SAM or FASTA does, and have no reads.
+const LOOKALIKES: [&str; 3] = ["dict", "interval_list", "log"];
+/// The ways of packing a file that no job can undo.
+const PACKINGS: [&str; 8] = ["7z", "bz2", "lz4", "ora", "xz", "zip", "zst", "zstd"];
 /// What Sluice, Hadoop, Spark and file systems keep beside the data.
 const MARKERS: [&str; 8] = [
     "_PUBLISHING",
@@ -41,13 +44,16 @@ pub fn is_input(
     below: &Path,
     head: impl FnOnce() -> Result<Vec<u8>>,
 ) -> Result<bool> {
-    let is_index = INDEX_EXTENSIONS.iter().any(|index| below.extension() == Some(index.as_ref()));
-    let is_nested = below.iter().count() > 1;
+    let (name, is_nested) = (&*below.to_string_lossy(), below.iter().count() > 1);
+    let is_index = has_extension(name, &INDEX_EXTENSIONS);
     if is_hidden(below) || is_index || (is_nested && subfolders == Subfolders::Skip) {
         return Ok(false);
     }
-    let is_named_so = kind.matches(&below.to_string_lossy());
-    if !is_named_so && !begins_as(kind, head)? {
+    let is_named_so = kind.matches(name);
+    let is_packed = !is_named_so
+        && has_extension(name, &PACKINGS)
+        && name.rsplit_once('.').is_some_and(|(unpacked, _)| kind.matches(unpacked));
+    if !is_named_so && !is_packed && (has_extension(name, &LOOKALIKES) || !begins_as(kind, head)?) {
         return Ok(false);
     }
     let refuse = |why| Err(Failure::Input(format!("{} {why}", folder.join(below).display())));
@@ -55,6 +61,11 @@ pub fn is_input(
         refuse(
             "lies in a subfolder of the input; give --recursive to read subfolders too, or --flat to \
              leave them out",
+        )
+    } else if is_packed {
+        refuse(
+            "is compressed in a way that this job cannot read; decompress it, move it away, or name \
+             the files to read, as with --input-list",
         )
     } else if !is_named_so && *kind == FileKind::Alignments {
         // It may be a sample, or what is left of an earlier or an unfinished alignment.
@@ -107,6 +118,32 @@ mod tests {
         let sequences = |name, content| judge(FileKind::Sequences, Subfolders::Read, name, content);
         assert!(sequences("run/s_1_sequence.txt", b"@read 1").unwrap());
         assert!(!sequences("a.bam", &bam).unwrap() && !sequences("a.sam", b"@HD\t").unwrap());
+    }
+
+    #[test]
+    fn input_that_cannot_be_unpacked_is_refused_and_not_passed_over() {
+        let packed = |kind, name| judge(kind, Subfolders::Read, name, b"BZh9");
+        for (kind, name) in [
+            (FileKind::Sequences, "b.fq.bz2"),
+            (FileKind::Sequences, "b.FASTQ.zst"),
+            (FileKind::Alignments, "b.sam.xz"),
+        ] {
+            assert!(packed(kind, name).unwrap_err().to_string().contains(name));
+        }
+        assert!(!packed(FileKind::Sequences, "b_fastqc.zip").unwrap());
+        assert!(!packed(FileKind::Alignments, "b.fq.bz2").unwrap());
+    }
+
+    #[test]
+    fn what_only_begins_as_reads_do_is_input_to_text_jobs_alone() {
+        for (kind, name, content) in [
+            (FileKind::Alignments, "words.dict", "@HD\t"),
+            (FileKind::Alignments, "exons.interval_list", "@HD\t"),
+            (FileKind::Sequences, "r.log", "> cat(ACGT)"),
+        ] {
+            let is_read = |kind| judge(kind, Subfolders::Read, name, content.as_bytes()).unwrap();
+            assert!(!is_read(kind) && is_read(FileKind::Any), "{name}");
+        }
     }
 
     #[test]

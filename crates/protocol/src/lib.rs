@@ -52,7 +52,7 @@ pub use division::*;
 pub use export::*;
 pub use file_version::*;
 pub use fingerprint::*;
-pub use folder_rules::{FileKind, Subfolders};
+pub use folder_rules::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
 pub use hash::*;
 pub use histogram::Histogram;
 pub use ids::*;

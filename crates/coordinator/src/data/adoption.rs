@@ -330,13 +330,17 @@ impl Adoption {
         Ok(())
     }
 
-    /// Starts to list again if some workers have BAM or CRAM files, and others, who could not know
-    /// that, have listed files of another kind. Returns whether it has.
+    /// Each worker has judged the folder's kind by its own files. Starts to list again if they may have
+    /// come to other kinds than all of the files imply. Returns whether it has.
     fn list_again_for_implied_kind(&mut self) -> bool {
         let kind = FileKind::implied_by(self.found.keys().map(String::as_str));
         let AdoptOptions { only, kind: given, is_lazy, .. } = &self.options;
         let is_settled = given.is_some() || !only.is_empty() || *is_lazy;
-        if is_settled || self.found.keys().all(|name| kind.matches(name)) {
+        let is_agreed = |name: &String| match kind {
+            FileKind::Any => FileKind::implied_by([name.as_str()].into_iter()) == kind,
+            _ => kind.matches(name),
+        };
+        if is_settled || self.found.keys().all(is_agreed) {
             return false;
         }
         (self.options.kind, self.number) = (Some(kind), None);
