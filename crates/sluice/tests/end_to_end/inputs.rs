@@ -93,6 +93,11 @@ fn text_jobs_refuse_gzip_and_compact_parts() {
     sandbox.shell("seq 1000 | gzip >numbers");
     sandbox.fails("run stream --mapper cat -o out numbers", "numbers is gzip");
     sandbox.fails("run wordcount --split-size 1 -o out numbers", "numbers is gzip");
+    for (format, start) in [("bzip2", "BZh11AY&SY"), ("ZIP", "PK\x03\x04"), ("Parquet", "PAR1\x15")]
+    {
+        sandbox.write("packed", format!("{start} and more"));
+        sandbox.fails("run wordcount -o out packed", &format!("packed is {format}"));
+    }
     sandbox.up("--threads 1 --schedulers 1 --workers 2");
     sandbox.ok("run variants --reference ref.fa lane1.sam");
     sandbox.fails("run wordcount data:job-1", "reads only plain text");
