@@ -155,6 +155,10 @@ class Client(unittest.TestCase):
         with self.assertWarnsRegex(UserWarning, "left out.*worker-2"):
             self.cluster.submit("wordcount", "data:partly").to_arrow()
 
+    def test_allow_absent_is_refused_with_the_option_that_has_taken_its_place(self):
+        with self.assertRaisesRegex(sluice.SluiceError, "--allow-absent is gone.*--without"):
+            self.cluster.submit("wordcount", "data:night", adopt="reads", allow_absent=True)
+
     def test_kmers_are_text_even_if_there_are_none(self):
         Path("reads.fa").write_text(">read\nAAAAC\n")
         some, none = (self.cluster.submit("kmers", "reads.fa", k=k).to_arrow() for k in (3, 9))

@@ -3,6 +3,7 @@
 use crate::global::Global;
 use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, PieceArgs, RunArgs};
 use crate::{admin, data};
+use clap::error::{ContextKind, ErrorKind};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use sluice_mapreduce::Registry;
 use sluice_protocol::JobId;
@@ -195,6 +196,19 @@ pub fn grammar(registry: &Registry) -> clap::Command {
 fn job_id(text: &str) -> Result<JobId, String> {
     let number = text.strip_prefix("job-").unwrap_or(text).parse();
     number.map(JobId).map_err(|_| "a job's id is a number; `sluice jobs` lists them".into())
+}
+
+/// Says what has taken the place of an option of an earlier release, if the error is about one.
+pub fn explain_removed_option(error: clap::Error) -> clap::Error {
+    let argument = error.get(ContextKind::InvalidArg).map(ToString::to_string);
+    if error.kind() != ErrorKind::UnknownArgument || argument.as_deref() != Some("--allow-absent") {
+        return error;
+    }
+    clap::Error::raw(
+        ErrorKind::UnknownArgument,
+        "--allow-absent is gone; name the workers to do without with --without WORKER,..., or give \
+         --shared if the folder is on shared storage\n",
+    )
 }
 
 #[cfg(test)]

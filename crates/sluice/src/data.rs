@@ -168,15 +168,15 @@ pub struct AdoptArgs {
     /// Do without these workers, and the files that only they have
     // This and --shared save the wait for workers that are down; the gain was not measured. They are off
     // since only the user knows whether such a worker has files of its own. See journal/complete-input.md.
-    #[arg(long, value_name = "WORKER,...", value_delimiter = ',', alias = "allow-absent")]
+    #[arg(long, value_name = "WORKER,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["files", "input_list", "shared"])]
     without: Vec<String>,
     /// The folder is on shared storage, so any one worker can say what is in it
     // Off by default: see --without above, and journal/complete-input.md.
     #[arg(long, conflicts_with_all = ["files", "input_list"])]
     shared: bool,
-    /// Take only the files that this job reads [default: `variants` if the folder has BAM or CRAM
-    /// files, and else all]
+    /// Take only the files that this job reads [default: those of `variants` in a folder of aligned
+    /// reads, those of `kmers` in one of FASTQ, and else all]
     // This and --flat say what a folder means, and gain nothing. They are off since they leave files out.
     // Give them if the folder has more than the input. See journal/complete-input.md.
     #[arg(long = "for", value_name = "JOB", conflicts_with_all = ["files", "input_list"])]

@@ -137,7 +137,7 @@ pub struct FirstNightArgs {
     /// Do without these workers, and the files that only they have
     // This and --shared save the wait for workers that do not come; the gain was not measured. They are off
     // since only the user knows whether such a worker has files of its own. See journal/complete-input.md.
-    #[arg(long, value_name = "WORKER,...", value_delimiter = ',', alias = "allow-absent")]
+    #[arg(long, value_name = "WORKER,...", value_delimiter = ',')]
     #[arg(requires = "adopt", conflicts_with_all = ["adopt_list", "shared"])]
     #[arg(help_heading = "Files on the workers")]
     without: Vec<String>,

@@ -62,7 +62,8 @@ pub fn main(registry: Registry) -> ExitCode {
 fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcome> {
     let grammar = args::grammar(registry);
     let mut arguments = config_file::expand(&grammar, arguments)?;
-    let mut matches = grammar.clone().try_get_matches_from(&arguments)?;
+    let parsed = grammar.clone().try_get_matches_from(&arguments);
+    let mut matches = parsed.map_err(args::explain_removed_option)?;
     let serves = matches!(matches.subcommand_name(), Some("scheduler" | "worker"));
     if !serves {
         sluice_client::wait_out_outages(s3_outage::goes_on);

@@ -226,6 +226,51 @@ fn a_folder_of_reads_is_adopted_without_what_lies_beside_them() {
 }
 
 #[test]
+fn reads_that_are_text_are_adopted_without_their_logs_and_checksums() {
+    let sandbox = cluster_without(&[]);
+    let adopted = |name: &str| {
+        sandbox.ok(&format!("data adopt {name} reads"));
+        let files = sandbox.ok(&format!("data ls {name}"))["files"].take();
+        let names = files.as_array().unwrap().iter().map(|file| file["name"].as_str().unwrap());
+        Vec::from_iter(names).join(" ")
+    };
+    lay(&sandbox, &[1], "a.fq", "@a\nAAAA\n+\nIIII\n");
+    lay(&sandbox, &[1], "trim.log", "trimmed");
+    lay(&sandbox, &[2], "md5sum.txt", "of one worker");
+    lay(&sandbox, &[3], "md5sum.txt", "of another");
+    assert_eq!(adopted("raw"), "a.fq");
+    sandbox.ok("run kmers -k 4 -o kmers data:raw");
+    assert_eq!(sandbox.parts("kmers"), b"AAAA\t1\n");
+
+    lay(&sandbox, &[2], "a.sam", "@SQ\tSN:c\tLN:1\nr\t0\tc\t1\t60\t1M\t*\t0\t0\tC\tI\n");
+    sandbox.write("cohort/ref.fa", ">c\nA\n");
+    assert_eq!(adopted("aligned"), "a.sam");
+    sandbox.ok("run variants --reference cohort/ref.fa -o counts data:aligned");
+    assert_eq!(samples(&sandbox, "counts"), "a");
+
+    // With other text on any worker the folder may be meant for a text job, and nothing is left out.
+    sandbox.shell("mv root-3/reads/md5sum.txt root-3/reads/chapter.txt");
+    assert_eq!(adopted("all"), "a.fq a.sam chapter.txt md5sum.txt trim.log");
+}
+
+#[test]
+fn allow_absent_is_refused_with_the_option_that_has_taken_its_place() {
+    let sandbox = Sandbox::new();
+    for command in [
+        "data adopt --allow-absent reads reads",
+        "data add reads --adopt reads --allow-absent",
+        "run wordcount --adopt reads --allow-absent data:reads",
+        "submit wordcount --adopt reads data:reads --allow-absent",
+    ] {
+        sandbox.exits(
+            2,
+            command,
+            "--allow-absent is gone; name the workers to do without with --without",
+        );
+    }
+}
+
+#[test]
 fn a_drained_worker_that_still_runs_does_not_stand_in_for_its_replacement() {
     let sandbox = cluster_without(&[]);
     lay(&sandbox, &[1], "a", "a");
