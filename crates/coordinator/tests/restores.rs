@@ -259,6 +259,18 @@ fn a_rollback_does_not_retire_a_worker_that_was_undrained() {
 }
 
 #[test]
+fn a_rollback_does_not_forget_a_worker_that_was_forgotten_and_is_back() {
+    let forgotten = [
+        Change::RegisterWorker("old".into()),
+        Change::WorkersGone(vec!["old".into()]),
+        Change::Roster(RosterChange::Forget("old".into())),
+    ];
+    assert!(!misses_old_after_a_rollback(&forgotten, vec![], 1));
+    let is_missed = misses_old_after_a_rollback(&forgotten, vec![joining(1, "old")], 1);
+    assert!(is_missed, "its files are left out");
+}
+
+#[test]
 fn a_rollback_does_not_forget_a_worker_that_has_joined_since() {
     assert!(!misses_old_after_a_rollback(&[], vec![], 1));
     assert!(misses_old_after_a_rollback(&[], vec![joining(1, "old")], 1), "its files are left out");

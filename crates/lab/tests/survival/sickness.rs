@@ -37,13 +37,19 @@ fn a_worker_whose_syncs_hang_as_it_first_joins_is_named() {
 }
 
 #[test]
-fn a_disk_whose_syncs_hang_holds_up_no_adoption() {
+fn a_disk_whose_syncs_hang_holds_up_no_adoption_and_is_named_without_a_job() {
     let (scenario, worker) = (Scenario::begin(3, 2), Node::Worker(0));
     let folder = scenario.lab.input_dir(worker).join("reads");
     std::fs::create_dir_all(&folder).unwrap();
     std::fs::write(folder.join("sample"), "word").unwrap();
     scenario.inflict([Fault::SlowSync(worker, Duration::from_secs(3600))]);
     assert_eq!(scenario.ok("data adopt reads reads")["files"], 1);
+    // An upload does sync, which shows that the fault has hit.
+    std::fs::write(scenario.path("upload"), "word").unwrap();
+    let _upload = scenario.start("data put upload upload --copies 3");
+    until("`nodes` names the disk", || {
+        matches!(scenario.nodes().workers[0].symptom, Some(Symptom::SlowSync { .. }))
+    });
 }
 
 #[test]
