@@ -127,6 +127,12 @@ class Client(unittest.TestCase):
         self.cluster.remove("twice", token=token)
         self.assertEqual(self.cluster.files("twice"), ["text"])
 
+    def test_an_upload_is_confirmed_with_the_copies_that_it_asks_for(self):
+        self.cluster.put("thrice", "text", copies=3)
+        listed = json.loads(run("sluice data ls --json"))["datasets"]
+        self.assertEqual([each["needed_copies"] for each in listed if each["name"] == "thrice"], [3])
+        self.cluster.remove("thrice")
+
     def test_words_of_any_bytes_come_back_as_they_were(self):
         text = b'\xef\xbb\xbfmark "quoted NA \xff\x00 NA 007 ' + b"long" * 1_000_000
         Path("-odd name").write_bytes(text)
