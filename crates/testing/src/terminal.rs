@@ -48,7 +48,9 @@ impl Terminal {
 
     fn within(folder: TempDir, program: PathBuf) -> Terminal {
         // Without keys, a program would ask the cloud's metadata service for some.
-        let environment = vec![("AWS_METADATA_ENDPOINT", "http://127.0.0.1:1".into())];
+        let mut environment = vec![("AWS_METADATA_ENDPOINT", "http://127.0.0.1:1".into())];
+        // Each test is a user of its own, and sees no other's notes of adoptions.
+        environment.push(("XDG_STATE_HOME", folder.path().join(".state").display().to_string()));
         Terminal { program, launcher: None, timeout: HANG, folder, environment, user: None }
     }
 

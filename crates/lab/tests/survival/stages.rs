@@ -170,7 +170,8 @@ fn a_new_leader_redoes_nothing_of_the_waves_that_are_finished() {
     assert!(report.bytes[&Purpose::Shuffle] < report.flushed_bytes * 3 / 4, "{report:?}");
     until("the job's own files are gone", || files("scratch").is_empty());
     until("each part is on two disks", || files("blobs").len() == 2 * report.partitions as usize);
-    assert!(!parts.is_empty() && parts.iter().all(|part| part.exists()), "a part was made again");
+    let gone = Vec::from_iter(parts.iter().filter(|part| !part.exists()));
+    assert!(!parts.is_empty() && gone.is_empty(), "{gone:?} made again: {:?}", files("blobs"));
 }
 
 #[test]

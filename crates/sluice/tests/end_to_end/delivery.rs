@@ -231,7 +231,9 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     let by_index = format!("bcftools view -r {regions} piece/variants.vcf.gz");
     assert_eq!(rows(&format!("{fetch} -o piece >&2; {by_index}")), expected);
 
-    let bed = format!("track\n{last} 4999 5500\n{first}\t999\t2000\tname\n{first} 7 7\n");
+    let bed = format!("track\n{last} 4999 5500\n{first}\t999\t2000\tname\n");
+    sandbox.write("regions.bed", format!("{bed}{first} 7 7\n"));
+    sandbox.fails("fetch 1 --regions regions.bed -o none", "line 4: this region is empty");
     sandbox.write("regions.bed", bed);
     assert_eq!(rows("sluice fetch 1 --regions regions.bed --samples S003,S001"), expected);
 

@@ -177,9 +177,7 @@ fn a_lazy_adoption_of_a_relative_path_waits_for_the_listings_and_leaves_a_note()
 
 #[test]
 fn an_adoption_whose_workers_list_it_late_still_keeps_a_run_without_the_cluster_away() {
-    let mut sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
-    let state = sandbox.path("state");
-    sandbox.set("XDG_STATE_HOME", state.to_string_lossy());
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("old", "old");
     let run = "--cluster= run wordcount -o out --overwrite old";
     sandbox.ok(run);
@@ -189,6 +187,7 @@ fn an_adoption_whose_workers_list_it_late_still_keeps_a_run_without_the_cluster_
     sandbox.signal("worker", Signal::CONT);
     sandbox.fails(run, "may hold files that a cluster has adopted");
     sandbox.ok("data rm kept");
+    sandbox.write(".state/sluice/adoptions/half-written", "");
     sandbox.ok(run);
 }
 

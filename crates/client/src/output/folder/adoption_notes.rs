@@ -62,6 +62,8 @@ pub(crate) fn waiting_for(
             note.metadata().and_then(|found| Ok((found.modified()?, fs::read_to_string(&note)?)));
         let (adopted, folder) = match read {
             Err(error) if is_absent(&error) => continue,
+            // It is being written, and would match every folder.
+            Ok((_, folder)) if folder.is_empty() => continue,
             read => read.map_err(at(&note))?,
         };
         let may_be_taken = |(found, path): &(fs::Metadata, PathBuf)| {
