@@ -19,7 +19,9 @@ failed sound programs.
 | `SHELLOPTS` and `BASHOPTS` in the environment | Chosen. Every bash below takes them. |
 | Mount bash over `/bin/sh`, so that `sh` takes them too | Rejected without a trial. `echo "a\tb"` prints a tab in dash and not in bash, so a working mapper would give other keys. |
 
-A shipped script for `sh` gets `-e` in its first line. That leaves a failure early in a pipeline of `sh`, `<(...)` in bash, and programs in other languages
+A shipped script for `sh` first got `-e` in its first line. A trial by someone else then met `missing | cut -f1` in such a script at once, and dash has no `pipefail`. So it
+is now run by bash, with dash's `echo` as a function. `xpg_echo` would do the same, but would pass through `BASHOPTS` to every bash below.
+That leaves a failure early in a pipeline of an explicit `sh`, `<(...)` in bash, and programs in other languages
 that ignore errors. Their status and output equal a sound program's, so the user must see what they said: standard error is now a warning in the report.
 
 ## How a warning travels

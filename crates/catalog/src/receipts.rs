@@ -374,7 +374,7 @@ fn spent_tokens_are_stored_and_refused_and_bounded() {
     assert_eq!(ledger.spent["e"].len(), MAX_SPENT);
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[cfg(test)]
 #[test]
 #[should_panic = "a late try is taken for a new request"]
@@ -460,7 +460,7 @@ fn a_token_does_not_get_the_answer_of_another_revision() {
     assert!(repeat_in(4).unwrap_err().reason.contains("`sluice wait 1`"));
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[cfg(test)]
 #[test]
 #[should_panic = "the repeat is refused"]

@@ -200,7 +200,7 @@ fn a_thousand_workers_that_were_gone_are_all_welcomed_back_for_one_entry_each() 
     assert!((3000..4000).all(|session| scenario.alive.contains(&SessionId(session))));
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "the slot of an unknown worker was lent again"]
 fn a_new_leader_holds_slots_for_a_worker_whose_first_registration_was_not_committed() {
@@ -217,7 +217,7 @@ fn a_new_leader_holds_slots_for_a_worker_whose_first_registration_was_not_commit
     assert!(!was_granted || idle_s > 15, "the slot of an unknown worker was lent again");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "the slot of a silent borrower was lent again"]
 fn a_new_leader_holds_the_slot_of_a_silent_borrower_as_the_old_one_would() {

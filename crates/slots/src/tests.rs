@@ -459,7 +459,7 @@ fn a_silent_clients_slot_is_free_once_it_has_returned_in_another_session() {
 #[test]
 #[should_panic = "a liar has idled the slot"]
 fn a_client_that_lies_about_its_port_idles_its_slot_for_about_two_seconds() {
-    // This is expected to fail: see the README's known issues.
+    // This is expected to fail: see the known issues.
     let mut scenario = Scenario::with_slots(1);
     [(CLIENT, 10), (1, 11)].into_iter().for_each(|(from, to)| scenario.want(1, from, to));
     scenario.sender_says(0, TransferEvent::Queued(u64::MAX));

@@ -97,7 +97,7 @@ fn a_disk_from_before_a_rollback_that_left_no_mark_catches_up() {
 }
 
 /// One of three has missed a cold start of the old release, and the others' logs no longer reach back to
-/// it. This is expected to fail: see the README's known issues.
+/// it. This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "they wait for an operator"]
 fn a_disk_that_has_only_missed_a_cold_start_that_left_no_mark_catches_up() {

@@ -651,7 +651,7 @@ fn thirty_analysts_with_the_largest_requests_cannot_shut_out_a_small_job() {
     submit_after_greedy_analysts(30);
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "the others keep her job from running"]
 fn no_number_of_analysts_can_shut_out_a_small_job() {
@@ -737,7 +737,7 @@ fn one_analyst_gets_about_a_tenth_of_the_leaders_time() {
     assert!((5..=7).contains(&time_taken_by(1).as_secs()));
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "they leave the leader no time"]
 fn ten_analysts_leave_the_leader_some_time() {

@@ -13,6 +13,11 @@ use std::path::{Path, PathBuf};
 /// Every worker holds the options in memory, outside its budget.
 const MAX_BYTES: u64 = 8 << 20;
 
+/// In dash, braces are not expanded and `echo` takes escapes. This ends within the script's second line,
+/// so that errors have the right numbers. `sh FILE` passes over it.
+const BASH_AS_DASH: &[u8] =
+    b"#!/bin/bash\n[ -z \"$BASH\" ] || { set +B; echo() { builtin echo -e \"$@\"; }; }; ";
+
 /// Contents in base64, by name.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shipped(BTreeMap<String, String>);
@@ -44,8 +49,8 @@ impl Shipped {
     }
 
     /// Writes the files, all executable, to a new folder within `parent`. It does not trust their
-    /// names. Bash takes its options from the environment, but `sh` does not. So if the shell
-    /// `is_strict`, a script for `sh` gets `-e` in its first line.
+    /// names. Bash takes its options from the environment, but dash does not, and has no `pipefail`. So
+    /// if the shell `is_strict`, a script for `sh` is given to bash.
     pub fn unpack(&self, parent: &Path, is_strict: bool) -> Result<TempFolder> {
         let folder = TempFolder::create("shipped-", parent)?;
         for (name, contents) in &self.0 {
@@ -57,8 +62,11 @@ impl Shipped {
                 return Err(invalid());
             }
             let mut contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
-            if is_strict && let Some(script) = script_for_sh(&contents) {
-                contents = [b"#!/bin/sh -e\n", script].concat();
+            if is_strict
+                && !is_sh_bash()
+                && let Some(script) = script_for_sh(&contents)
+            {
+                contents = [BASH_AS_DASH, script].concat();
             }
             let path = folder.path().join(name);
             let file = fs::File::options().write(true).create_new(true).mode(0o700).open(&path);
@@ -66,6 +74,10 @@ impl Shipped {
         }
         Ok(folder)
     }
+}
+
+fn is_sh_bash() -> bool {
+    fs::canonicalize("/bin/sh").is_ok_and(|program| program.ends_with("bash"))
 }
 
 /// What follows the first line, if that names `sh` and gives it no option.

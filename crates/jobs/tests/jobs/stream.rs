@@ -109,6 +109,18 @@ fn a_shipped_script_for_sh_stops_at_its_first_error_too() {
 }
 
 #[test]
+fn a_shipped_script_for_sh_fails_with_its_pipeline_and_otherwise_prints_what_it_would_anywhere() {
+    let fixture = with_one_line();
+    let script = fixture.write("script", "#!/bin/sh\n# A comment\nnosuchtool | cut -f1\n");
+    let why = failure_message(&fixture, &["--file", &script, "--mapper", "script"]);
+    assert!(why.contains("line 3: nosuchtool"), "{why}");
+
+    fixture.write("script", "#!/bin/sh\n\necho -n 'a\\t'; echo {1,2}; bash -c \"echo 'b\\t'\"\n");
+    let options = ["stream", "--file", &script, "--mapper", "script"];
+    fixture.expect(&options, &["input"], &[WHOLE], &fixture.shell("sh script"));
+}
+
+#[test]
 fn a_lenient_shell_goes_on_after_an_error() {
     let fixture = with_one_line();
     let script = fixture.write("script", "#!/bin/sh\nfalse\necho script");

@@ -93,7 +93,7 @@ fn a_write_on_a_network_file_system_fails_a_job_on_one_machine() {
     assert!(said.contains("changed while the job read it"), "{said}");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "versions are mixed"]
 fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {

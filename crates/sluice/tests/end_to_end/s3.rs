@@ -889,7 +889,7 @@ fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name()
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "it has to be repeated"]
 fn a_delivery_outlasts_the_deletion_of_an_old_object_during_its_upload() {
@@ -955,7 +955,7 @@ fn overwrite_works_on_a_store_with_opaque_etags_that_loses_its_answer_for_succes
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
 }
 
-/// This is expected to fail: see the README's known issues.
+/// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "its own object is taken for a stranger's"]
 fn a_delivery_can_be_repeated_on_a_store_with_opaque_etags_that_loses_its_answer_for_a_part() {
