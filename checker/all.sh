@@ -11,6 +11,7 @@ shift 2
 cd "$(dirname "$0")/.."
 
 owners="edits lazy-adoption links overwrite users"
+rules="racks replacements roll-call refusals unshare admission trash"
 runs() {
     cat <<END
 rollback --seconds 120 --analysts 4 --nightly 1 --also $owners wrong-clock rollback
@@ -22,6 +23,8 @@ delivery --seconds 100 --aim-at delivery --analysts 4 --read-rate 20MB/s --port-
 disk --seconds 140 --analysts 4 --also stalling-disk
 partition --seconds 140 --analysts 4 --also lasting-partition
 power --cuts 18
+rules --seconds 150 --analysts 4 --also $rules users rollback
+rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
 END
 }
 

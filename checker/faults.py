@@ -1,7 +1,7 @@
 """The faults. Each function breaks something, waits, and mends it.
 
 Together they stay within what docs/reference/guarantees.md assumes. Faults of the schedulers come one at a
-time, and only one worker of a run, the first, ever loses data.
+time, and only one worker of a run, the first, ever loses data. With racks, all of its rack do.
 """
 
 import time
@@ -126,6 +126,24 @@ def forget(lab, random, leader):
         lab.fault("heal")
 
 
+def empty_most_schedulers(lab, random, leader):
+    """Most come back with empty folders, as if their disks were not mounted. Then they get those again."""
+    majority = random.sample(lab.schedulers, len(lab.schedulers) // 2 + 1)
+    for fault in "kill", "snapshot", "wipe":
+        for node in majority:
+            lab.fault(fault, node)
+    start = lab.now()
+    for node in majority:
+        lab.fault("restart", node)
+    # That is time enough to copy a log and to hold an election.
+    time.sleep(3)
+    lab.call("jobs", kill_after_s=3)
+    lab.note(Outage("empty folders", start, lab.now()))
+    for fault in "rollback", "restart":
+        for node in majority:
+            lab.fault(fault, node)
+
+
 def kill_everything(lab, random, leader):
     lab.had_total_outage = True
     with outage(lab, "no quorum", killed=lab.workers + lab.schedulers):
@@ -149,6 +167,7 @@ def outage(lab, cause, killed):
 ON_ANY_NODE = [kill, pause, cut_off, jump_clock]
 ON_WORKERS = [*ON_ANY_NODE, cut_pair, lose_packets, slow_link, fill_disk, slow_syncs]
 ON_THE_FIRST_WORKER = [wipe, roll_back, flip_bit, kill]
+ON_RACKS = [kill, pause, cut_off]
 ON_THE_LEADER = [*ON_ANY_NODE, wipe, roll_back, kill_everything]
 OUTAGES = [forget, lose_quorum]
 LASTING = {"stalling-disk": stall_a_disk, "lasting-partition": partition_for_good}

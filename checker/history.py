@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import clients
 from .judge import ENDS
-from .record import Fault, Memory
+from .record import Expiry, Fault, Memory
 
 # Workers delete the blobs that nobody claims after 30 s.
 SWEEP_S = 40
@@ -36,6 +36,7 @@ class Rollback:
         self.each("restart")
 
     def go_to(self, name):
+        self.lab.has_gone_back = True
         self.each("wipe")
         for node in self.lab.schedulers:
             shutil.copytree(self.lab.folder / name / node, self.disk(node), dirs_exist_ok=True)
@@ -56,6 +57,7 @@ class Restore(Rollback):
     def go_to(self, name):
         """The lab cannot give a scheduler `--restore` only once, so this starts them by hand."""
         lab = self.lab
+        lab.has_gone_back = True
         self.each("wipe")
         ids = range(1, len(lab.schedulers) + 1)
         flags = ["--peers=" + ",".join(f"{id}=10.1.0.{id}:7400" for id in ids)]
@@ -79,11 +81,15 @@ class Restore(Rollback):
         self.each("restart")
 
 
-def detour(lab, way, random, jobs):
+def detour(lab, way, random, jobs, grant):
+    """The `grant`, if any, is older than the state that they go back to, and is withdrawn only now."""
+    is_withdrawn = grant and grant.withdraw()
     way.save("latest")
     kept = {dataset["name"] for dataset in lab.insist("data", "ls").get("datasets", [])}
     lab.is_on_detour = True
     way.go_to("earlier")
+    if is_withdrawn:
+        grant.try_to_read()
     for job in lab.insist("jobs").get("jobs", []):
         if job["state"] not in ENDS and random.random() < 0.7:
             time.sleep(random.uniform(0, 2))
@@ -103,6 +109,28 @@ def detour(lab, way, random, jobs):
         list(pool.map(lambda name: clients.read_back(lab, jobs, name), known))
     way.go_to("latest")
     lab.is_on_detour = False
+
+
+def expire_and_restore(lab, random):
+    """Lets every output expire, and restores a backup that has them. The audit reads them back."""
+
+    def outputs():
+        listing = lab.insist("data", "ls", is_recorded=False).get("datasets", [])
+        return {dataset["name"] for dataset in listing if dataset["name"].startswith("job-")}
+
+    def stored():
+        return {name for names in lab.blobs().values() for name in names}
+
+    way, before, blobs = Restore(lab), outputs(), stored()
+    way.save("before-expiry")
+    lab.insist("admin", "keep-outputs", "1s")
+    lab.wait_until(lambda: not before or (not outputs() and blobs - stored()))
+    lab.note(Expiry(sorted(before - outputs())))
+    # The other workers need a moment, and a trash must outlast its worker.
+    time.sleep(2)
+    for worker in random.sample(lab.workers, len(lab.workers) // 2):
+        lab.fault("restart", worker)
+    way.go_to("before-expiry")
 
 
 WAYS = {"rollback": Rollback, "restore": Restore}

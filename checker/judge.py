@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from . import capture
 from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
-from .record import Outage, Panic, Record, Spared, Version
+from .record import Absence, Expiry, Outage, Panic, Record, Refusal, Replacement, Spared, Version
 
 PROMISES = []
 ENDS = ("committed", "failed", "cancelled")
@@ -97,6 +97,34 @@ def p1_bad_input_fails_its_job_and_is_named(record):
 
 
 @promise
+def p1_what_must_be_refused_is_refused_by_name(record):
+    for refusal in record.all(Refusal):
+        if refusal.status != 1 or not all(name in refusal.error for name in refusal.names):
+            yield f"{refusal.call} exited with {refusal.status}, and must name {refusal.names}: {refusal.error}"
+
+
+@promise
+def p1_an_adoption_does_without_only_the_workers_that_it_is_told_to(record):
+    for absence in record.all(Absence):
+        if absence.status == 0 and absence.named != absence.left_out:
+            yield f"{absence.call} was to leave out {absence.left_out}, and names {absence.named}"
+
+
+@promise
+def p2_an_overwrite_is_whole_and_keeps_what_it_replaces(record):
+    for it in record.all(Replacement):
+        allowed = {0: [it.wanted], None: [it.wanted, it.before]}.get(it.status, [])
+        if it.after not in allowed:
+            yield f"{it.call} exited with {it.status}, and left {it.after} for {it.wanted}: {it.stderr}"
+        previous = {name: held for name, held in it.beside.items() if name.startswith("out.previous")}
+        if it.before not in (None, it.after, *previous.values()):
+            yield f"{it.call} replaced {it.before}, and left only {it.beside}"
+        is_silent = it.status == 0 and it.before and "warning" not in it.stderr
+        if is_silent and previous != {"out.previous": it.before}:
+            yield f"{it.call} replaced {it.before}, and left {previous} without a warning"
+
+
+@promise
 def p2_an_end_is_final(record):
     ends = {}
     for call, job in sightings(record):
@@ -175,6 +203,17 @@ def p3_lost_copies_are_made_anew(record):
         if disks.when == "repaired":
             wanted = 3 if len(disks.blobs) >= 3 else 2
             yield from (f"blob {blob} lacks a copy" for blob in copies if copies[blob] < wanted)
+
+
+@promise
+def p3_no_blob_has_all_its_copies_in_one_rack(record):
+    for disks in record.all(Disks):
+        racks = defaultdict(set)
+        for worker, rack in record.setup.racks.items():
+            for blob in disks.blobs.get(worker, []):
+                racks[blob].add(rack)
+        if disks.when == "repaired":
+            yield from (f"blob {blob} is only in {racks[blob]}" for blob in racks if len(racks[blob]) < 2)
 
 
 @promise
@@ -257,6 +296,11 @@ def p6_a_scheduler_that_has_forgotten_makes_no_quorum(record):
 
 
 @promise
+def p6_schedulers_with_empty_folders_make_no_quorum(record):
+    yield from answers_in_outages(record, "empty folders")
+
+
+@promise
 def p5_work_goes_round_a_lasting_fault(record):
     for fault in record.all(Lasting):
         for call in record.all(Call):
@@ -268,12 +312,14 @@ def p5_work_goes_round_a_lasting_fault(record):
 def p6_schedulers_that_went_back_have_all_that_they_then_knew(record):
     saved, removed = saved_and_removed(record)
     for memory in record.all(Memory):
-        known = {name for name in saved if saved[name] < memory.time and name not in removed}
+        known = {name for name in saved if saved[name] < memory.time}
         listings = list(filter(lists_all_data_sets, record.detour()))
         if not listings:
             yield "the schedulers never served again after they went back"
         for call in listings:
-            for name in known - {dataset["name"] for dataset in call.get("datasets")}:
+            # The audit removes everything, but only later.
+            kept = {name for name in known if call.end < removed.get(name, math.inf)}
+            for name in kept - {dataset["name"] for dataset in call.get("datasets")}:
                 yield f"{name}, saved at {saved[name]:.1f} s, was not listed by {call}"
     reads = [call for call in record.detour() if call.verb in ("get", "fetch")]
     for name, call in {data_set_read_by(call): call for call in reads}.items():
@@ -298,10 +344,15 @@ def an_analyst_gets_nothing_of_anothers(record):
 
 @promise
 def removed_data_leaves_no_files_and_holds_no_slots(record):
+    removed = set()
     for disks in record.all(Disks):
-        for worker, blobs in disks.blobs.items():
-            if disks.when == "emptied" and blobs:
-                yield f"{worker} still has {blobs}"
+        if disks.when == "repaired":
+            removed.update(*disks.blobs.values())
+            continue
+        yield from (f"{worker} still has {blobs}" for worker, blobs in disks.blobs.items() if blobs)
+        for worker, trash in disks.trash.items():
+            if left := [blob for blob in trash if blob in removed or disks.when == "purged"]:
+                yield f"once {disks.when}, {worker} has {left} in its trash"
     if busy := record.calls("nodes")[-1].get("busy_slots"):
         yield f"{busy} slots are still held"
 
@@ -366,6 +417,20 @@ def tried(record, extra):
     elif extra == "users":
         yield "calls of analysts", sum(bool(call.user) for call in calls)
         yield "intrusions", len(record.all(Intrusion))
+    elif extra == "racks":
+        yield "lost racks", sum(it.hit and it.words == ["wipe", "rack-0"] for it in record.all(Fault))
+    elif extra == "replacements":
+        yield "replaced outputs", sum(it.before not in (None, it.after) for it in record.all(Replacement))
+    elif extra == "roll-call":
+        yield "adoptions with a worker away", sum(not it.left_out for it in record.all(Absence))
+    elif extra == "refusals":
+        yield "ambiguous inputs", sum("ambiguous" in reason for reason in reasons)
+    elif extra == "unshare":
+        yield "reads of unshared folders", sum("not shared" in it.names for it in record.all(Refusal))
+    elif extra == "admission":
+        yield "majorities with empty folders", sum(it.cause == "empty folders" for it in record.all(Outage))
+    elif extra == "trash":
+        yield "expired outputs", sum(len(it.outputs) for it in record.all(Expiry))
     elif extra in ("rollback", "restore"):
         yield "calls in a lost history", len(record.detour())
     elif extra == "wrong-clock":

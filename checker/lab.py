@@ -26,7 +26,10 @@ class Lab:
         self.schedulers = [f"scheduler-{number}" for number in range(schedulers)]
         # The workload of each job that a client has heard of.
         self.jobs = {}
+        # Each worker's rack, if they are told any.
+        self.racks = {}
         self.had_total_outage = False
+        self.has_gone_back = False
         self.is_on_detour = False
         self.credentials = self.node_folder("cluster")
         self.scheduler_flags = []
@@ -50,9 +53,9 @@ class Lab:
         logs = [self.node_folder(node) / "log" for node in self.schedulers]
         return any(b"most schedulers were down at once" in log.read_bytes() for log in logs)
 
-    def blobs(self):
-        """The names of the files in each worker's store."""
-        folders = {worker: self.node_folder(worker) / "disk" / "blobs" for worker in self.workers}
+    def blobs(self, kind="blobs"):
+        """The names of the files in each worker's store, or in its `trash`."""
+        folders = {worker: self.node_folder(worker) / "disk" / kind for worker in self.workers}
         return {worker: [f.name for f in folder.glob("*")] for worker, folder in folders.items()}
 
     def note(self, event):
@@ -129,10 +132,10 @@ class Lab:
             shutil.rmtree(output.parent, ignore_errors=True)
         return call
 
-    def insist(self, *words, **options) -> Call:
+    def insist(self, *words, is_recorded=True, **options) -> Call:
         """Repeats a call for as long as its exit status says that this may help."""
-        deadline = self.now() + TIMEOUT_S
-        while (call := self.call(*words, **options)).status in (3, 4) and self.now() < deadline:
+        deadline, once = self.now() + TIMEOUT_S, self.call if is_recorded else self.run
+        while (call := once(*words, **options)).status in (3, 4) and self.now() < deadline:
             time.sleep(1)
         return call
 

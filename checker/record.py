@@ -23,6 +23,8 @@ class Setup:
     max_queued: int
     # What the run was to try besides, by the names of `--also`.
     also: list[str] = field(default_factory=list)
+    # Each worker's rack, if they were told any.
+    racks: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass
@@ -126,6 +128,46 @@ class Intrusion:
 
 
 @dataclass
+class Refusal:
+    """How a request ended that must be refused, or fail, with an error that has each of `names`."""
+
+    call: str
+    status: int | None
+    error: str | None
+    names: list[str]
+
+
+@dataclass
+class Absence:
+    """The workers that an adoption was told to do without, and those that it, or a job on it, reported."""
+
+    call: str
+    status: int | None
+    left_out: list[str]
+    named: list[str]
+
+
+@dataclass
+class Replacement:
+    """The digests of the folder `out` around an `--overwrite`, and of the folders beside it afterwards."""
+
+    call: str
+    status: int | None
+    stderr: str
+    before: str | None
+    wanted: str
+    after: str | None
+    beside: dict[str, str | None]
+
+
+@dataclass
+class Expiry:
+    """The outputs that expired before a backup brought them back."""
+
+    outputs: list[str]
+
+
+@dataclass
 class Lasting:
     """A time in which one fault was in force, and the cluster had all that it needed to go round."""
 
@@ -152,10 +194,11 @@ class Outage:
 
 @dataclass
 class Disks:
-    """The names of each worker's blobs, once the cluster was `repaired` or `emptied`."""
+    """The names of each worker's blobs, once the cluster was `repaired`, `emptied` or `purged`."""
 
     when: str
     blobs: dict[str, list[str]]
+    trash: dict[str, list[str]] = field(default_factory=dict)
 
 
 @dataclass

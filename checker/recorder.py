@@ -6,11 +6,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from . import clients, faults, history, owners, workloads
+from . import clients, faults, history, owners, stories, workloads
 from .lab import Lab
 from .record import AUDIT, Disks, Panic, Setup, Spared
 
-EXTRAS = [*owners.STORIES, *history.WAYS, *faults.LASTING, "wrong-clock"]
+STORIES = owners.STORIES | stories.STORIES
+EXTRAS = [*STORIES, *history.WAYS, *faults.LASTING, "wrong-clock", "admission", "trash"]
+RACKS = 3
 USERS = ["ada", "bob"]
 
 
@@ -30,11 +32,13 @@ def record_load(options, jobs, load, *flags):
     try:
         copies = adopt(lab, jobs[0].files)
         before = lab.keep(workloads.read_files(copies))
-        if "users" in options.also:
+        if {"users", "unshare"} & set(options.also):
             admit_analysts(lab, options)
         if "wrong-clock" in options.also:
             lab.insist("admin", "keep-outputs", f"{faults.KEEP_OUTPUTS_H}h")
         load(lab, jobs, options)
+        if "trash" in options.also:
+            history.expire_and_restore(lab, Random(options.seed))
         after = lab.keep(workloads.read_files(file for file in copies if file.exists()))
         lab.note(Spared("cohort", before, after))
         audit(lab, jobs)
@@ -51,25 +55,28 @@ def record_load(options, jobs, load, *flags):
 def start(lab, options, flags):
     # There is room for the jobs of only some of the analysts, so others are queued or refused.
     max_running, max_queued = max(options.analysts // 2, 1), max(options.analysts // 4, 1)
-    stories = len(set(options.also) & set(owners.STORIES))
-    max_running += stories // 2
+    tellers = len(set(options.also) & set(STORIES))
+    max_running += tellers // 2
+    if "racks" in options.also:
+        lab.racks = {it: f"rack-{n * RACKS // options.workers}" for n, it in enumerate(lab.workers)}
     rate = options.port_kbit * 125
-    lab.note(Setup(options.seed, options.slots, rate, max_running, max_queued, options.also))
+    lab.note(Setup(options.seed, options.slots, rate, max_running, max_queued, options.also, lab.racks))
     own = [f"--max-running={max_running}", f"--max-queued={max_queued}"]
     # An adoption that names no files must know how many workers to wait for.
-    own += [f"--expect-workers={options.workers}"] * bool(stories)
+    own += [f"--expect-workers={options.workers}"] * bool(tellers)
     lab.scheduler_flags = [*own, f"--slots={options.slots}", f"--port-rate={rate}B/s"]
     lab.command(
         "up",
         f"--workers={options.workers}",
         f"--threads={options.threads}",
         f"--schedulers={options.schedulers}",
-        f"--clients={options.analysts + options.nightly + 2 * stories + 4}",
+        f"--clients={options.analysts + options.nightly + 2 * tellers + 4}",
         f"--slots={options.slots}",
         f"--port-rate={options.port_kbit}kbit",
         f"--read-rate={options.read_rate}",
         "--speeds=1,2,4",
         "--keep-files",
+        *[f"--racks={RACKS}"] * bool(lab.racks),
         # Only the lab's scheduler has the rival strategies. The other runs test the shipped one.
         *["--policy=planned"] * (not (options.aim_at or options.nightly or options.also)),
         *(f"--scheduler-flag={flag}" for flag in own),
@@ -79,10 +86,10 @@ def start(lab, options, flags):
 
 
 def adopt(lab, files):
-    """Puts each file on two workers' own disks, as the data set `cohort`."""
-    copies = []
+    """Puts each file on two workers' own disks, in two racks if there are any, as `cohort`."""
+    copies, step = [], len(lab.workers) // 2 if lab.racks else 1
     for number, file in enumerate(files):
-        for holder in (number, number + 1):
+        for holder in (number, number + step):
             folder = lab.node_folder(lab.workers[holder % len(lab.workers)]) / "input" / "cohort"
             copies.append(owners.place(file, folder))
     lab.insist("data", "adopt", "cohort", "cohort", subject="cohort")
@@ -90,7 +97,7 @@ def adopt(lab, files):
 
 
 def admit_analysts(lab, options):
-    for user in [*USERS, owners.INTRUDER, "mallory"]:
+    for user in [*USERS, owners.INTRUDER, "mallory", stories.OWNER, stories.READER]:
         issue = ["--cluster=", "credentials", "issue", lab.credentials, "--user", user]
         subprocess.run([options.programs / "sluice", *issue], check=True, capture_output=True)
     folders = [lab.node_folder(worker) / "input" for worker in lab.workers]
@@ -105,6 +112,7 @@ def load(lab, jobs, options):
     deck = itertools.cycle(Random(options.seed).sample(jobs, len(jobs)))
 
     way = next((history.WAYS[name](lab) for name in options.also if name in history.WAYS), None)
+    grant = stories.Grant(lab, Random(options.seed)) if way and "unshare" in options.also else None
     lasting = [name for name in options.also if name in faults.LASTING]
 
     def anyone(random):
@@ -120,7 +128,7 @@ def load(lab, jobs, options):
         def actor(random):
             while lab.now() < deadline:
                 # The intruder learns from the operator what there is.
-                is_operator = story is owners.intrusion or story is owners.edits
+                is_operator = story in (owners.intrusion, owners.edits, stories.unshare)
                 with lab.acting_as(None) if is_operator else anyone(random):
                     story(lab, random, jobs[0])
 
@@ -150,7 +158,8 @@ def load(lab, jobs, options):
         others = random.sample(faults.ON_THE_LEADER, len(faults.ON_THE_LEADER))
         others = [faults.mislead_a_clock] * 2 * ("wrong-clock" in options.also) + others
         unremembered = [way] if way else []
-        for fault in itertools.cycle(faults.OUTAGES + others):
+        outages = [faults.empty_most_schedulers] * ("admission" in options.also) + faults.OUTAGES
+        for fault in itertools.cycle(outages + others):
             time.sleep(random.uniform(5, 10))
             if unremembered and lab.now() >= deadline - options.seconds * 0.6:
                 unremembered.pop().remember()
@@ -173,13 +182,15 @@ def load(lab, jobs, options):
         actors += [deal(faults.ON_WORKERS, lambda random: random.choice(lab.workers[1:]), 2)] * 2
         actors += [deal(faults.ON_THE_FIRST_WORKER, lambda _: lab.workers[0], 8)]
     actors += [nightly_analyst] * options.nightly
-    actors += [owner(owners.STORIES[name]) for name in options.also if name in owners.STORIES]
+    actors += [owner(STORIES[name]) for name in options.also if name in STORIES]
+    if lab.racks and not lasting:
+        actors += [deal(faults.ON_RACKS, lambda random: f"rack-{random.randrange(RACKS)}", 20)]
     with ThreadPoolExecutor(len(actors)) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
         for running in [pool.submit(actor, next(randoms)) for actor in actors]:
             running.result()
     if way:
-        history.detour(lab, way, Random(options.seed), jobs)
+        history.detour(lab, way, Random(options.seed), jobs, grant)
 
 
 def leader(lab):
@@ -188,7 +199,7 @@ def leader(lab):
 
 
 def audit(lab, jobs):
-    """Waits for repairs, reads everything with a worker destroyed, and then removes everything."""
+    """Waits for repairs, reads everything with two workers or a rack destroyed, and removes it all."""
 
     def datasets():
         return [dataset["name"] for dataset in lab.insist("data", "ls").get("datasets", [])]
@@ -205,19 +216,35 @@ def audit(lab, jobs):
         # Only then may blobs be set aside. If this deletes too much, reading back will show it.
         lab.insist("admin", "purge")
     lab.wait_until(repaired)
-    lab.note(Disks("repaired", lab.blobs()))
+    stored = lab.note(Disks("repaired", lab.blobs())).blobs
+    removed = {name for names in stored.values() for name in names}
 
-    lab.fault("destroy", lab.workers[1])
+    # Three copies survive two workers, unless those are all that there is. These share no adopted file.
+    lost = ["rack-1"] if lab.racks else lab.workers[1 : 4 if len(lab.workers) > 4 else 2 : 2]
+    for node in lost:
+        lab.fault("destroy", node)
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda name: clients.read_back(lab, jobs, name), datasets()))
     # Adopted files cannot be downloaded, but a job can read them.
     lab.insist("run", *jobs[0].job, "data:cohort", "--token", AUDIT, **jobs[0].fetching)
-    lab.fault("restart", lab.workers[1])
+    for node in lost:
+        lab.fault("restart", node)
 
+    # One worker misses the removals. It could rightly keep their blobs if it had served another log.
+    away = [] if lab.has_gone_back else lab.workers[-1:]
+    for node in away:
+        lab.fault("kill", node)
     for name in datasets():
         lab.insist("data", "rm", name)
+    for node in away:
+        lab.fault("restart", node)
     lab.wait_until(
         lambda: not any(lab.blobs().values()) and lab.call("nodes").get("busy_slots") == 0
     )
-    lab.note(Disks("emptied", lab.blobs()))
+    lab.wait_until(lambda: not removed & {it for names in lab.blobs("trash").values() for it in names})
+    lab.note(Disks("emptied", lab.blobs(), lab.blobs("trash")))
+    lab.wait_until(lambda: lab.all_up("workers"))
+    lab.insist("admin", "purge")
+    lab.wait_until(lambda: not any(lab.blobs("trash").values()))
+    lab.note(Disks("purged", lab.blobs(), lab.blobs("trash")))
     lab.insist("jobs")

@@ -6,7 +6,7 @@ from dataclasses import asdict, replace
 from . import capture, judge
 from .capture import Packet
 from .record import Answer, Call, Detour, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
-from .record import Outage, Panic, Record, Setup, Spared, Version
+from .record import Absence, Outage, Panic, Record, Refusal, Replacement, Setup, Spared, Version
 
 MS = 10**6
 
@@ -37,8 +37,10 @@ def stream(sender, receiver, start_ms, sizes=(1448, 1448), ports=(50000, 7401), 
 COMMITTED, FAILED = job(1, "committed"), job(2, "failed", "cut.bam is truncated")
 IN_STAGES = {"report": {"stages": [{}, {}], "waves": [{}, {}]}}
 FAILURE = {"error_kind": "failed"}
+RACKS = {"worker-0": "a", "worker-1": "b", "worker-2": "b", "worker-3": "b"}
+REPLACED = Replacement("fetch", 0, "", "old", "new", "new", {"out.previous": "old"})
 HONEST = [
-    Setup(seed=1, slots=2, port_bytes_per_s=10**6, max_running=1, max_queued=1),
+    Setup(seed=1, slots=2, port_bytes_per_s=10**6, max_running=1, max_queued=1, racks=RACKS),
     Answer("words", "right"),
     Answer("cut.bam", None),
     call(0, "submit wordcount --token a", {"job": 1}, subject="words"),
@@ -52,7 +54,14 @@ HONEST = [
     call(32, "data ls", {"datasets": [{"name": "job-1"}]}),
     Disks("repaired", {"worker-0": ["7"], "worker-1": ["7"]}),
     call(40, "data rm job-1", {}),
-    Disks("emptied", {"worker-0": [], "worker-1": []}),
+    Disks("emptied", {"worker-0": [], "worker-1": []}, trash={"worker-0": ["6"]}),
+    Outage("empty folders", 60, 70),
+    Refusal("run", 1, "copy.bam is a.bam again", ["copy.bam"]),
+    Absence("adopt", 3, [], []),
+    Absence("adopt", 0, ["worker-1"], ["worker-1"]),
+    REPLACED,
+    replace(REPLACED, status=None, after="old", beside={}),
+    replace(REPLACED, stderr="warning: kept", beside={"out.previous": "older", "out.previous-1": "old"}),
     Answer("reads", "reads"),
     Version("edited", 31, 32, ["files 1", "count 1"]),
     Version("edited", 34, 36, ["files 2", "count 2"]),
@@ -67,6 +76,7 @@ HONEST = [
     Lasting("stalling-disk", 100, 300),
     replace(call(20, "status 1", COMMITTED), end=150),
     call(34, "data put kept", {}),
+    call(43, "data rm kept", {}),
     Memory(36),
     detour(41, "data ls", {"datasets": [{"name": "kept"}]}),
     detour(41, "run wordcount", job(900, "committed"), subject="words", digest="right"),
@@ -98,6 +108,25 @@ FORGERIES = {
         [Edit("add", True, 1, "use a new token")],
         [Edit("drop", False, 0, None)],
     ],
+    judge.p1_what_must_be_refused_is_refused_by_name: [
+        [Refusal("run", 0, None, ["copy.bam"])],
+        [Refusal("run", 1, "a worker is down", ["copy.bam"])],
+    ],
+    judge.p1_an_adoption_does_without_only_the_workers_that_it_is_told_to: [
+        [Absence("adopt", 0, [], ["worker-1"])],
+        [Absence("adopt", 0, ["worker-1"], [])],
+    ],
+    judge.p2_an_overwrite_is_whole_and_keeps_what_it_replaces: [
+        [replace(REPLACED, after="old")],
+        [replace(REPLACED, status=1)],
+        [replace(REPLACED, status=None, after=None)],
+        [replace(REPLACED, status=None, beside={"out.previous": "older"})],
+        [replace(REPLACED, beside={"out.previous": "older", "out.previous-1": "old"})],
+    ],
+    judge.p3_no_blob_has_all_its_copies_in_one_rack: [
+        [Disks("repaired", {"worker-1": ["8"], "worker-2": ["8"], "worker-3": ["8"]})]
+    ],
+    judge.p6_schedulers_with_empty_folders_make_no_quorum: [[call(65, "status 1", COMMITTED)]],
     judge.p3_a_users_own_files_are_never_changed: [[Spared("precious", "files", "nothing")]],
     judge.p5_work_goes_round_a_lasting_fault: [
         [replace(call(150, "status 1", COMMITTED), end=301)]
@@ -165,6 +194,8 @@ FORGERIES = {
     judge.p6_a_scheduler_that_has_forgotten_makes_no_quorum: [[listing(25, COMMITTED, FAILED)]],
     judge.removed_data_leaves_no_files_and_holds_no_slots: [
         [Disks("emptied", {"worker-0": ["7"]})],
+        [Disks("emptied", {}, trash={"worker-0": ["7"]})],
+        [Disks("purged", {}, trash={"worker-0": ["6"]})],
         [call(50, "nodes", {"busy_slots": 1})],
     ],
     judge.exit_statuses_and_replies_are_the_documented_ones: [
@@ -190,7 +221,8 @@ class Judge(unittest.TestCase):
                     self.assertIn(promise.__name__, found)
 
     def test_a_run_that_did_not_try_what_it_was_to_proves_nothing(self):
-        for extra in "lazy-adoption", "links", "overwrite", "users", "wrong-clock":
+        extras = "lazy-adoption links overwrite users wrong-clock racks refusals unshare trash"
+        for extra in extras.split():
             events = [replace(HONEST[0], also=[extra]), *HONEST[1:]]
             self.assertIn("the_run_tested_something", judge.violations(Record(events, PACKETS)))
 
