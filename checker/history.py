@@ -111,21 +111,23 @@ def detour(lab, way, random, jobs, grant):
     lab.is_on_detour = False
 
 
-def expire_and_restore(lab, random):
+def expire_and_restore(lab, random, workload):
     """Lets every output expire, and restores a backup that has them. The audit reads them back."""
 
     def outputs():
         listing = lab.insist("data", "ls", is_recorded=False).get("datasets", [])
         return {dataset["name"] for dataset in listing if dataset["name"].startswith("job-")}
 
-    def stored():
-        return {name for names in lab.blobs().values() for name in names}
+    def stored(kind):
+        return {name for names in lab.blobs(kind).values() for name in names}
 
-    way, before, blobs = Restore(lab), outputs(), stored()
+    # The load may have left no output.
+    lab.insist("run", *workload.job, "data:cohort", "--token", lab.unique("token"), **workload.fetching)
+    way, before, blobs = Restore(lab), outputs(), stored("blobs") - stored("trash")
     way.save("before-expiry")
     lab.insist("admin", "keep-outputs", "1s")
-    lab.wait_until(lambda: not before or (not outputs() and blobs - stored()))
-    lab.note(Expiry(sorted(before - outputs())))
+    lab.wait_until(lambda: not before or (not outputs() and blobs & stored("trash")))
+    lab.note(Expiry(sorted(before - outputs()), sorted(blobs & stored("trash"))))
     # The other workers need a moment, and a trash must outlast its worker.
     time.sleep(2)
     for worker in random.sample(lab.workers, len(lab.workers) // 2):

@@ -431,6 +431,7 @@ def tried(record, extra):
         yield "majorities with empty folders", sum(it.cause == "empty folders" for it in record.all(Outage))
     elif extra == "trash":
         yield "expired outputs", sum(len(it.outputs) for it in record.all(Expiry))
+        yield "blobs in a trash", sum(len(it.trashed) for it in record.all(Expiry))
     elif extra in ("rollback", "restore"):
         yield "calls in a lost history", len(record.detour())
     elif extra == "wrong-clock":

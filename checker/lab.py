@@ -54,9 +54,12 @@ class Lab:
         return any(b"most schedulers were down at once" in log.read_bytes() for log in logs)
 
     def blobs(self, kind="blobs"):
-        """The names of the files in each worker's store, or in its `trash`."""
+        """The ids of the blobs in each worker's store, or in its `trash`, where a name has more."""
         folders = {worker: self.node_folder(worker) / "disk" / kind for worker in self.workers}
-        return {worker: [f.name for f in folder.glob("*")] for worker, folder in folders.items()}
+        names = {worker: [f.name for f in folder.glob("*")] for worker, folder in folders.items()}
+        if kind == "trash":
+            return {worker: [name.split("-")[0] for name in names[worker]] for worker in names}
+        return names
 
     def note(self, event):
         with self._writing, open(self.folder / "events.jsonl", "a") as events:

@@ -162,9 +162,10 @@ class Replacement:
 
 @dataclass
 class Expiry:
-    """The outputs that expired before a backup brought them back."""
+    """The outputs that expired before a backup brought them back, and the blobs that went to a trash."""
 
     outputs: list[str]
+    trashed: list[str]
 
 
 @dataclass

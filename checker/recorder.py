@@ -38,7 +38,7 @@ def record_load(options, jobs, load, *flags):
             lab.insist("admin", "keep-outputs", f"{faults.KEEP_OUTPUTS_H}h")
         load(lab, jobs, options)
         if "trash" in options.also:
-            history.expire_and_restore(lab, Random(options.seed))
+            history.expire_and_restore(lab, Random(options.seed), jobs[0])
         after = lab.keep(workloads.read_files(file for file in copies if file.exists()))
         lab.note(Spared("cohort", before, after))
         audit(lab, jobs)

@@ -13,6 +13,7 @@ declare -A runs=(
     [power]="checker.power"
     [faults]="checker FOLDER --seconds 40"
     [owners]="checker FOLDER --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback"
+    [rules]="checker FOLDER --seconds 40 --analysts 4 --also racks replacements roll-call refusals unshare admission trash"
     [disk]="checker FOLDER --seconds 140 --analysts 4 --also stalling-disk"
     [partition]="checker FOLDER --seconds 140 --analysts 4 --also lasting-partition"
     [paused-reader]="checker.paused_reader FOLDER"

@@ -25,6 +25,7 @@ LONGEST = {
     "lab/operating": 1,
     "known-issues": 2,
     "variants/variants": 3,
+    "checker/rules": 1,
     "checker/owners": 1,
     "checker/faults": 1,
     "checker/paused-reader": 1,
