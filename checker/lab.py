@@ -54,11 +54,13 @@ class Lab:
         return any(b"most schedulers were down at once" in log.read_bytes() for log in logs)
 
     def blobs(self, kind="blobs"):
-        """The ids of the blobs in each worker's store, or in its `trash`, where a name has more."""
+        """The ids of the blobs in each worker's store, or in its `trash`."""
         folders = {worker: self.node_folder(worker) / "disk" / kind for worker in self.workers}
         names = {worker: [f.name for f in folder.glob("*")] for worker, folder in folders.items()}
         if kind == "trash":
-            return {worker: [name.split("-")[0] for name in names[worker]] for worker in names}
+            # There a blob's name begins with its id, and the empty file `minute-N` is the trash's clock.
+            ids = {worker: [name.split("-")[0] for name in names[worker]] for worker in names}
+            return {worker: [id for id in ids[worker] if id != "minute"] for worker in ids}
         return names
 
     def note(self, event):
