@@ -339,6 +339,32 @@ fn what_a_user_removes_goes_for_good_from_every_trash_too() {
     }
 }
 
+/// The holder has served another log, but this copy is one that the leader itself has sent it.
+#[test]
+fn a_repair_that_a_removal_overtakes_leaves_nothing_in_the_trash() {
+    let mut rig = Rig::new(None);
+    let blobs = std::mem::take(&mut rig.blobs);
+    rig.epochs.push(77);
+    rig.start_cold();
+    rig.elect(Duration::ZERO);
+    rig.join(OTHER, blobs);
+    let repaired = (0..100).find_map(|_| {
+        rig.wait(1, Duration::from_millis(100));
+        rig.sent.iter().find_map(|sent| match sent {
+            (HOLDER, FromLeader::Transfer(TransferOrder::Prepare(order))) => order.items[0].blob(),
+            _ => None,
+        })
+    });
+    let repaired = repaired.expect("a part with one copy is repaired");
+    rig.ask_as_operator(Request::Remove("job-1".into()));
+    rig.wait(10, Duration::from_millis(100));
+    rig.sent.clear();
+
+    rig.happen(Event::Received(HOLDER, ToLeader::Kept(repaired)));
+    rig.wait(100, Duration::from_secs(1));
+    assert_eq!((rig.deleted(), rig.trashed()), (vec![repaired], vec![]));
+}
+
 #[test]
 fn a_purge_spares_a_trashed_copy_of_what_the_catalog_has() {
     let mut rig = Rig::new(None);

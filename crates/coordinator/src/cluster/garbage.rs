@@ -14,11 +14,11 @@
 //!
 //! A worker has *strayed* if it has served a leader in an epoch that this log lacks. That leader may
 //! have confirmed a blob again which this log had removed before, so an earlier removal does not
-//! name that worker's copy.
+//! name that worker's copy. It does name one that this leader was sending there at the time.
 
 use super::Cluster;
 use super::replicas::{Forgotten, Owner};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub(super) struct Trash {
     copies: BTreeMap<BlobId, BTreeMap<NodeId, Trashed>>,
-    strayed: FxHashSet<NodeId>,
+    /// The workers that have strayed, each with the blobs that were removed on their way to it.
+    strayed: FxHashMap<NodeId, BTreeSet<BlobId>>,
     /// When the copies that must be gone by now were last forgotten.
     pruned: Time,
 }
@@ -51,7 +52,7 @@ impl Cluster {
     pub(super) fn note_trash(&mut self, worker: NodeId, inventory: &Inventory) {
         match inventory.epochs.iter().all(|epoch| self.meta.has_had_epoch(*epoch)) {
             true => self.trash.strayed.remove(&worker),
-            false => self.trash.strayed.insert(worker),
+            false => self.trash.strayed.insert(worker, BTreeSet::new()),
         };
         for &blob in &inventory.trash {
             self.trash.note(blob, worker, self.now);
@@ -157,7 +158,7 @@ impl Cluster {
             _ => {
                 self.meta.was_removed(id)
                     && (self.was_issued_since_cold_start(id)
-                        || !self.trash.strayed.contains(&worker))
+                        || self.trash.strayed.get(&worker).is_none_or(|sent| sent.contains(&id)))
             }
         }
     }
@@ -170,7 +171,10 @@ impl Cluster {
         let mut deleted = BTreeMap::<NodeId, Vec<_>>::new();
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
         for id in blobs {
-            let Forgotten { holders, last_owner, hash } = self.replicas.forget(id);
+            let Forgotten { holders, last_owner, hash, receiver } = self.replicas.forget(id);
+            if let Some(receiver) = receiver.filter(|to| is_for_good(self, id, last_owner, *to)) {
+                self.trash.strayed.entry(receiver).and_modify(|sent| _ = sent.insert(id));
+            }
             let mut in_trash = self.trash.copies.remove(&id).unwrap_or_default();
             for worker in BTreeSet::from_iter(holders.iter().chain(in_trash.keys()).copied()) {
                 if is_for_good(self, id, last_owner, worker) {
