@@ -132,6 +132,12 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn equal_files_are_always_refused_and_others_of_their_length_never() {
+    let rare = ["equal files were refused", "staged job committed", "leader killed"];
+    check_all_seeds(Variation::EqualLengths, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_runs_are_kept_and_reused() {
     let rare = ["kept run was reused", "kept run was damaged", "staged job committed"];
     check_all_seeds(Variation::Reuse, &rare);
