@@ -252,7 +252,10 @@ impl MapStage {
         };
         let failed_at = |id: &NodeId| self.duplicates.failed_at.get(&(number, *id)).copied();
         let (earlier, later) = holders.split_at(number as usize % holders.len().max(1));
-        let worker = later.iter().chain(earlier).copied().min_by_key(failed_at)?;
+        let in_turn = || later.iter().chain(earlier).copied();
+        // The first will nearly always do, so that not every worker is looked at for every file.
+        let untried = in_turn().find(|id| failed_at(id).is_none());
+        let worker = untried.or_else(|| in_turn().min_by_key(failed_at))?;
         if failed_at(&worker).is_some_and(|at| cx.now() - at < FIRST_PAUSE) {
             return None;
         }
