@@ -17,6 +17,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 const STDERR_TAIL_BYTES: usize = 2 << 10;
 /// And how much into a warning.
 const WARNED_BYTES: usize = 300;
+/// The status that a shell gives a program which SIGPIPE has killed.
+const BROKEN_PIPE: i32 = 141;
 
 /// What all of a job's commands share.
 pub struct Launcher {
@@ -114,7 +116,7 @@ impl Script {
                 self.pass_on_stderr();
                 return Ok(());
             }
-            (None, Ok(status)) => format!("failed with status {status}"),
+            (None, Ok(status)) => format!("failed with status {status}{}", self.advice(status)),
             (_, Err(Ok(failure))) => return Err(failure),
             (_, Err(Err(error))) if error.kind() == io::ErrorKind::TimedOut => {
                 format!(
@@ -129,6 +131,19 @@ impl Script {
             "" => format!("{} {what}, and wrote nothing to standard error", self.who),
             stderr => format!("{} {what}. Its standard error ended:\n{stderr}", self.who),
         }))
+    }
+
+    /// Explains the two ways in which a script that works in a terminal fails here without a word.
+    fn advice(&self, status: i32) -> &'static str {
+        match status {
+            BROKEN_PIPE => {
+                " (a broken pipe: write `sed -n 1,10p` in place of `head`, or give --lenient-shell)"
+            }
+            1 if self.stderr_tail.is_empty() => {
+                " (so does a `grep` that finds nothing: write `grep WORD || test $? = 1`)"
+            }
+            _ => "",
+        }
     }
 
     fn pass_on_stderr(&self) {
