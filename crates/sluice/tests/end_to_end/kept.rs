@@ -210,6 +210,9 @@ fn samples_are_named_as_they_would_be_from_scratch() {
     sandbox.write("sheet.csv", "sample,read_group\nmore,i\n");
     sandbox.ok("data put last a/grouped.sam");
     sandbox.fails(&format!("run {VARIANTS} --sample-sheet sheet.csv data:last"), "names neither");
+    sandbox.write("sheet.csv", "sample,file\nnew,/project/a/grouped.sam\n");
+    let hint = "but has /project/a/grouped.sam; a data set drops the folders";
+    sandbox.fails(&format!("run {VARIANTS} --sample-sheet sheet.csv data:last"), hint);
 }
 
 #[test]

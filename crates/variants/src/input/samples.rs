@@ -76,12 +76,19 @@ impl Samples {
         }
         sheet.map_or(Ok(()), |sheet| sheet.check_groups(path, groups))?;
         // A misspelt name in the sheet must not leave reads quietly under their old sample.
-        if sheet.is_some()
+        if let Some(sheet) = sheet
             && named(None).is_none()
             && groups.iter().all(|group| named(Some(&group.id)).is_none())
         {
             let problem = "the sample sheet names neither this file nor any of its read groups";
-            return Err((problem.into(), "add a line for it"));
+            return Err(match sheet.paths().find(|line| Path::new(line).ends_with(path)) {
+                Some(line) => (
+                    format!("{problem}, but has {line}"),
+                    "a data set drops the folders above its files, so write the names that \
+                     `sluice data ls NAME` gives",
+                ),
+                None => (problem.into(), "add a line for it"),
+            });
         }
         if let Some(name) =
             names.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))

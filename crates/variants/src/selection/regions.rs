@@ -176,8 +176,8 @@ fn for_each_bed_region(
                  so position {end} is {} to {end}",
                     end.saturating_sub(1)
                 )),
-                _ => Err("this is not a region; BED has a contig, a start and an end, \
-                      and a comment begins with #"
+                _ => Err("this is not a region; BED has a contig, a start and a later end, \
+                      both in digits alone, and a comment begins with #"
                     .into()),
             }
         })?;

@@ -51,7 +51,12 @@ pub fn read_table<T>(
     columns: &[Column],
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
-    let text = std::io::read_to_string(open_text(path)?).map_err(unreadable(path))?;
+    let mut bytes = Vec::new();
+    open_text(path)?.read_to_end(&mut bytes).map_err(unreadable(path))?;
+    let text = str::from_utf8(&bytes).map_err(|error| {
+        let line = bytes[..error.valid_up_to()].split(|&byte| byte == b'\n').count();
+        at(path, line as u64, "this is not text in UTF-8; save the table as \"CSV UTF-8\"")
+    })?;
     let mut lines = String::with_capacity(text.len());
     for (line, number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         refuse_zeros(line.as_bytes())

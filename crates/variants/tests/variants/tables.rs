@@ -126,3 +126,16 @@ fn a_sheet_may_name_more_than_the_job_has_only_on_purpose() {
         assert_eq!(output.unwrap().samples(), ["all"]);
     }
 }
+
+#[test]
+fn a_table_in_another_encoding_is_told_how_to_be_saved() {
+    let bench = bench!();
+    write_lane(&bench);
+    let utf16 = "\u{feff}sample\tfile\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (table, line) in [(utf16, "line 1"), (b"sample,file\nZo\xeb,lane.sam\n".to_vec(), "line 2")]
+    {
+        bench.write("table", table);
+        let why = bench.run("--sample-sheet @table", &["lane.sam"]).err().unwrap().to_string();
+        assert!(why.contains(line) && why.contains("CSV UTF-8"), "{why}");
+    }
+}
