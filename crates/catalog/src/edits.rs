@@ -159,7 +159,10 @@ impl Entry {
         for (file, identity) in added {
             let Some(old) = present.get(file) else { continue };
             if displaced.insert(file) && !edit.replace && old.identity() != identity {
-                let reason = format!("{name} has another file called {file}; give --replace");
+                let reason = format!(
+                    "{name} has another file called {file}; give --replace to take that one out, \
+                     or rename the new one to keep both"
+                );
                 return Err(Refusal::conflict(reason));
             }
         }

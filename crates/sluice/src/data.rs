@@ -155,7 +155,8 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct FileArgs {
-    /// The files. Those to adopt are named by their paths below the folder [default: all there]
+    /// The files. Those to adopt are named by their paths below the folder, or by absolute ones
+    /// [default: all there]
     #[arg(value_name = "FILE")]
     files: Vec<PathBuf>,
     /// A text file that names more of them, one on each line
@@ -214,7 +215,7 @@ impl FileArgs {
 impl AdoptArgs {
     fn options(self, folder: &str, files: FileArgs, registry: &Registry) -> Result<AdoptOptions> {
         let options = AdoptOptions {
-            only: names(files.paths()?),
+            only: names(folder, files.paths()?),
             roll_call: roll_call(self.without, self.shared),
             kind: self.job.map(|job| registry.file_kind(&job)).transpose()?,
             is_flat: self.flat,
@@ -237,9 +238,13 @@ pub fn roll_call(without: Vec<String>, is_shared: bool) -> RollCall {
     }
 }
 
-/// The names under which an adoption looks for these files.
-pub fn names(paths: Vec<PathBuf>) -> Arc<BTreeSet<String>> {
-    let name = |path: PathBuf| path.strip_prefix(".").unwrap_or(&path).display().to_string();
+/// The names under which an adoption of `folder` looks for these files. An absolute path, as a glob or
+/// `find` gives it, loses the folder.
+pub fn names(folder: &str, paths: Vec<PathBuf>) -> Arc<BTreeSet<String>> {
+    let name = |path: PathBuf| {
+        let start = if path.is_absolute() { folder } else { "." };
+        path.strip_prefix(start).unwrap_or(&path).display().to_string()
+    };
     Arc::new(paths.into_iter().map(name).collect())
 }
 

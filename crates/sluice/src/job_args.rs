@@ -267,7 +267,8 @@ impl Submission {
         let program = progress::preparing(registry.preparation(kind)?, prepare)?;
         let list = matches.try_get_one::<PathBuf>("adopt_list").ok().flatten();
         let listed = list.map(|path| input_args::read_list(path)).transpose()?;
-        let adopt_list = data::names(listed.unwrap_or_default());
+        let folder = matches.try_get_one::<String>("adopt").ok().flatten();
+        let adopt_list = data::names(folder.map_or("", String::as_str), listed.unwrap_or_default());
         Ok(Submission {
             program,
             args,

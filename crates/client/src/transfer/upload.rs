@@ -158,7 +158,8 @@ fn names(files: &[LocalFile]) -> Result<Vec<String>> {
         match seen.insert(name, &file.path) {
             None => Ok(name.to_owned()),
             Some(other) => Err(Error::Local(format!(
-                "{} and {} would have the same name in the data set; rename one",
+                "{} and {} would have the same name in the data set; rename one, give a link to it \
+                 that has another name, or take the folder above both with `sluice data adopt`",
                 other.display(),
                 file.path.display()
             ))),

@@ -494,7 +494,7 @@ impl Adoption {
         let (folder, only) = (&self.folder, &self.options.only);
         let missing = Vec::from_iter(only.iter().filter(|name| !self.found.contains_key(*name)));
         if missing.is_empty() {
-            let nothing = || Refusal::failed(format!("no worker has any files in {folder}"));
+            let nothing = || Refusal::failed(not_found("any files", folder));
             return if self.found.is_empty() { Err(nothing()) } else { Ok(()) };
         }
         let missing = list(missing.into_iter());
@@ -505,7 +505,7 @@ impl Adoption {
                 format!("no worker that answered has {missing} in {folder}; absent are {who}"),
                 SESSION_TIMEOUT,
             ),
-            None => Refusal::not_found(format!("no worker has {missing} in {folder}")),
+            None => Refusal::not_found(not_found(&missing, folder)),
         })
     }
 
@@ -590,4 +590,13 @@ pub(crate) fn list<'a>(mut names: impl Iterator<Item = &'a String>) -> String {
     let mut listed = Vec::from_iter(names.by_ref().take(MAX_NAMED).cloned());
     listed.extend(Some(names.count()).filter(|more| *more > 0).map(|more| format!("{more} more")));
     listed.join(", ")
+}
+
+/// Says that no worker has these `files`. Whoever gives a relative folder may have meant her own.
+pub(super) fn not_found(files: &str, folder: &str) -> String {
+    let advice = match folder.starts_with('/') {
+        true => "",
+        false => "; a relative folder counts from the workers' roots, so try its absolute path",
+    };
+    format!("no worker has {files} in {folder}{advice}")
 }

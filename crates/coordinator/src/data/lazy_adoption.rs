@@ -275,7 +275,7 @@ impl Search {
             }
             missing if all_have_answered => {
                 let missing = missing.unwrap_or("any files".into());
-                failure(dataset, format!("no worker has {missing} in {folder}"))
+                failure(dataset, super::adoption::not_found(&missing, folder))
             }
             _ if is_overdue => {
                 let (waiting, advice) = (self.awaited(cluster, entry)?, roll_call::ADVICE);

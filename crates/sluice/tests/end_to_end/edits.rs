@@ -217,3 +217,52 @@ fn a_lazy_adoption_is_confirmed_again_after_edits_and_undoes_none() {
     sandbox.write("in/b", "other");
     sandbox.fails(&adopt, "this token");
 }
+
+#[test]
+fn files_to_adopt_may_be_named_by_their_absolute_paths() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    for name in ["a", "b", "c"] {
+        sandbox.write(&format!("reads/run/{name}"), name);
+    }
+    let folder = sandbox.path("reads").display().to_string();
+    sandbox.ok(&format!("data adopt text {folder}/ {folder}/run/a"));
+    sandbox.ok(&format!("data add text --adopt {folder} {folder}/run/b run/a"));
+    sandbox.fails(&format!("data add text --adopt {folder} /run/c"), "no worker has /run/c");
+    assert_eq!(words(&sandbox), "a b ");
+    sandbox.write("list", format!("{folder}/run/c\n"));
+    sandbox.ok(&format!("run wordcount -o first --adopt {folder} --adopt-list list data:lazy"));
+    assert_eq!(sandbox.parts("first"), b"c\t1\n");
+}
+
+#[test]
+fn a_folder_of_the_clients_own_is_told_to_be_absolute() {
+    let sandbox = cluster_with_own_disks();
+    sandbox.write("here/a", "a");
+    sandbox.fails("data adopt text here", "try its absolute path");
+    sandbox.fails("run wordcount -o out --adopt here data:text", "try its absolute path");
+}
+
+#[test]
+fn files_of_one_name_are_uploaded_through_a_link() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("ann/reads", "ann");
+    sandbox.write("bob/reads", "bob");
+    sandbox.fails("data put text ann/reads bob/reads", "give a link");
+    sandbox.shell("ln -s bob/reads bobs");
+    sandbox.ok("data put text ann/reads bobs");
+    sandbox.fails("data add text bob/reads", "rename the new one to keep both");
+    assert_eq!(words(&sandbox), "ann bob ");
+}
+
+#[test]
+fn a_job_that_waits_for_another_copy_says_what_is_wrong_with_the_first() {
+    let sandbox = cluster_with_own_disks();
+    for worker in 1..=2 {
+        sandbox.write(&format!("root-{worker}/reads/a"), b"\x1f\x8b\x08\0\0\0\0\0\0\x03");
+    }
+    sandbox.ok("data adopt text reads");
+    sandbox.signal("worker-2", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 1);
+    sandbox.ok("submit wordcount data:text");
+    until("it gives the cause", || sandbox.shell("sluice status 1").contains("decompress it"));
+}

@@ -228,6 +228,7 @@ impl MapStage {
             return cx.job.fail(reason.to_owned());
         }
         self.readers.complaint = Some(reason.to_owned());
+        self.readers.complaints_by_file.insert(file, reason.to_owned());
         let worker = &cx.cluster.workers()[worker].name;
         tracing::warn!(worker, reason, "trying another copy");
         self.shares.invalidate();

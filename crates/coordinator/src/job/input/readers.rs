@@ -31,6 +31,8 @@ pub(super) struct Readers {
     pauses: BTreeMap<(u32, NodeId), Backoff>,
     /// What a worker last said of a file whose content it found bad.
     pub complaint: Option<String>,
+    /// The same for each file of which another copy is tried.
+    pub complaints_by_file: BTreeMap<u32, String>,
 }
 
 #[derive(Default)]
