@@ -93,6 +93,10 @@ pub fn check_distinct(files: Vec<Named>) -> Result<(), Refusal> {
 
 /// Refuses a list that is known to have a duplicate, and says what is not known.
 pub fn compare(files: &[Named], refuses_equal: bool) -> Result<Doubts, Refusal> {
+    if refuses_equal {
+        let names = files.iter().map(|(dataset, file)| (*dataset, file.name.as_str(), file.bytes));
+        refuse_gzipped_copies(names).map_err(Refusal::invalid)?;
+    }
     let (mut doubts, file) = (Doubts::default(), |at: &usize| files[*at].1);
     let mut order = Vec::from_iter(0..files.len());
     order.sort_by_key(|at| (file(at).bytes, file(at).hash));

@@ -186,6 +186,23 @@ pub struct Sighting {
     pub local_disk: Option<u64>,
 }
 
+/// Refuses a file beside its own gzip, as `gzip -k` leaves it, by their names. Each file comes with its
+/// data set, if any, and its length.
+pub fn refuse_gzipped_copies<'a>(
+    files: impl Iterator<Item = (Option<&'a str>, &'a str, u64)> + Clone,
+) -> Result<(), String> {
+    let unzipped = |(dataset, name, _): (_, &'a str, _)| Some((dataset, name.strip_suffix(".gz")?));
+    let gzipped = std::collections::HashSet::<_>::from_iter(files.clone().filter_map(unzipped));
+    let mut files = files.filter(|(_, _, bytes)| *bytes > 0);
+    match files.find(|(dataset, name, _)| gzipped.contains(&(*dataset, *name))) {
+        None => Ok(()),
+        Some((_, name, _)) => Err(format!(
+            "{name}.gz is named as a compressed copy of {name}, whose reads would count twice; leave \
+             one of them out, or give --allow-duplicates"
+        )),
+    }
+}
+
 /// Says why a job is refused that has these two inputs.
 pub fn equal_inputs(one: &str, other: &str) -> String {
     format!(

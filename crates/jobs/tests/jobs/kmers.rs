@@ -133,9 +133,19 @@ fn gzipped_files_are_read_beside_plain_ones() {
     fixture.write("fq", reads.fastq(&[150; 2000], UNWRAPPED));
     fixture.shell("gzip -c fa fa > twice.fa.gz; bgzip -c fq > fq.gz");
     let expected = jellyfish(&fixture, 25, "fa fa fq fq");
-    fixture.expect(&["kmers", "-k25"], &["twice.fa.gz", "fq.gz", "fq"], &[2000, WHOLE], &expected);
+    fixture.expect(
+        &["kmers", "-k25", "--allow-duplicates"],
+        &["twice.fa.gz", "fq.gz", "fq"],
+        &[2000, WHOLE],
+        &expected,
+    );
     fixture.memory_bytes = 128 << 10;
-    fixture.expect(&["kmers", "-k25"], &["twice.fa.gz", "fq.gz", "fq"], &[WHOLE], &expected);
+    fixture.expect(
+        &["kmers", "-k25", "--allow-duplicates"],
+        &["twice.fa.gz", "fq.gz", "fq"],
+        &[WHOLE],
+        &expected,
+    );
 }
 
 #[test]

@@ -5,11 +5,13 @@
 use super::Executor;
 use super::files::InputFile;
 use crate::{ContentHash, Failure, ReadAt, Result};
-use sluice_protocol::{HEAD_BYTES, MAX_HEADER_BYTES, equal_inputs};
+use sluice_protocol::{HEAD_BYTES, MAX_HEADER_BYTES, equal_inputs, refuse_gzipped_copies};
 use std::collections::BTreeMap;
 
 impl Executor<'_> {
     pub(super) fn refuse_equal_files(&self, files: &[InputFile]) -> Result<()> {
+        let names = files.iter().map(|file| (None, file.name.as_str(), file.bytes));
+        refuse_gzipped_copies(names).map_err(Failure::Input)?;
         let mut groups = vec![Vec::from_iter(files.iter().filter(|file| file.bytes > 0))];
         for first_bytes in [0, HEAD_BYTES, u64::MAX] {
             let hashed = self.each(groups.concat(), |file| Ok((hash(file, first_bytes)?, file)))?;

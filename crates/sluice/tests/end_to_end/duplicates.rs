@@ -63,6 +63,27 @@ fn equal_files_are_refused_on_one_machine_and_by_their_paths() {
 }
 
 #[test]
+fn a_file_beside_its_own_gzip_is_refused() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write("reads/a.fq", "@r\nACGT\n+\nIIII\n");
+    sandbox.write("other/a.fq", "@r\nACGA\n+\nIIII\n");
+    sandbox.shell("gzip -k reads/a.fq && gzip other/a.fq");
+    sandbox.ok("data put both reads/a.fq reads/a.fq.gz");
+    let first_night = format!("--adopt {} data:lazy", sandbox.path("reads").display());
+    for input in ["--cluster= reads", "reads", "data:both"] {
+        assert_refused(&sandbox, &format!("kmers -k 3 {input}"), ["a.fq.gz", "a.fq,"]);
+    }
+    let refusal = said(&sandbox, &format!("kmers -k 3 {first_night}"));
+    assert!(refusal.contains("would count twice"), "{refusal}");
+    sandbox.ok("data put plain reads/a.fq");
+    sandbox.ok("data put zipped other/a.fq.gz");
+    let others = "reads/a.fq other/a.fq.gz";
+    for input in [&format!("--cluster= {others}"), others, "data:plain data:zipped"] {
+        assert_accepted(&sandbox, &format!("kmers -k 3 {input}"));
+    }
+}
+
+#[test]
 fn equal_files_are_refused_within_and_across_data_sets_of_every_kind() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     let fastq = |last| "@r\nACGT\n+\nIIII\n".repeat(5000) + &format!("@r\nACG{last}\n+\nIIII\n");
