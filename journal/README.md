@@ -110,6 +110,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Backup, restore and a third copy](backup.md)
 - [Upgrades, packages and the pinned toolchain](upgrades-and-packages.md)
 - [Where the tests' time went](time-of-the-tests.md), and [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
+- [Modules that can take the next changes](modules.md)
 
 **Bugs and checks**
 - [Every bug that was fixed case by case](bugs/README.md), with its cause, its fix and its test
