@@ -17,6 +17,22 @@ pub struct Account {
     pub bounds: Option<Bounds>,
 }
 
+impl crate::JobReport {
+    /// Takes out the name of every input file.
+    pub fn withhold_files(&mut self) {
+        const SOME_FILE: &str = "an input file";
+        if let Some(Account { parts, late_wave, bounds }) = &mut self.account {
+            let parts = parts.iter_mut().chain(late_wave.iter_mut().map(|(_, part)| part));
+            let bounds = bounds.iter_mut().map(|bounds| &mut bounds.unsplittable_file);
+            let files = parts.map(|part| &mut part.file).chain(bounds).flatten();
+            files.for_each(|file| *file = SOME_FILE.into());
+        }
+        let differing = self.differing_files.pop_first().map(|_| (SOME_FILE.into(), String::new()));
+        self.differing_files = differing.into_iter().collect();
+        self.unproved_copies.fill(SOME_FILE.into());
+    }
+}
+
 impl Account {
     /// The seconds of each cause, the most first.
     pub fn by_cause(&self) -> Vec<(Cause, f64)> {

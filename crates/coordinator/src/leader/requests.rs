@@ -431,10 +431,12 @@ impl Leader {
     }
 
     /// A monitor is not told why a job has failed, nor its warnings, since both may quote the input.
+    /// Nor is it told of files, whose names may be patients'.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
+            status.report.withhold_files();
             if status.state == JobState::Failed {
                 status.message = Some(WITHHELD.into());
             }

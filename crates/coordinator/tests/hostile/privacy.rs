@@ -210,6 +210,45 @@ fn a_monitor_sees_how_jobs_stand_and_reads_nothing() {
 }
 
 #[test]
+fn a_monitor_is_not_told_the_names_of_a_jobs_files() {
+    let mut scenario = scenario();
+    scenario.ok(OPERATOR, Request::Share(sharing(Resource::Group("monitors".into()), "bob")));
+    scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    let name = || String::from("Garcia.bam");
+    let part = TimePart {
+        step: Step::default(),
+        cause: Cause::Straggler,
+        seconds: 1.0,
+        worker: None,
+        file: Some(name()),
+        partition: None,
+    };
+    let bounds = Bounds {
+        mapping_s: 1.0,
+        unsplittable_file: Some(name()),
+        crossing_s: 0.0,
+        twice_the_slots_saves_s: 0.0,
+        twice_the_workers_saves_s: 0.0,
+    };
+    let account =
+        Account { parts: vec![part.clone()], late_wave: Some((0, part)), bounds: Some(bounds) };
+    let report = Box::new(JobReport {
+        account: Some(account),
+        differing_files: [(name(), name())].into(),
+        unproved_copies: vec![name()],
+        ..JobReport::default()
+    });
+    let (job, ending) = (JobId(2), Ending::Cancelled);
+    let end = Change::End { job, ending, report, unix_ms: 0, provenance: None, profile: None };
+    scenario.happen(Event::Applied(end));
+    for request in [Request::Jobs, Request::Status { job, timeout: Duration::ZERO }] {
+        let mut is_told =
+            |who| format!("{:?}", scenario.ok(who, request.clone())).contains("Garcia");
+        assert_eq!([is_told(ADA), is_told(BOB)], [true, false], "{request:?}");
+    }
+}
+
+#[test]
 fn a_share_does_not_pass_to_a_later_data_set_of_the_same_name() {
     let mut scenario = scenario();
     scenario.happen(Event::Applied(add("next", "bob", BlobId(1))));
