@@ -29,3 +29,9 @@ after a cohort's first withdrawal. So a data set remembers the files that its ow
 since a file may be dropped for privacy. A line that names only a read group cannot be tied to a dropped file, and needs the flag.
 
 A sample that `--sexes` does not list is still taken for female with a warning. That is bcftools' rule and the documented one, and lists of only the males rely on it.
+
+## A line that matches two files
+
+A file is matched by any tail of its path, and sequencers use the same names in every run. A second trial by someone else found that last night's line for `bc01.bam` also took tonight's
+`bc01.bam`, so two people became one with status 0. Lanes of one person under one name look the same, so a line that is the best match of two files is now refused. A line that names only a read group still applies
+to every file that has it, since that is its purpose.

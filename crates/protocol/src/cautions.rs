@@ -93,13 +93,35 @@ impl Cautions {
         Ok(warnings)
     }
 
-    /// The paths that match no file. Fails if one of them ends with a file's whole name.
+    /// Forgets the paths that match one of these files, which must be all of the job's. The leader then
+    /// need not hear of them.
+    pub fn settle_paths<'a>(
+        &mut self,
+        files: impl Iterator<Item = &'a str> + Clone,
+    ) -> Result<(), String> {
+        self.paths = self.check_paths(files)?.into_iter().cloned().collect();
+        Ok(())
+    }
+
+    /// The paths that match no file. Fails if one of them ends with a file's whole name, or if one is
+    /// the best match of two files: tomorrow's `barcode01.bam` may be another person's.
     fn check_paths<'a>(
         &self,
         files: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<Vec<&String>, String> {
         if self.paths.is_empty() {
             return Ok(Vec::new());
+        }
+        let mut taken = BTreeMap::new();
+        for file in files.clone() {
+            let Some(path) = tails(file).find(|tail| self.paths.contains(*tail)) else { continue };
+            if let Some(other) = taken.insert(path, file).filter(|other| *other != file) {
+                let [path, other, file] = [path, other, file].map(quoted);
+                return Err(format!(
+                    "the options name {path}, which is both {other} and {file}; give each a line of \
+                     its own, with enough of its path to tell them apart"
+                ));
+            }
         }
         let names = HashSet::<_>::from_iter(files.clone());
         let matched = HashSet::<_>::from_iter(files.flat_map(tails));

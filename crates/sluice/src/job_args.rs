@@ -352,12 +352,12 @@ impl Submission {
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
         legend.cautions = job.cautions();
-        // The leader need not hear of a path that is known to match.
-        for input in &self.inputs {
-            if let Input::File(file) = input {
-                sluice_protocol::tails(&file.name)
-                    .for_each(|it| _ = legend.cautions.paths.remove(it));
-            }
+        let names = self.inputs.iter().map(|input| match input {
+            Input::File(file) => Some(file.name.as_str()),
+            Input::Dataset(_) => None,
+        });
+        if let Some(names) = names.collect::<Option<Vec<_>>>() {
+            legend.cautions.settle_paths(names.into_iter()).map_err(anyhow::Error::msg)?;
         }
         let files = self.inputs.iter().filter_map(|input| match input {
             Input::File(DataFile { location: Location::Shared(file), .. }) => {

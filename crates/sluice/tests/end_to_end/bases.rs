@@ -150,7 +150,7 @@ fn a_sheet_that_joins_two_files_of_one_name_is_needed_on_every_night() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     write_reads(&sandbox, "cohort/ann/s.sam", "", &[(7, "C", "")]);
     write_reads(&sandbox, "cohort/bob/s.sam", "", &[(7, "G", "")]);
-    sandbox.write("sheet", "sample,file\ns,s.sam\n");
+    sandbox.write("sheet", "sample,file\ns,ann/s.sam\ns,bob/s.sam\n");
     let files = ["ann", "bob"].map(|folder| format!("cohort/{folder}/s.sam"));
     for _ in 0..2 {
         sandbox.fails(&format!("run {VARIANTS} -o no {}", files.join(" ")), "--sample-sheet");

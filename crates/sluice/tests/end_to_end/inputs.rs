@@ -190,6 +190,24 @@ fn a_sheet_may_go_on_listing_a_file_that_was_dropped_but_not_one_that_was_never_
 }
 
 #[test]
+fn a_line_of_a_sheet_does_not_take_tomorrows_file_of_the_same_name_too() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_lane(&sandbox, "runs/1/bc01.sam");
+    sandbox.shell("mkdir runs/2; sed 's/^r/other/; $d' runs/1/bc01.sam >runs/2/bc01.sam");
+    sandbox.ok(&format!("data adopt runs {}", sandbox.path("runs").display()));
+    for input in ["--cluster= --recursive runs", "--recursive runs", "data:runs"] {
+        let job = format!(
+            "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out {input}"
+        );
+        sandbox.write("sheet", "sample,file\nann,bc01.sam\n");
+        sandbox.fails(&job, "bc01.sam, which is both");
+        sandbox.write("sheet", "sample,file\nann,bc01.sam\nbob,2/bc01.sam\n");
+        sandbox.ok(&job);
+        assert_eq!(sandbox.shell("bcftools query -l out/variants.vcf.gz"), "ann\nbob\n");
+    }
+}
+
+#[test]
 fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
     let sandbox = Sandbox::new();
     write_lane(&sandbox, "lane1.sam");
@@ -355,7 +373,7 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
     }
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     sandbox.write("ref.fa", ">c\nAAAAAAAA\n");
-    sandbox.write("sheet", "sample,file\ns,s.cram\n");
+    sandbox.write("sheet", "sample,file\ns,one/s.cram\ns,two/s.cram\n");
     for (folder, first, second) in [("one", 99, 147 + 1024), ("two", 99 + 1024, 147)] {
         let read = |flags, at, mate, length| {
             format!("r\t{flags}\tc\t{at}\t60\t6M\t=\t{mate}\t{length}\tCCCCCC\tIIIIII\n")
@@ -370,6 +388,7 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
     let count = "run variants --reference ref.fa --count-mates-once --min-alt-reads 1 \
                  --sample-sheet sheet --allow-duplicates";
     sandbox.ok(&format!("{count} -o paths one/s.cram two/s.cram"));
+    sandbox.write("sheet", "sample,file\ns,s.cram\n");
     sandbox.ok(&format!("{count} -o sets data:one data:two"));
     assert!(sandbox.vcf("sets") == sandbox.vcf("paths"));
 }
