@@ -115,11 +115,11 @@ impl Cautions {
         let mut taken = BTreeMap::new();
         for file in files.clone() {
             let Some(path) = tails(file).find(|tail| self.paths.contains(*tail)) else { continue };
-            if let Some(other) = taken.insert(path, file).filter(|other| *other != file) {
+            if let Some(other) = taken.insert(path, file) {
                 let [path, other, file] = [path, other, file].map(quoted);
                 return Err(format!(
                     "the options name {path}, which is both {other} and {file}; give each a line of \
-                     its own, with enough of its path to tell them apart"
+                     its own, with enough of its path to tell them apart, or rename one"
                 ));
             }
         }

@@ -430,14 +430,16 @@ impl Leader {
         caller.may(self.cluster.meta(), Action::Read, &Resource::Job(job))
     }
 
-    /// A monitor is not told why a job has failed, nor its warnings, since both may quote the input.
+    /// A monitor is not told why a job waits or has failed, nor its warnings, since those may quote the input.
     /// Nor is it told of files, whose names may be patients'.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
             status.report.withhold_files();
-            if status.state == JobState::Failed {
+            if status.state == JobState::Failed
+                || status.state == JobState::Running && status.message.is_some()
+            {
                 status.message = Some(WITHHELD.into());
             }
         }

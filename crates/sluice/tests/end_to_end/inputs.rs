@@ -205,6 +205,13 @@ fn a_line_of_a_sheet_does_not_take_tomorrows_file_of_the_same_name_too() {
         sandbox.ok(&job);
         assert_eq!(sandbox.shell("bcftools query -l out/variants.vcf.gz"), "ann\nbob\n");
     }
+    let job = "run variants --reference ref.fa --sample-sheet sheet";
+    sandbox.write("sheet", "sample,file,read_group\nann,bc01.sam,x\nbob,2/bc01.sam,\n");
+    sandbox.fails(&format!("{job} data:runs"), "also has a line for");
+    sandbox.write("sheet", "sample,file\nann,bc01.sam\n");
+    sandbox.ok("data put monday runs/1/bc01.sam");
+    sandbox.ok("data put tuesday runs/2/bc01.sam");
+    sandbox.fails(&format!("{job} data:monday data:tuesday"), "bc01.sam, which is both");
 }
 
 #[test]
@@ -373,7 +380,6 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
     }
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
     sandbox.write("ref.fa", ">c\nAAAAAAAA\n");
-    sandbox.write("sheet", "sample,file\ns,one/s.cram\ns,two/s.cram\n");
     for (folder, first, second) in [("one", 99, 147 + 1024), ("two", 99 + 1024, 147)] {
         let read = |flags, at, mate, length| {
             format!("r\t{flags}\tc\t{at}\t60\t6M\t=\t{mate}\t{length}\tCCCCCC\tIIIIII\n")
@@ -386,9 +392,8 @@ fn nameless_mates_in_two_files_of_one_name_are_not_taken_for_each_others() {
         sandbox.ok(&format!("data put {folder} {folder}/s.cram"));
     }
     let count = "run variants --reference ref.fa --count-mates-once --min-alt-reads 1 \
-                 --sample-sheet sheet --allow-duplicates";
+                 --pooled --allow-duplicates";
     sandbox.ok(&format!("{count} -o paths one/s.cram two/s.cram"));
-    sandbox.write("sheet", "sample,file\ns,s.cram\n");
     sandbox.ok(&format!("{count} -o sets data:one data:two"));
     assert!(sandbox.vcf("sets") == sandbox.vcf("paths"));
 }

@@ -80,6 +80,13 @@ impl SampleSheet {
         groups: &[ReadGroup],
     ) -> std::result::Result<(), (String, &'static str)> {
         let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
+        // A line that names a group would win, though it may be meant for another file of this name.
+        let mut shorter = tails(file).filter(|tail| self.0.contains_key(*tail)).skip(1);
+        if let Some(tail) = shorter.find(|tail| self.groups_of(tail).next().is_some()) {
+            let problem =
+                format!("the sample sheet also has a line for a read group of any {tail}");
+            return Err((problem, "write more of the path in that line"));
+        }
         let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
         if let Some(group) = named.find(|group| !listed.contains(group)) {
             let group = group.escape_ascii();

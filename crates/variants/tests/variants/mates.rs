@@ -104,7 +104,7 @@ fn neither_format_nor_order_nor_splits_change_the_counts() {
         }
     }
     bench.shell("mkdir 1 2; samtools view -f READ1 -o 1/s.bam -U 2/s.bam sorted.bam");
-    bench.write("sheet", "sample,file\ns,s.bam\n");
+    bench.write("sheet", "sample,file\ns,1/s.bam\ns,2/s.bam\n");
     let apart =
         bench.run(&format!("{ONCE} --sample-sheet @sheet"), &["1/s.bam", "2/s.bam"]).unwrap();
     assert_same_lines(apart.vcf.lines(), expected.lines());

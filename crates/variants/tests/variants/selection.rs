@@ -30,7 +30,10 @@ fn a_sample_sheet_names_files_and_read_groups() {
     bench.refuses("--sample-sheet @sheet --allow-duplicates", &files, &files[..2]);
     let sheet = "sample,notes,read_group,file\n\"Y, too\",,y,\nA,,,run2/a.bam\n";
     assert_eq!(depths(sheet), "A=2 Y, too=6 a=1 b=1 old=2 ");
-    assert_eq!(depths("sample,file,read_group\nA,a.bam,\nB,./b.bam,\nX,b.bam,x\n"), "A=8 B=3 X=1 ");
+    assert_eq!(
+        depths("sample,file,read_group\nA,a.bam,\nA,run2/a.bam,\nB,./b.bam,\nX,b.bam,x\n"),
+        "A=8 B=3 X=1 "
+    );
 
     let refusals = [
         ("file,sample\na.bam,A\nb.bma,B\n", "b.bam"),
