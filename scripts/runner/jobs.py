@@ -32,6 +32,8 @@ LONGEST = {
     "consensus/cluster": 1,
     "worker/scripted": 1,
     "sluice/worker_death": 2,
+    # It can use every core that the others leave, so none idles once it has started.
+    "sim/randomized": 1,
 }
 CORES_OF_A_SUITE = 2
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 # A compiler or the simulator fills any host. Several at once only help where each has a serial end.
-CORES_FOR_EACH_BACKGROUND_JOB = 8
+CORES_FOR_EACH_BACKGROUND_JOB = 4
 
 
 class Kind(Enum):
