@@ -254,7 +254,7 @@ impl MetaState {
         })?;
         Some(format!(
             "{dataset} has adopted files in {folder}, which is not shared with its owner, {owner}; \
-             drop them from it, or have an operator run `sluice share {folder} {owner}`",
+             drop them from it, or have an operator give her that folder with `sluice share`",
             folder = closed.parent().unwrap_or(closed).display(),
             owner = entry.owner,
         ))

@@ -14,6 +14,8 @@ const COLUMNS: [Column; 3] = [
     &["file", "filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"],
     &["readgroup", "rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"],
 ];
+/// All lines whose look-up has failed would become one sample.
+const SPREADSHEET_ERRORS: [&str; 4] = ["#N/A", "#NAME?", "#REF!", "#VALUE!"];
 const ADVICE: &str =
     "a sample sheet has the columns \"sample\", and \"file\" or \"read_group\" or both";
 
@@ -27,6 +29,9 @@ impl SampleSheet {
         let Table { titles, rows } = read_table(path, &COLUMNS, |row| match row {
             Row::Titled(["", ..] | [_, "", ""]) => {
                 Err(format!("it does not say which reads are which sample; {ADVICE}"))
+            }
+            Row::Titled([sample, ..]) if SPREADSHEET_ERRORS.contains(sample) => {
+                Err(format!("{sample} is the error of a formula, and not a sample; correct it"))
             }
             Row::Titled(&[sample, file, group]) => {
                 Ok(Some((sample.to_owned(), tidy_path(file), Vec::from(group))))

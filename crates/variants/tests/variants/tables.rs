@@ -103,6 +103,7 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         (sexes, "sample,sex\nman,M\nwoman,\n", ["line 3", "expected a sample"]),
         ("--sample-sheet", "sample,file\nSmith, J,lane.sam\n", ["line 2", "more cells"]),
         ("--sample-sheet", "sample,file,Sample\na,lane.sam,b\n", ["line 1", "two columns"]),
+        ("--sample-sheet", "sample,file\n#N/A,lane.sam\n", ["line 2", "formula"]),
         ("--sample-sheet", "first,lane.sam\n", ["line 1", "titles"]),
         // `sort` has moved the titles down.
         ("--sample-sheet", "he,a\nsample,read_group\nshe,b\n", ["line 1", "may be a row"]),
