@@ -48,7 +48,7 @@ LARGEST_CLUSTER = "the_largest_cluster"
 
 
 def groups(host_cores: int) -> dict[str, list[Job]]:
-    """The jobs of each group. Background jobs start in this order, so those that others wait for come first."""
+    """The jobs of each group. Unless in LONGEST, background jobs start in this order, so those that others wait for come first."""
     deployments = sorted(Path("deploy").glob("*/test*.sh"))
     return {
         "preparation": [

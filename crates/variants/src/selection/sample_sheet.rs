@@ -14,8 +14,6 @@ const COLUMNS: [Column; 3] = [
     &["file", "filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"],
     &["readgroup", "rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"],
 ];
-/// All lines whose look-up has failed would become one sample.
-const SPREADSHEET_ERRORS: [&str; 4] = ["#N/A", "#NAME?", "#REF!", "#VALUE!"];
 const ADVICE: &str =
     "a sample sheet has the columns \"sample\", and \"file\" or \"read_group\" or both";
 
@@ -30,7 +28,7 @@ impl SampleSheet {
             Row::Titled(["", ..] | [_, "", ""]) => {
                 Err(format!("it does not say which reads are which sample; {ADVICE}"))
             }
-            Row::Titled([sample, ..]) if SPREADSHEET_ERRORS.contains(sample) => {
+            Row::Titled([sample, ..]) if is_formulas_error(sample) => {
                 Err(format!("{sample} is the error of a formula, and not a sample; correct it"))
             }
             Row::Titled(&[sample, file, group]) => {
@@ -151,6 +149,11 @@ impl SampleSheet {
         }
         Ok(())
     }
+}
+
+/// Such as `#N/A` and `#REF!`. All lines with one of them would become one sample.
+fn is_formulas_error(cell: &str) -> bool {
+    cell == "#N/A" || cell.starts_with('#') && cell.ends_with(['!', '?'])
 }
 
 /// A path without `.` and doubled slashes.
