@@ -52,3 +52,8 @@ answered 3 calls. `racks`, `roll-call`, `unshare` and `trash` were not run on th
 expects `--overwrite` to warn of an open file, which now waits in `DIR.previous`. The changelog names both changes.
 
 **Not checked under faults:** revocations, drains and `admin forget`, `--force-join`, `--overwrite` on S3, equal files in `kmers`, and a trash that is old or short of room.
+
+## The plain model
+
+Its four tests ran side by side on new seeds, on four cores, on 637aea48. Three ran for their hour and agreed in 7,319 cases, with 23,352 nights. The fourth, of links, namesakes and stale indexes, agreed in 874 cases and
+stopped after about half an hour, at seed 1809377214. An overwrite was refused for another process's note of an adoption, which all tests then shared. d1d18464 gives each test its own notes, and ignores one that is still empty.

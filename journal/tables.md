@@ -35,3 +35,7 @@ A sample that `--sexes` does not list is still taken for female with a warning. 
 A file is matched by any tail of its path, and sequencers use the same names in every run. A second trial by someone else found that last night's line for `bc01.bam` also took tonight's
 `bc01.bam`, so two people became one with status 0. Lanes of one person under one name look the same, so a line that is the best match of two files is now refused. A line that names only a read group still applies
 to every file that has it, since that is its purpose.
+
+The same trial, of 38 minutes, ran 566 random nights that equalled 43c42085's, and found two more ways in which a line reaches a file that it was not meant for. A review found a third. They are among the
+[known issues](../docs/reference/known-issues.md#a-sample-sheet-gives-reads-to-the-wrong-person). Each refusal so far has closed one shape. A better rule may be that a line binds to exactly one file,
+unless it says that it is meant for many.
