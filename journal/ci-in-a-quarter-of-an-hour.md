@@ -75,3 +75,15 @@ thread waited for a socket. A worker that blocks its thread for over 3 s without
   The test now makes a whole repository of the commit first.
 
 On two cores the same work needs over two and a half hours, over half of it for the simulator.
+
+## Whole runs
+
+Each was in a fresh clone on 32 cores, and passed. Neither had the host to itself, and neither met the target.
+
+| Commit | Time | CPU s | Beside it |
+|---|---|---|---|
+| 2e4ff152 | 18:24 | 22,100 | The plain model on four cores, other checks and a compiler. |
+| e9217cb9 | 15:29 | 22,500 | The plain model on four cores, for the first seven minutes. |
+
+In a run between them, the simulator waited until 7:46 behind background jobs that cannot use many cores, and 12% of the processors idled at one look. It now starts as soon as it is built.
+What that gains by itself was not measured. The processors' time alone is 11:45, and the 400 workers take 1:48 after it. The simulator is 10,600 of those seconds, so further gains must come from there.
