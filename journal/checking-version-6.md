@@ -57,3 +57,9 @@ expects `--overwrite` to warn of an open file, which now waits in `DIR.previous`
 
 Its four tests ran side by side on new seeds, on four cores, on 637aea48. Three ran for their hour and agreed in 7,319 cases, with 23,352 nights. The fourth, of links, namesakes and stale indexes, agreed in 874 cases and
 stopped after about half an hour, at seed 1809377214. An overwrite was refused for another process's note of an adoption, which all tests then shared. d1d18464 gives each test its own notes, and ignores one that is still empty.
+
+## The last build
+
+On e9217cb9, `rollback`, `nightly`, `rules` and `rules-restore` held with seeds 170001, 170004, 170010 and 170011. The simulator ran 3,000 new seeds of each variation, from 400000, and **one failed**:
+`racks`, at 401742. Workers w3 and w4 share a machine, and only w4 had named its rack. It was down when a new leader began. The log has racks by worker and not by machine, so that leader took w3's
+machine to be in no rack, and confirmed a part there and on w2, which is in the same rack. It is not fixed. Recording each worker's machine beside its rack should close it.
