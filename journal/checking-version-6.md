@@ -62,4 +62,4 @@ stopped after about half an hour, at seed 1809377214. An overwrite was refused f
 
 On e9217cb9, `rollback`, `nightly`, `rules` and `rules-restore` held with seeds 170001, 170004, 170010 and 170011. The simulator ran 3,000 new seeds of each variation, from 400000, and **one failed**:
 `racks`, at 401742. Workers w3 and w4 share a machine, and only w4 had named its rack. It was down when a new leader began. The log has racks by worker and not by machine, so that leader took w3's
-machine to be in no rack, and confirmed a part there and on w2, which is in the same rack. It is not fixed. Recording each worker's machine beside its rack should close it.
+machine to be in no rack, and confirmed a part there and on w2, which is in the same rack. The log now has each worker's machine beside its rack, and the seed is a test.

@@ -19,6 +19,13 @@ pub struct KnownWorkers {
     pub(super) stated_size: Option<StatedSize>,
 }
 
+/// Where a worker is. A rack is the whole machine's, so it also holds for neighbours that name none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub machine: String,
+    pub rack: String,
+}
+
 /// How many workers an operator has said that there are.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatedSize {

@@ -26,7 +26,7 @@ mod rereads;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
-pub use known_workers::{KnownWorkers, RosterChange, StatedSize};
+pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use memos::Doubt;
@@ -88,8 +88,8 @@ pub struct MetaState {
     pub output_ages: BTreeMap<JobId, Duration>,
     pub memos: memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
-    /// The rack of each worker that has named one.
-    pub racks: BTreeMap<String, String>,
+    /// Where each worker is that has named a rack.
+    pub racks: BTreeMap<String, Place>,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -267,7 +267,7 @@ pub enum Change {
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
     /// Notes the rack that a worker has named, or that it names none.
-    Rack((String, Option<String>)),
+    Rack((String, Option<Place>)),
     /// Changes the roster of workers.
     Roster(RosterChange),
 }
@@ -523,8 +523,8 @@ impl MetaState {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
                 self.seen_draining.extend(draining.cloned());
             }
-            Change::Rack((worker, Some(rack))) => {
-                self.racks.insert(worker.clone(), rack.clone());
+            Change::Rack((worker, Some(place))) => {
+                self.racks.insert(worker.clone(), place.clone());
             }
             Change::Rack((worker, None)) => _ = self.racks.remove(worker),
             Change::Holders(moves) => self.record_holders(moves),

@@ -69,7 +69,9 @@ impl World {
     pub fn check_confirmed_in_two_racks(&self, blob: BlobId) {
         let machines = self.checker.synced[&blob].iter().map(String::as_str);
         assert!(
-            !self.share_one_rack(machines, |node| self.quorum.meta.racks.get(&node.name)),
+            !self.share_one_rack(machines, |node| Some(
+                &self.quorum.meta.racks.get(&node.name)?.rack
+            )),
             "P3: blob {blob} was confirmed in one rack"
         );
     }

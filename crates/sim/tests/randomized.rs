@@ -101,6 +101,12 @@ fn every_promise_holds_when_racks_fail() {
     check_all_seeds(Variation::Racks, &["rack killed", "rack wiped", "a rack was named late"]);
 }
 
+/// Only one of a machine's two workers has named its rack, and a new leader has met only the other.
+#[test]
+fn a_machine_keeps_its_rack_while_the_worker_that_named_it_is_down() {
+    run_with_faults(Variation::Racks, 401_742);
+}
+
 #[test]
 fn every_job_ends_though_some_workers_never_reach_each_other() {
     check_all_seeds(Variation::LastingCuts, &["staged job committed", "remote read"]);

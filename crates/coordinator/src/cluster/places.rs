@@ -5,15 +5,17 @@
 //! workers are drained or off the roster.
 
 use super::Cluster;
-use sluice_catalog::Change;
+use sluice_catalog::{Change, Place};
 use sluice_protocol::{Hello, Inventory};
 use sluice_slots::NodeId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What the latest survey has found, besides the racks, which it tells the topology.
 #[derive(Default)]
 pub(super) struct Places {
     staying_machines: u32,
+    /// What the log has, or will have once this leader's proposals are committed.
+    noted: BTreeMap<NodeId, Option<Place>>,
 }
 
 impl Places {
@@ -68,20 +70,22 @@ impl Cluster {
 
     /// Takes the racks from the log, at the start of a term.
     pub(super) fn recall_racks(&mut self) {
-        for (name, rack) in &self.meta.racks {
+        for (name, place) in &self.meta.racks {
             let worker = self.workers.named(name);
-            self.workers[worker].rack = Some(rack.clone());
+            self.workers[worker].rack = Some(place.rack.clone());
+            self.workers[worker].port = self.table.topology_mut().connect(&place.machine);
+            self.places.noted.insert(worker, Some(place.clone()));
         }
         self.survey_places();
     }
 
     /// Notes the rack of a worker that has joined.
     pub(super) fn note_rack(&mut self, worker: NodeId, rack: &Option<String>) {
-        let worker = &mut self.workers[worker];
-        if worker.rack != *rack {
-            worker.rack.clone_from(rack);
-            let change = Change::Rack((worker.name.clone(), rack.clone()));
-            self.propose(change, None);
+        self.workers[worker].rack.clone_from(rack);
+        let machine = self.workers[worker].machine.clone();
+        let place = rack.clone().map(|rack| Place { machine, rack });
+        if self.places.noted.insert(worker, place.clone()).flatten() != place {
+            self.propose(Change::Rack((self.workers[worker].name.clone(), place)), None);
         }
         self.survey_places();
     }
