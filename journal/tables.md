@@ -36,6 +36,10 @@ A file is matched by any tail of its path, and sequencers use the same names in 
 `bc01.bam`, so two people became one with status 0. Lanes of one person under one name look the same, so a line that is the best match of two files is now refused. A line that names only a read group still applies
 to every file that has it, since that is its purpose.
 
-The same trial, of 38 minutes, ran 566 random nights that equalled 43c42085's, and found two more ways in which a line reaches a file that it was not meant for. A review found a third. They are among the
-[known issues](../docs/reference/known-issues.md#a-sample-sheet-gives-reads-to-the-wrong-person). Each refusal so far has closed one shape. A better rule may be that a line binds to exactly one file,
-unless it says that it is meant for many.
+The same trial, of 38 minutes, ran 566 random nights that equalled 43c42085's, and found two more ways in which a line reaches a file that it was not meant for. A review found a third. They were mended thus.
+
+| what happened | rule |
+|---|---|
+| `Ann,1` took two people's files, which both had Picard's default ID. | A line without a file never joins reads that would be two samples without it. Refusing every shared ID would have broken one sample's files by chromosome. |
+| A dropped file's line passed to a later file with the same tail. | A dropped file counts as one of the two that a line matches, unless the new file has its whole name. |
+| A file's unnamed groups fell to another file's shorter line. | A file gets only the lines with its longest tail. |

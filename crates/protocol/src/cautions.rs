@@ -66,7 +66,7 @@ impl Cautions {
         files: impl Iterator<Item = &'a str> + Clone,
         dropped: &HashSet<u64>,
     ) -> Result<Vec<String>, String> {
-        let unmatched = self.check_paths(files)?;
+        let unmatched = self.check_paths(files, dropped)?;
         let unmarked = self.marks.iter().filter(|(mark, _)| !marks.contains(mark));
         let unmarked = BTreeSet::from_iter(unmarked.map(|(_, name)| name));
         let unmarked = about(&self.if_unmarked, unmarked.into_iter());
@@ -99,26 +99,30 @@ impl Cautions {
         &mut self,
         files: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<(), String> {
-        self.paths = self.check_paths(files)?.into_iter().cloned().collect();
+        self.paths = self.check_paths(files, &HashSet::new())?.into_iter().cloned().collect();
         Ok(())
     }
 
     /// The paths that match no file. Fails if one of them ends with a file's whole name, or if one is
-    /// the best match of two files: tomorrow's `barcode01.bam` may be another person's.
+    /// the best match of two files, or of one and a dropped one: tomorrow's `barcode01.bam` may be another person's.
     fn check_paths<'a>(
         &self,
         files: impl Iterator<Item = &'a str> + Clone,
+        dropped: &HashSet<u64>,
     ) -> Result<Vec<&String>, String> {
         if self.paths.is_empty() {
             return Ok(Vec::new());
         }
+        let was_dropped = |path: &str| dropped.contains(&name_hash(path));
         let mut taken = BTreeMap::new();
         for file in files.clone() {
             let Some(path) = tails(file).find(|tail| self.paths.contains(*tail)) else { continue };
-            if let Some(other) = taken.insert(path, file) {
+            // A file that has a dropped one's whole name is its replacement.
+            let former = (was_dropped(path) && !was_dropped(file)).then_some("a dropped file");
+            if let Some(other) = taken.insert(path, file).or(former) {
                 let [path, other, file] = [path, other, file].map(quoted);
                 return Err(format!(
-                    "the options name {path}, which is both {other} and {file}; give each a line of \
+                    "the sample sheet names {path}, which is both {other} and {file}; give each a line of \
                      its own, with enough of its path to tell them apart, or rename one"
                 ));
             }
@@ -129,11 +133,12 @@ impl Cautions {
             Vec::from_iter(self.paths.iter().filter(|it| !matched.contains(it.as_str())));
         let doubtful = unmatched
             .iter()
+            .filter(|path| !was_dropped(path))
             .find_map(|path| Some((*path, tails(path).skip(1).find(|tail| names.contains(tail))?)));
         doubtful.map_or(Ok(unmatched), |(path, name)| {
             let (path, name) = (quoted(path), quoted(name));
             Err(format!(
-                "{name}: the options name {path}, which may or may not be this file; \
+                "{name}: the sample sheet names {path}, which may or may not be this file; \
                  name it as `sluice data ls` does, or leave that path out"
             ))
         })
@@ -198,6 +203,22 @@ pub(crate) fn quoted(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dropped_files_line_passes_only_to_its_replacement() {
+        let judge = |paths: &[&str], dropped: &str, file: &str| {
+            let paths = paths.iter().map(|path| path.to_string()).collect();
+            let cautions = Cautions { paths, ..Cautions::default() };
+            let dropped = tails(dropped).map(name_hash).collect();
+            cautions.judge(&BTreeSet::new(), &BTreeSet::new(), [file].into_iter(), &dropped)
+        };
+        for dropped in ["a.bam", "run1/a.bam"] {
+            assert!(judge(&["a.bam"], dropped, "run2/a.bam").unwrap_err().contains("dropped"));
+            assert_eq!(judge(&["a.bam"], dropped, dropped), Ok(Vec::new()));
+        }
+        assert_eq!(judge(&["a.bam", "run2/a.bam"], "a.bam", "run2/a.bam"), Ok(Vec::new()));
+        assert_eq!(judge(&["a.bam", "run1/a.bam"], "run1/a.bam", "a.bam"), Ok(Vec::new()));
+    }
 
     #[test]
     fn a_path_that_may_be_a_files_must_match_some_file() {

@@ -86,6 +86,8 @@ pub struct FileReads {
     pub lanes: BTreeMap<String, BTreeMap<u32, Lane>>,
     /// The sample that has its name from the file's, and from nothing else.
     pub named_after_file: Option<String>,
+    /// The read groups that got their sample by their ID alone, each with the sample that the file says.
+    pub named_by_group: BTreeMap<String, String>,
 }
 
 impl FileReads {
@@ -94,6 +96,9 @@ impl FileReads {
         for (sample, lanes) in &other.lanes {
             let ours = self.lanes.entry(sample.clone()).or_default();
             lanes.iter().for_each(|(group, lane)| *ours.entry(*group).or_default() += *lane);
+        }
+        if self.named_by_group.is_empty() {
+            self.named_by_group.clone_from(&other.named_by_group);
         }
         if self.named_after_file.is_none() {
             self.named_after_file.clone_from(&other.named_after_file);
@@ -106,8 +111,19 @@ pub fn compare_reads(files: &[(&str, FileReads)], refuses_duplicates: bool) -> R
     if refuses_duplicates {
         refuse_duplicates(files)?;
     }
-    let mut namesakes = HashMap::new();
+    let (mut namesakes, mut owners) = (HashMap::new(), HashMap::new());
     for (file, reads) in files {
+        for (group, owner) in &reads.named_by_group {
+            if let Some((other, theirs)) = owners.insert(group, (file, owner))
+                && theirs != owner
+            {
+                let [group, theirs, owner] = [group, theirs, owner].map(|name| quoted(name));
+                return Err(format!(
+                    "the sample sheet names read group {group}, which is {theirs} in {other} and \
+                     {owner} in {file}; give each file a line of its own"
+                ));
+            }
+        }
         let Some(sample) = &reads.named_after_file else { continue };
         if let Some(other) = namesakes.insert(sample, file) {
             return Err(format!(
@@ -268,7 +284,7 @@ mod tests {
             Lane { counted, mapped: counted }
         };
         let lanes = [("s".into(), (0..).zip(groups.split(' ').map(lane)).collect())].into();
-        (groups, FileReads { lanes, named_after_file: None })
+        (groups, FileReads { lanes, ..FileReads::default() })
     }
 
     fn judge(files: &[&str]) -> Result<(), String> {
@@ -299,7 +315,7 @@ mod tests {
             let first = Some(FirstReads { place: 0, names: Some(1 << 40 | number), qualities: 0 });
             let counted = Fingerprint { totals, first };
             let lanes = [("pooled".into(), [(0, Lane { counted, mapped: counted })].into())].into();
-            ("any", FileReads { lanes, named_after_file: None })
+            ("any", FileReads { lanes, ..FileReads::default() })
         };
         assert_eq!(compare_reads(&Vec::from_iter((0..20_000).map(sized)), true), Ok(()));
     }

@@ -68,7 +68,13 @@ pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
 fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
     let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
     let after_file = samples.named_after_file(saw_ungrouped);
-    hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file))
+    hash(&(
+        samples.by_group(groups),
+        samples.declared(),
+        ungrouped,
+        after_file,
+        &samples.named_by_group,
+    ))
 }
 
 pub fn hash(value: &impl Serialize) -> ContentHash {

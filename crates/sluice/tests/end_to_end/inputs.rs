@@ -215,6 +215,24 @@ fn a_line_of_a_sheet_does_not_take_tomorrows_file_of_the_same_name_too() {
 }
 
 #[test]
+fn a_line_of_a_sheet_does_not_reach_another_persons_read_group() {
+    let sandbox = Sandbox::new();
+    write_lane(&sandbox, "a.sam");
+    sandbox.shell("mkdir 2; sed 's/^r/other/; s/SM:[^\t]*/SM:bob/; $d' a.sam >2/a.sam");
+    let job =
+        "run variants --reference ref.fa --sample-sheet sheet --overwrite -o out a.sam 2/a.sam";
+    sandbox.write("sheet", "sample,read_group\nann,x\n");
+    sandbox.fails(job, "and bob in");
+    sandbox.shell("sed 's/^r/other/; $d' a.sam >2/a.sam");
+    sandbox.ok(job);
+    assert_eq!(sandbox.shell("bcftools query -l out/variants.vcf.gz"), "ann\ntwo\n");
+
+    sandbox.shell("sed -i '1i@RG\tID:unnamed\tSM:eve' 2/a.sam");
+    sandbox.write("sheet", "sample,file,read_group\nann,a.sam,\nbob,2/a.sam,x\n");
+    sandbox.fails(job, "also has a line for");
+}
+
+#[test]
 fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
     let sandbox = Sandbox::new();
     write_lane(&sandbox, "lane1.sam");

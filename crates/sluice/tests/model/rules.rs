@@ -162,7 +162,21 @@ pub fn remove_refused(
     let is_for_unlisted = |line: &SheetLine| {
         line.file.is_none() && line.read_group.as_ref().is_some_and(|id| unlisted.contains(id))
     };
-    options.sample_sheet.retain(|line| !is_for_unlisted(line));
+    let joins_two_samples = |line: &SheetLine| {
+        let has_own_line = |file: &&SamFile| {
+            let mut lines = given.sample_sheet.iter();
+            lines.any(|own| {
+                own.file.as_ref() == Some(&file.name) && own.read_group == line.read_group
+            })
+        };
+        let owners = files.iter().filter(|file| !has_own_line(file)).filter_map(|file| {
+            let group =
+                file.groups.iter().find(|group| Some(&group.id) == line.read_group.as_ref())?;
+            group.sample.as_deref().or(Some(file.name.rsplit_once('.')?.0))
+        });
+        line.file.is_none() && BTreeSet::from_iter(owners).len() > 1
+    };
+    options.sample_sheet.retain(|line| !is_for_unlisted(line) && !joins_two_samples(line));
     options.sites.len() < given.sites.len() || options.sample_sheet.len() < given.sample_sheet.len()
 }
 

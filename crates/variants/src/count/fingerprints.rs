@@ -87,7 +87,8 @@ impl<'a> Fingerprints<'a> {
 
     pub fn finish(self, saw_ungrouped: bool) -> FileReads {
         let named_after_file = self.samples.named_after_file(saw_ungrouped).cloned();
-        let mut reads = FileReads { named_after_file, ..FileReads::default() };
+        let named_by_group = self.samples.named_by_group.clone();
+        let mut reads = FileReads { named_after_file, named_by_group, ..FileReads::default() };
         for (number, (lane, sample)) in (0..).zip(self.lanes) {
             let name = match (sample, self.by) {
                 (None, _) => continue,

@@ -3,6 +3,7 @@
 use crate::Variants;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// A read group as a header lists it.
@@ -32,6 +33,8 @@ pub struct Samples {
     by_group: FxHashMap<Vec<u8>, Group>,
     /// Whether nothing but the file's name gives the first.
     is_named_after_file: bool,
+    /// The groups that the sheet names without their file, each with the sample that it would be otherwise.
+    pub named_by_group: BTreeMap<String, String>,
 }
 
 impl Samples {
@@ -52,7 +55,13 @@ impl Samples {
         let (mut names, mut by_group) = (vec![ungrouped.to_owned()], FxHashMap::default());
         let mut numbers = FxHashMap::from_iter([(ungrouped, Samples::UNGROUPED)]);
         let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
+        let mut named_by_group = BTreeMap::new();
         for (ReadGroup { id, sample: own }, place) in groups.iter().zip(1..) {
+            if sheet.is_some_and(|sheet| sheet.names_by_group_alone(path, id)) {
+                let otherwise =
+                    if own.is_empty() { stem.into() } else { String::from_utf8_lossy(own) };
+                named_by_group.insert(id.escape_ascii().to_string(), otherwise.into_owned());
+            }
             let sample = match named(Some(id)) {
                 Some(in_sheet) => in_sheet,
                 None if own.is_empty() || options.pileup.pooled => ungrouped,
@@ -96,7 +105,7 @@ impl Samples {
             let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
             return Err((problem, "rename the file or the sample"));
         }
-        Ok(Samples { names, by_group, is_named_after_file })
+        Ok(Samples { names, by_group, is_named_after_file, named_by_group })
     }
 
     /// A group, if the header lists it.

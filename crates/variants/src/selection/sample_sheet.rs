@@ -49,11 +49,22 @@ impl SampleSheet {
         Ok(sheet)
     }
 
-    /// The sample of a read group, or of reads without one. A line matches a file by its path or by
-    /// any suffix of its components. A line that names the group wins, and then the longest suffix.
+    /// The sample of a read group, or of reads without one. A line that names the group wins.
     pub fn sample(&self, file: &str, group: Option<&[u8]>) -> Option<&str> {
-        let find = |group: &[u8]| tails(file).chain([""]).find_map(|it| self.0.get(it)?.get(group));
+        let lines = [self.lines_of(file), self.0.get("")];
+        let find = |group: &[u8]| lines.into_iter().find_map(|lines| lines?.get(group));
         group.and_then(find).or_else(|| find(b"")).map(String::as_str)
+    }
+
+    /// A file's lines are those with the longest tail of its path. Shorter ones may be another's.
+    fn lines_of(&self, file: &str) -> Option<&BTreeMap<Vec<u8>, String>> {
+        tails(file).find_map(|tail| self.0.get(tail))
+    }
+
+    /// Whether this group of this file has its sample from a line that names no file.
+    pub fn names_by_group_alone(&self, file: &str, group: &[u8]) -> bool {
+        self.names_group(group)
+            && self.lines_of(file).is_none_or(|lines| !lines.contains_key(group))
     }
 
     pub fn samples(&self) -> impl Iterator<Item = &String> {
@@ -83,12 +94,17 @@ impl SampleSheet {
         groups: &[ReadGroup],
     ) -> std::result::Result<(), (String, &'static str)> {
         let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
-        // A line that names a group would win, though it may be meant for another file of this name.
+        let has_unnamed = groups.iter().any(|group| self.sample(file, Some(&group.id)).is_none());
         let mut shorter = tails(file).filter(|tail| self.0.contains_key(*tail)).skip(1);
-        if let Some(tail) = shorter.find(|tail| self.groups_of(tail).next().is_some()) {
+        if let Some(tail) =
+            shorter.find(|tail| has_unnamed || self.groups_of(tail).next().is_some())
+        {
             let problem =
                 format!("the sample sheet also has a line for a read group of any {tail}");
-            return Err((problem, "write more of the path in that line"));
+            return Err((
+                problem,
+                "write more of the path in that line, or give each group a line",
+            ));
         }
         let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
         if let Some(group) = named.find(|group| !listed.contains(group)) {
