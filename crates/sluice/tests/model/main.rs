@@ -177,7 +177,9 @@ impl<'a> Expected<'a> {
                 "run variants --cluster= {given} {genotypes} --allow-duplicates -o case/no {paths}"
             );
             let error = sandbox.start(&command).ends()["error"].to_string();
-            let is_due = error.contains("not shifted left") || error.contains("the header lacks");
+            let causes =
+                ["not shifted left", "the header lacks", "the sample sheet names read group"];
+            let is_due = causes.iter().any(|cause| error.contains(cause));
             assert!(is_due, "{story}: sluice {command}: {error}");
         }
         let (table, counters) = rules::count(&genome.contigs, files, options);
