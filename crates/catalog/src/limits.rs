@@ -208,6 +208,8 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         refuses_equal_inputs: _,
         selectivity: _,
         series: _,
+        cohort: _,
+        changes: _,
         reuse: _,
     } = spec;
     check_name("a token", token)?;

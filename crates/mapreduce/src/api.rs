@@ -223,6 +223,14 @@ pub trait Job: Send + Sync {
         None
     }
 
+    /// For a job that can run on a [cohort store](crate::cohort), so that it costs only what its data
+    /// set's new files cost.
+    // It is off since the job must write its own summaries. Provide it if a data set grows a little
+    // between jobs. See journal/cohort-store.md.
+    fn summarizes(&self) -> Option<&dyn crate::cohort::Summarizes> {
+        None
+    }
+
     /// Up to 4,096 ascending groups that should divide the records evenly, if the job can tell
     /// beforehand.
     // Stands in for keys that were not sampled; the gain was not measured by itself. It is off

@@ -88,7 +88,8 @@ pub fn map_to_keep(
 ) -> Result<(MapResult, Contents)> {
     let (sampler, bounds) = (bounds.is_none().then(Sampler::new), bounds.unwrap_or(&UNPARTITIONED));
     let mut undivided = Undivided::default();
-    let (result, note) = map_into(job, split, bounds, sampler, Some(&mut undivided))?;
+    let result = map_into(job, split, bounds, sampler, Some(&mut undivided))?;
+    let note = result.note.clone();
     let (run, bound) = (&result.run, |index: u32| bounds.0.get(index as usize).cloned());
     let describe = |(segment, extent): (&Segment, Extent)| KeptSegment {
         segment: *segment,
@@ -147,8 +148,12 @@ impl Contents {
         let job = job.reusable().filter(|job| job.accepts(file, &self.note))?;
         self.segments.retain(|it| job.needs(&it.first, it.last.as_deref()));
         self.undivided.take_if(|_| !self.divided.iter().any(|it| job.needs(it, Some(it))));
-        self.note = Vec::new();
         Some(self)
+    }
+
+    /// What its mapper gave to [`Emit::note`].
+    pub fn note(&self) -> &[u8] {
+        &self.note
     }
 
     /// The size of its segments.

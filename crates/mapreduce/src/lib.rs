@@ -19,6 +19,7 @@ mod api;
 mod block;
 mod buffer;
 mod cache;
+pub mod cohort;
 mod division;
 pub mod folder;
 mod input;

@@ -38,6 +38,8 @@ pub struct MapResult<R = Run> {
     /// the job gave none, this is the empty group when the split emitted nothing, and otherwise
     /// `None`: the file is not ordered.
     pub watermark: Option<Vec<u8>>,
+    /// What the mapper gave to [`Emit::note`].
+    pub note: Vec<u8>,
 }
 
 /// Maps a split into a run, which is partitioned if the bounds are chosen, and otherwise sampled.
@@ -48,23 +50,22 @@ pub fn map(
     bounds: Option<&PartitionBounds>,
 ) -> Result<MapResult> {
     let sampler = bounds.is_none().then(Sampler::new);
-    Ok(map_into(job, split, bounds.unwrap_or(&UNPARTITIONED), sampler, None)?.0)
+    map_into(job, split, bounds.unwrap_or(&UNPARTITIONED), sampler, None)
 }
 
 /// For a job on one machine, which has no network ports to spread its output over, and so needs no
 /// skew sample.
 pub(crate) fn map_locally(job: &dyn Job, split: &InputSplit<'_>) -> Result<MapResult> {
-    Ok(map_into(job, split, &UNPARTITIONED, Some(Sampler::without_rows()), None)?.0)
+    map_into(job, split, &UNPARTITIONED, Some(Sampler::without_rows()), None)
 }
 
-/// Also returns the mapper's [note](Emit::note).
 pub(crate) fn map_into(
     job: &dyn Job,
     split: &InputSplit<'_>,
     bounds: &PartitionBounds,
     mut sampler: Option<Sampler>,
     undivided: Option<&mut Undivided>,
-) -> Result<(MapResult, Vec<u8>)> {
+) -> Result<MapResult> {
     catching_panics(|| {
         let workspace = &half_of(split.workspace);
         let mut collector = Collector {
@@ -90,7 +91,7 @@ pub(crate) fn map_into(
         let (sample, skew_sample) = sampler.map(Sampler::finish).unwrap_or_default();
         let watermark = collector.watermark.or_else(|| run.segments().is_empty().then(Vec::new));
         let Collector { accumulators, note, .. } = collector;
-        Ok((MapResult { run, boundaries, accumulators, sample, skew_sample, watermark }, note))
+        Ok(MapResult { run, boundaries, accumulators, sample, skew_sample, watermark, note })
     })
 }
 
@@ -132,7 +133,7 @@ pub fn repartition(
 /// The segments that some runs have for one partition.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FlushInput {
-    partition: u32,
+    pub(crate) partition: u32,
     pub(crate) segments: Vec<(Segment, Extent)>,
 }
 

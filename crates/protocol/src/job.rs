@@ -234,6 +234,12 @@ pub struct JobSpec {
     /// Whether it fails if two of its inputs have equal content, and give records.
     #[serde(default)]
     pub refuses_equal_inputs: bool,
+    /// Whether it can use its data set's cohort store.
+    #[serde(default)]
+    pub cohort: crate::CohortUse,
+    /// Present if its output must tell what has changed, for which it needs that store.
+    #[serde(default)]
+    pub changes: Option<crate::Since>,
 }
 
 impl JobSpec {
@@ -259,6 +265,8 @@ impl JobSpec {
             reuse: Reuse::default(),
             delivered_inputs: Arc::default(),
             refuses_equal_inputs: false,
+            cohort: crate::CohortUse::Never,
+            changes: None,
         }
     }
 }

@@ -110,6 +110,8 @@ pub enum ToLeader {
     Progress(JobId),
     /// A task has something to tell the job's user. This comes before the task's result.
     Warning(JobId, String),
+    /// What the review has found that makes this blob. This too comes before the task's result.
+    Reviewed(JobId, BlobId, crate::Review),
     /// How far the [`FromLeader::List`] with this number has come with hashing its files.
     Hashed(u64, HashProgress),
     /// A stage task is done.

@@ -115,6 +115,7 @@ impl ToLeader {
             | ToLeader::StageDone(job, _)
             | ToLeader::Checked(job, _)
             | ToLeader::Offered(job, _)
+            | ToLeader::Reviewed(job, ..)
             | ToLeader::Sampled(job, _) => send(ToLeader::TooLarge(job)),
             ToLeader::Listed(number, _) => {
                 let why = too_large_to_send("the list of the folder's files");

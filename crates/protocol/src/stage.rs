@@ -51,6 +51,10 @@ pub struct JobPlan {
     /// The partitions that have been divided since, the earliest first.
     #[serde(default)]
     pub divisions: Vec<Division>,
+    /// Whether each record names its file, as it must if the job [appends](crate::CohortStep::Append)
+    /// to a cohort store. Such a plan has one stage, and is never divided.
+    #[serde(default)]
+    pub keeps_files_apart: bool,
 }
 
 impl JobPlan {
@@ -84,6 +88,7 @@ impl JobPlan {
             expected_bytes: None,
             divisions: Vec::new(),
             base: None,
+            keeps_files_apart: false,
         }
     }
 
@@ -199,6 +204,19 @@ pub struct BasePart {
     pub blob: BlobId,
     pub bytes: u64,
     pub hash: ContentHash,
+}
+
+impl BasePart {
+    /// Some blobs as one file, and its length.
+    pub fn concatenate(parts: &[BasePart]) -> (crate::Source, u64) {
+        let (mut blobs, mut end) = (Vec::new(), 0u64);
+        for &BasePart { blob, bytes, hash } in parts {
+            let start = end;
+            end = start.saturating_add(bytes);
+            blobs.push((blob, hash, Vec::from([start..end])));
+        }
+        (crate::Source::Blobs(blobs), end)
+    }
 }
 
 /// What a [`StageTask`] made. Its segments are sent like those of a map output.

@@ -336,6 +336,8 @@ pub struct ReduceTask {
     pub is_direct: bool,
     /// What it takes from the job's base.
     pub base: BaseInput,
+    /// What it does instead, if the job works on a cohort store.
+    pub cohort: Option<Box<crate::CohortTask>>,
     /// The name for the result.
     pub blob: BlobId,
     /// If another worker has made that blob, its hash. The task then makes a further copy of it, and

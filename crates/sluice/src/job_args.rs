@@ -386,6 +386,12 @@ impl Submission {
             waves: self.args.waves,
             copies: self.args.copies.unwrap_or_default(),
             reuse: self.args.reuse,
+            cohort: match job.summarizes().map(|job| job.spec()) {
+                None => sluice_protocol::CohortUse::Never,
+                Some(Err(reason)) => sluice_protocol::CohortUse::Unfit(reason),
+                Some(Ok(spec)) => sluice_protocol::CohortUse::Fit(spec.into()),
+            },
+            changes: None,
         };
         Ok((spec, job.output_format()))
     }

@@ -89,6 +89,8 @@ impl Migrate for JobSpec {
             reuse: self.reuse,
             delivered_inputs: self.delivered_inputs,
             refuses_equal_inputs: false,
+            cohort: protocol::CohortUse::Never,
+            changes: None,
         }
     }
 }
@@ -266,6 +268,7 @@ impl Migrate for JobPlan {
             expected_bytes: self.expected_bytes,
             base: self.base,
             divisions: self.divisions,
+            keeps_files_apart: false,
         }
     }
 }

@@ -16,6 +16,7 @@ use sluice_mapreduce::kept::ReusedRun;
 use sluice_mapreduce::{Extent, Run};
 use sluice_protocol::{BlobId, JobId, Partition, Program};
 use sluice_store::Store;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,8 +34,15 @@ impl From<&SegmentLocation> for Extent {
     }
 }
 
-/// The records of one attempt.
-pub enum RunFiles {
+/// What one attempt has made of its file.
+pub struct RunFiles {
+    pub records: RunRecords,
+    pub file_name: String,
+    /// The [notes](sluice_mapreduce::Emit::note) of the maps that made the records.
+    pub notes: BTreeSet<Vec<u8>>,
+}
+
+pub enum RunRecords {
     Mapped(Run),
     Reused(Vec<ReusedRun>),
 }
@@ -63,12 +71,15 @@ impl Disk for Store {
         output.iter().filter_map(|run| run.extent(partition)).map(locate).collect()
     }
 
-    fn join(first: RunFiles, next: RunFiles) -> RunFiles {
-        let (RunFiles::Reused(mut runs), RunFiles::Reused(more)) = (first, next) else {
+    fn join(mut first: RunFiles, next: RunFiles) -> RunFiles {
+        let (RunRecords::Reused(runs), RunRecords::Reused(more)) =
+            (&mut first.records, next.records)
+        else {
             unreachable!("only kept runs are offered")
         };
         runs.extend(more);
-        RunFiles::Reused(runs)
+        first.notes.extend(next.notes);
+        first
     }
 
     fn blobs(&self) -> Vec<BlobId> {

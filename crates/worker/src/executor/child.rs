@@ -13,7 +13,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::*;
-use sluice_protocol::Part;
+use sluice_protocol::{CohortStep, Part, Partition};
 use sluice_store::{CHECK_ROOM_EVERY_BYTES, checked};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
@@ -144,11 +144,26 @@ impl OpenJob {
                     }
                     None => (map(code, split, bounds)?, None),
                 };
-                let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark } =
-                    result;
+                let MapResult {
+                    run,
+                    boundaries,
+                    accumulators,
+                    sample,
+                    skew_sample,
+                    watermark,
+                    note,
+                } = result;
                 let (run, reading) = (run.detach(), *lock(&file.reading));
                 Ok((
-                    MapResult { run, boundaries, accumulators, sample, skew_sample, watermark },
+                    MapResult {
+                        run,
+                        boundaries,
+                        accumulators,
+                        sample,
+                        skew_sample,
+                        watermark,
+                        note,
+                    },
                     reading,
                     kept,
                 ))
@@ -173,6 +188,9 @@ impl OpenJob {
             Call::MergePartitions(inputs) => self.answer(worker, || {
                 merge_partitions(code, inputs, bounds(), workspace).map(Run::detach)
             }),
+            Call::FlushByFile(files) => self.answer(worker, || {
+                cohort::flush(code, files, bounds(), workspace).map(Run::detach)
+            }),
             Call::MergeAhead(segments) => {
                 self.answer(worker, || merge_ahead(code, &segments, workspace).map(detach))
             }
@@ -196,29 +214,39 @@ impl OpenJob {
                 stage_reduce(code, stage, &about, input).map(detach)
             }),
             Call::Reduce { is_staged, ref input, ref labels, base, part } => {
-                let PartPaths { blob, draft: path, compressed } = part;
                 self.answer(worker, || {
-                    let file = File::options().write(true).open(&path).map_err(disk(&path))?;
-                    let writer = checked::Writer::new(file, blob.0);
-                    let compressor = Compressor::new(compressed);
-                    let mut out =
-                        PartFile { writer, compressor, path: &path, worker, failure: None };
                     let base = OpenBase::new(base, worker);
                     let about = about(input.partition, &input.keys, labels);
                     let about = PartitionContext { base: base.get(), ..about };
-                    let reduced = match is_staged {
-                        true => stage_finish(code, &about, input, &mut out),
-                        false => reduce(code, &about, &input.segments, &mut out),
-                    };
-                    // If the part could not be written, the job saw only an I/O error. It may have
-                    // blamed anything for that, or ignored it.
-                    let (totals, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
-                    let (_, hash) = out.writer.finish().map_err(disk(&path))?;
-                    let (partition, compressed_bytes) =
-                        (input.partition, out.compressor.finish(bytes));
-                    Ok(Part { partition, blob, bytes, compressed_bytes, hash, totals, digest: 0 })
+                    PartFile::make(part, input.partition, worker, |out| match is_staged {
+                        true => stage_finish(code, &about, input, out),
+                        false => reduce(code, &about, &input.segments, out),
+                    })
                 })
             }
+            Call::ReduceRange { step, ref input, blobs, part } => self.answer(worker, || {
+                let (file, mut review) = (SplitFile::new(blobs, worker), None);
+                let blobs = PartBytes { file: &file, bytes: file.bytes };
+                let about = &about(input.partition, &input.keys, &no_labels);
+                let part = PartFile::make(part, input.partition, worker, |out| {
+                    match &step {
+                        CohortStep::Append(members) => {
+                            return cohort::append(code, members, &input.segments, workspace, out);
+                        }
+                        CohortStep::Merge(members) => {
+                            cohort::merge_batches(code, blobs, members, out)?
+                        }
+                        CohortStep::Review(order) => {
+                            review = Some(cohort::review(code, about, blobs, order, out)?)
+                        }
+                        CohortStep::Summarize(order) => {
+                            cohort::summarize(code, about, blobs, order, out)?
+                        }
+                    }
+                    Ok(RecordTotals::default())
+                })?;
+                Ok((part, review))
+            }),
         }
     }
 
@@ -382,6 +410,26 @@ struct PartFile<'a> {
 }
 
 impl PartFile<'_> {
+    /// Lets `reduce` write a part. That returns the totals of the records which it has read.
+    fn make(
+        PartPaths { blob, draft: path, compressed }: PartPaths,
+        partition: Partition,
+        worker: &Worker,
+        reduce: impl FnOnce(&mut dyn Write) -> Result<RecordTotals>,
+    ) -> Result<Part> {
+        let file = File::options().write(true).open(&path).map_err(disk(&path))?;
+        let (writer, compressor) =
+            (checked::Writer::new(file, blob.0), Compressor::new(compressed));
+        let mut out = PartFile { writer, compressor, path: &path, worker, failure: None };
+        let reduced = reduce(&mut out);
+        // If the part could not be written, the job saw only an I/O error. It may have blamed
+        // anything for that, or ignored it.
+        let (totals, bytes) = (out.failure.map_or(reduced, Err)?, out.writer.bytes());
+        let (_, hash) = out.writer.finish().map_err(disk(&path))?;
+        let compressed_bytes = out.compressor.finish(bytes);
+        Ok(Part { partition, blob, bytes, compressed_bytes, hash, totals, digest: 0 })
+    }
+
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let more = bytes.len() as u64;
         if self.writer.bytes() % CHECK_ROOM_EVERY_BYTES + more >= CHECK_ROOM_EVERY_BYTES {

@@ -28,6 +28,7 @@ pub use parent::{Executor, Services, kill_tree, process_tree};
 
 use crate::files::shortcut::Shortcut;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::cohort::FileRecords;
 use sluice_mapreduce::kept::{Contents, Rewrite};
 use sluice_mapreduce::{Extent, FlushInput, Host, StageInput};
 use sluice_protocol::*;
@@ -106,6 +107,8 @@ pub enum Call {
     Repartition(Vec<Extent>),
     /// `DetachedRun`
     MergePartitions(Vec<FlushInput>),
+    /// `DetachedRun`
+    FlushByFile(Vec<FileRecords>),
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
@@ -126,6 +129,8 @@ pub enum Call {
         base: BaseFile,
         part: PartPaths,
     },
+    /// `(Part, Option<Review>)`
+    ReduceRange { step: CohortStep, input: StageInput, blobs: InputFile, part: PartPaths },
 }
 
 /// Where a reduce writes.

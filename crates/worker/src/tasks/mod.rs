@@ -1,14 +1,15 @@
 //! The worker's half of each task. It finds what the task reads, has an executor run the job's code
 //! on that, and keeps the result. It may take as long as it needs.
 
+mod cohort;
 pub(crate) mod pieces;
 mod reuse;
 
-use crate::disk::RunFiles;
 use crate::disk::attachments::with_options;
 use crate::disk::context::JobContext;
 use crate::disk::kept::Trailer;
 use crate::disk::remote_ranges::FileContent;
+use crate::disk::{RunFiles, RunRecords};
 use crate::executor::{BaseFile, Call, Executor, InputFile, PartPaths, Services};
 use crate::input::Input;
 use crate::lock;
@@ -137,7 +138,7 @@ impl Runner<'_> {
             };
             self.worker.report(ToLeader::HashedCopy(copy));
         }
-        let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark } =
+        let MapResult { run, boundaries, mut accumulators, sample, skew_sample, watermark, note } =
             result;
         accumulators.premises.extend(premise_of(task, &input, shows_changes));
         let (run, elapsed) = (self.keep(run)?, began.elapsed());
@@ -162,7 +163,11 @@ impl Runner<'_> {
         });
         Ok(Product::Run(Box::new(MappedRun {
             mapped,
-            run: RunFiles::Mapped(run),
+            run: RunFiles {
+                records: RunRecords::Mapped(run),
+                file_name: name.clone(),
+                notes: [note].into(),
+            },
             accumulators,
             kept: Vec::from_iter(kept),
             is_reused: false,
@@ -203,12 +208,16 @@ impl Runner<'_> {
     }
 
     fn flush(&mut self, flush: Flush<Store>) -> Result<Product<Store>> {
-        let ((output, files), plan) = (flush.into_parts(), self.plan()?);
+        let plan = self.plan()?;
+        if plan.keeps_files_apart {
+            return self.flush_by_file(flush, &plan.bounds);
+        }
+        let (output, files) = flush.into_parts();
         let (mut mapped, mut reused) = (Vec::new(), Vec::new());
         for file in files {
-            match file {
-                RunFiles::Mapped(run) => mapped.push(run),
-                RunFiles::Reused(runs) => reused.extend(runs),
+            match file.records {
+                RunRecords::Mapped(run) => mapped.push(run),
+                RunRecords::Reused(runs) => reused.extend(runs),
             }
         }
         // A stage's map merges its input anyway, and so can read kept runs as they are.
@@ -217,14 +226,7 @@ impl Runner<'_> {
         let rewritten = self.rewrite(output.id, &reused)?;
         if plan.is_staged() { &mut unmerged } else { &mut mapped }.extend(rewritten);
 
-        let (mut runs, others): (Vec<_>, Vec<_>) =
-            mapped.into_iter().partition(|run| run.is_partitioned_by(&plan.bounds));
-        if !others.is_empty() {
-            runs.push(
-                self.write(Call::Repartition(others.iter().flat_map(Run::extents).collect()))?,
-            );
-            drop(others);
-        }
+        let mut runs = self.partitioned(mapped, &plan.bounds)?;
         if runs.len() > 1 {
             let pieces =
                 divide(FlushInput::of(&runs), FlushInput::bytes, self.worker.budget.threads);
@@ -235,6 +237,17 @@ impl Runner<'_> {
         Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 
+    /// The same records, in runs that have these bounds.
+    fn partitioned(&mut self, runs: Vec<Run>, bounds: &PartitionBounds) -> Result<Vec<Run>> {
+        let (mut runs, others): (Vec<_>, Vec<_>) =
+            runs.into_iter().partition(|run| run.is_partitioned_by(bounds));
+        if !others.is_empty() {
+            let extents = others.iter().flat_map(Run::extents).collect();
+            runs.push(self.write(Call::Repartition(extents))?);
+        }
+        Ok(runs)
+    }
+
     fn reduce(&mut self, task: ReduceTask) -> Result<(Part, Draft)> {
         let ReduceTask {
             partition,
@@ -243,6 +256,7 @@ impl Runner<'_> {
             broadcast,
             is_direct,
             base,
+            cohort,
             blob,
             expected,
             digest,
@@ -256,8 +270,13 @@ impl Runner<'_> {
         let draft = Draft::create(store, blob)?;
         let compressed = may_compress.then(|| self.context.compressed_part(blob)).transpose()?;
         let part = PartPaths { blob, draft: draft.path().into(), compressed };
-        let call = |base| Call::Reduce { is_staged, input, labels, base, part };
-        let reduced = self.call_with_base(base, Some(store), call);
+        let reduced = match cohort {
+            Some(task) => self.reduce_range(*task, input, part),
+            None => {
+                let call = |base| Call::Reduce { is_staged, input, labels, base, part };
+                self.call_with_base(base, Some(store), call)
+            }
+        };
         let mut part: Part =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
         if expected.is_some_and(|expected| expected != part.hash) {
@@ -274,22 +293,24 @@ impl Runner<'_> {
         store: Option<&Store>,
         call: impl FnOnce(BaseFile) -> Call,
     ) -> Result<T> {
-        let services = Services { store, ..Services::default() };
-        let Some(BasePart { blob, bytes, hash }) = part else {
-            return self.call(call(BaseFile { settled, part: None }), services);
-        };
-        let source = Source::Blobs(vec![(blob, hash, std::iter::once(0..bytes).collect())]);
+        let call = |file| call(BaseFile { settled, part: part.map(|_| file) });
+        self.call_with_blobs(part.as_slice(), store, call)
+    }
+
+    /// Makes a call that reads some of this worker's blobs as one file.
+    fn call_with_blobs<T: DeserializeOwned>(
+        &mut self,
+        blobs: &[BasePart],
+        store: Option<&Store>,
+        call: impl FnOnce(InputFile) -> Call,
+    ) -> Result<T> {
+        let (source, bytes) = BasePart::concatenate(blobs);
         let input = Input::open(self.worker, self.job, &source, bytes)?;
         let read = |offset, buffer: &mut [u8]| input.read_at(offset, buffer, None);
-        let part = Some(InputFile {
-            name: blob.to_string(),
-            bytes,
-            identity: None,
-            stamp: None,
-            shortcut: input.shortcut(),
-        });
+        let (name, shortcut) = (String::new(), input.shortcut());
+        let call = call(InputFile { name, bytes, identity: None, stamp: None, shortcut });
         self.thread.will_read(input.blobs());
-        self.call(call(BaseFile { settled, part }), Services { read: Some(&read), ..services })
+        self.call(call, Services { store, read: Some(&read), ..Services::default() })
     }
 
     /// Forgets a received segment that a reduce found damaged, so that no later inventory lists it.
@@ -443,6 +464,9 @@ impl Runner<'_> {
     ) -> Result<Product<Store>> {
         if self.worker.with_job(self.job, OpenJob::has_begun_reducing)? {
             return Err(Failure::Retryable("it is too late to merge ahead".into()));
+        }
+        if self.plan()?.keeps_files_apart {
+            return Err(Failure::Retryable("the records of two files cannot be combined".into()));
         }
         let locate = |job: &OpenJob<Store>| {
             let each = |id: &MapOutputId| Ok((*id, Extent::from(&job.segment((*id, partition))?)));

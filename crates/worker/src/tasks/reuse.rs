@@ -1,8 +1,8 @@
 //! The worker's half of keeping a run, and of using it again.
 
 use super::Runner;
-use crate::disk::RunFiles;
 use crate::disk::kept::Trailer;
+use crate::disk::{RunFiles, RunRecords};
 use crate::executor::{Call, Services};
 use crate::input::Input;
 use crate::state::{Audience, FoundRuns, KeptRun, MappedRun, short_hash};
@@ -56,7 +56,12 @@ impl Runner<'_> {
     /// Finds which of these runs can stand in for the job's maps. Whatever is wrong with a file is
     /// left for its maps to meet, so that the job fails just as it would have without kept runs.
     pub(super) fn offer(&mut self, files: &[(InputCheck, Vec<KeptRun>)]) -> FoundRuns<Store> {
-        let keys: Vec<ContentHash> = self.call(Call::Keys, Services::default()).unwrap_or_default();
+        let mut keys: Vec<ContentHash> =
+            self.call(Call::Keys, Services::default()).unwrap_or_default();
+        // A store has exactly the records of its own key.
+        if self.plan().is_ok_and(|plan| plan.keeps_files_apart) {
+            keys.truncate(1);
+        }
         let recipes = Vec::from_iter(keys.into_iter().map(|key| self.recipe(key)));
         let rank = |run: &KeptRun| recipes.iter().position(|recipe| *recipe == run.recipe);
         let mut runs = Vec::new();
@@ -104,9 +109,11 @@ impl Runner<'_> {
         let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {
             let contents: Contents = contents?;
             let mapped = Mapped { run_bytes: contents.bytes(), ..mapped };
+            let notes = [contents.note().into()].into();
             // A job with narrow regions needs nothing of most runs.
             let attached = (!contents.is_empty()).then(|| self.worker.kept.attach(name, contents));
-            let run = RunFiles::Reused(Vec::from_iter(attached.transpose().ok()?));
+            let records = RunRecords::Reused(Vec::from_iter(attached.transpose().ok()?));
+            let run = RunFiles { records, file_name: file.name.clone(), notes };
             Some(MappedRun { mapped, run, accumulators, kept: vec![*name], is_reused: true })
         };
         Ok(found.into_iter().zip(contents).filter_map(take_up).collect())
@@ -126,7 +133,7 @@ impl Runner<'_> {
     }
 
     fn sample_one(&mut self, of: &MappedRun<Store>, wants_trial: bool) -> Result<Option<Mapped>> {
-        let RunFiles::Reused(kept) = &of.run else { return Ok(None) };
+        let RunRecords::Reused(kept) = &of.run.records else { return Ok(None) };
         let whole = Rewrite::plan(MapOutputId::default(), kept, |all| vec![all]).pop();
         let Some(whole) = whole else { return Ok(Some(of.mapped.clone())) };
         let (run, sample, skew_sample) = self.call(Call::Sample(whole), Services::default())?;

@@ -204,6 +204,7 @@ impl Stage {
                 settled: settled.unwrap_or_default(),
                 part: self.base_part(partition),
             },
+            cohort: None,
             blob,
             expected: None,
             may_compress: cluster.topology().full_rate() <= MAX_COMPRESSED_PORT_RATE,

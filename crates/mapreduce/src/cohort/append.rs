@@ -1,0 +1,146 @@
+//! The flush and the reduce of a job that makes a batch.
+//!
+//! A file can be withdrawn by itself, so the records of two files are never combined. From the flush
+//! on, each value begins with the number of its file in the job.
+
+use super::batch::{BatchWriter, StoredMember};
+use super::trailer::{decode, encode};
+use super::{FileFacts, malformed, summarizer};
+use crate::block::{put_varint, take_varint};
+use crate::merge::{Merge, Source, merge, merge_with};
+use crate::run::RunWriter;
+use crate::tasks::{catching_panics, half_of, write_part};
+use crate::{
+    Extent, FlushInput, Job, PartitionBounds, RecordTotals, Records, Result, Run, Workspace,
+};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{LEDGER, MapOutputId, Member};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io::Write;
+
+/// What some splits of one file have given.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileRecords {
+    /// The file's number in the job.
+    pub file: u32,
+    /// The segments of their runs, under the store's ranges.
+    pub partitions: Vec<FlushInput>,
+    /// What goes into the ledger.
+    pub facts: FileFacts,
+}
+
+/// Merges the runs of some files into one, in which each record names its file.
+pub fn flush(
+    job: &dyn Job,
+    files: Vec<FileRecords>,
+    ranges: &PartitionBounds,
+    workspace: &Workspace,
+) -> Result<Run> {
+    catching_panics(|| {
+        let workspace = &half_of(workspace);
+        let runs = files.into_iter().map(|file| tag(job, file, ranges, workspace));
+        let mut runs = runs.collect::<Result<Vec<_>>>()?;
+        if runs.len() == 1 {
+            return Ok(runs.remove(0));
+        }
+        let mut writer = RunWriter::new(ranges, &workspace.folder)?;
+        for input in FlushInput::of(&runs) {
+            writer.append(input.partition, &mut merge_with(None, sources(input), workspace)?)?;
+        }
+        writer.finish()
+    })
+}
+
+fn sources<'a>(input: FlushInput) -> impl Iterator<Item = Source<'a>> {
+    input.segments.into_iter().map(|(_, extent)| Source::within_run(extent))
+}
+
+fn tag(
+    job: &dyn Job,
+    FileRecords { file, partitions, facts }: FileRecords,
+    ranges: &PartitionBounds,
+    workspace: &Workspace,
+) -> Result<Run> {
+    let (mut writer, mut tagged) = (RunWriter::new(ranges, &workspace.folder)?, Vec::new());
+    let mut push = |partition, key: &[u8], value: &[u8]| {
+        tagged.clear();
+        put_varint(&mut tagged, file.into());
+        tagged.extend_from_slice(value);
+        writer.push(partition, key, &tagged)
+    };
+    push(LEDGER, &[], &encode(&facts))?;
+    for input in partitions {
+        let (partition, mut records) = (input.partition, merge(job, sources(input), workspace)?);
+        while let Some((key, value)) = records.next()? {
+            push(partition, key, value)?;
+        }
+    }
+    writer.finish()
+}
+
+/// Merges a range's segments into its blob of the batch, in which the job's files are these members.
+/// Returns the totals of the segments' records.
+pub fn append(
+    job: &dyn Job,
+    members: &[Member],
+    segments: &[(MapOutputId, Extent)],
+    workspace: &Workspace,
+    out: &mut dyn Write,
+) -> Result<RecordTotals> {
+    catching_panics(|| {
+        let sources = segments.iter().map(Source::Fetched);
+        let mut records = merge_with(None, sources, &half_of(workspace))?;
+        write_part(out, |out| write_batch(job, members, &mut records, out))?;
+        records.finish()
+    })
+}
+
+fn write_batch(
+    job: &dyn Job,
+    members: &[Member],
+    records: &mut Merge<'_>,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let summarizer = summarizer(job)?;
+    let mut batch = BatchWriter::new(summarizer.schema(), out);
+    let (mut key, mut by_file) = (Vec::new(), BTreeMap::<usize, Vec<u8>>::new());
+    loop {
+        let record = records.next()?;
+        if record.is_none_or(|(next, _)| next != key) {
+            let labelling =
+                (key.is_empty() && !by_file.is_empty()).then(|| summarizer.labelling_key());
+            for (file, mut value) in std::mem::take(&mut by_file) {
+                match labelling {
+                    Some(labelling) => value = decode::<FileFacts>(&value)?.to_entry(labelling),
+                    None => job.compact(&key, &mut value)?,
+                }
+                batch.push(&key, members.get(file).ok_or_else(malformed)?.id, &value)?;
+            }
+        }
+        let Some((next, tagged)) = record else { break };
+        next.clone_into(&mut key);
+        let mut start = 0;
+        let file = take_varint(tagged, &mut start).ok_or_else(malformed)?;
+        match by_file.entry(file as usize) {
+            Entry::Vacant(first) => _ = first.insert(tagged[start..].into()),
+            Entry::Occupied(sum) => combine(job, &key, sum.into_mut(), &tagged[start..])?,
+        }
+    }
+    let stored = members.iter().map(|Member { id, identity, labels }| StoredMember {
+        id: *id,
+        identity: *identity,
+        labels: labels.iter().map(String::as_str).collect(),
+    });
+    batch.finish(&Vec::from_iter(stored))
+}
+
+fn combine(job: &dyn Job, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+    if !key.is_empty() {
+        return job.combine(key, value, other);
+    }
+    let mut facts: FileFacts = decode(value)?;
+    facts.absorb(decode(other)?);
+    *value = encode(&facts);
+    Ok(())
+}

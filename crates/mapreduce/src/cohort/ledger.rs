@@ -1,0 +1,82 @@
+//! The ledger: what the maps of each member have learned besides records.
+//!
+//! A job is judged by all of its files, and a night reads only the new ones. So these facts are stored,
+//! as each member's one record in the first range. They reach it through the shuffle, and so are
+//! counted exactly once like any other. An [`Entry`] is a stored format.
+
+use super::trailer::{decode, encode};
+use crate::{Accumulators, ContentHash, FileReads, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// What some splits of one file have shown.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FileFacts {
+    /// The file's name.
+    pub name: String,
+    /// The [notes](crate::Emit::note) of their maps.
+    pub notes: BTreeSet<Vec<u8>>,
+    /// What else those have learned.
+    pub accumulators: Accumulators,
+}
+
+impl FileFacts {
+    /// Adds what other splits of the file have shown.
+    pub fn absorb(&mut self, other: FileFacts) {
+        self.name = other.name;
+        self.notes.extend(other.notes);
+        self.accumulators.absorb(&other.accumulators);
+        self.accumulators.reads.absorb(&other.accumulators.reads);
+    }
+
+    /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
+    pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
+        let Accumulators { counters, marks, reads, .. } = &self.accumulators;
+        let FileReads { lanes, named_after_file, named_by_group } = reads;
+        encode(&Entry {
+            name: &self.name,
+            labelling_key: labelling_key.id().0,
+            has_doubtful_labels: named_after_file.is_some() || !named_by_group.is_empty(),
+            notes: &encode(&self.notes),
+            counters: &encode(counters),
+            marks: &encode(marks),
+            reads: &encode(&(lanes, named_after_file, named_by_group)),
+        })
+    }
+}
+
+/// A member's record. Every night reads all of them, so each field is decoded only if it is needed.
+#[derive(Serialize, Deserialize)]
+pub struct Entry<'a> {
+    pub name: &'a str,
+    labelling_key: u64,
+    /// Whether it has a label by a rule that could give another person's file the same.
+    pub has_doubtful_labels: bool,
+    notes: &'a [u8],
+    counters: &'a [u8],
+    marks: &'a [u8],
+    reads: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    pub fn was_labelled_by(&self, key: ContentHash) -> bool {
+        self.labelling_key == key.id().0
+    }
+
+    pub fn notes(&self) -> Result<Vec<&'a [u8]>> {
+        decode(self.notes)
+    }
+
+    pub fn counters(&self) -> Result<Vec<(&'a [u8], u64)>> {
+        decode(self.counters)
+    }
+
+    pub fn marks(&self) -> Result<Vec<u64>> {
+        decode(self.marks)
+    }
+
+    pub fn reads(&self) -> Result<FileReads> {
+        let (lanes, named_after_file, named_by_group) = decode(self.reads)?;
+        Ok(FileReads { lanes, named_after_file, named_by_group })
+    }
+}

@@ -1,0 +1,128 @@
+//! A store in memory, for testing a job's summaries without a cluster. It runs the real tasks.
+
+use super::trailer::encode;
+use super::{FileFacts, FileRecords, Members, append, flush, merge_batches, review, summarize};
+use super::{malformed, summarizer};
+use crate::{
+    Failure, FlushInput, InputSplit, Job, PartBytes, PartitionContext, Result, Workspace, map,
+};
+use sluice_protocol::{
+    BasePart, Baseline, Findings, JobPlan, LEDGER, MapOutputId, Member, MemberId, Partition,
+    Review, ReviewOrder, SummaryOrder,
+};
+use std::collections::BTreeSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Some batches.
+pub struct LocalStore {
+    plan: JobPlan,
+    workspace: Workspace,
+    next_member: MemberId,
+    /// For each range, the blobs of all batches.
+    ranges: Vec<Vec<u8>>,
+}
+
+/// A version of a [`LocalStore`].
+pub struct LocalVersion {
+    /// Its members.
+    pub members: Members,
+    /// What its review has found.
+    pub findings: Findings,
+    /// The summary of each range.
+    pub summaries: Vec<Vec<u8>>,
+}
+
+fn whole(file: &Vec<u8>) -> PartBytes<'_> {
+    PartBytes { file, bytes: file.len() as u64 }
+}
+
+impl LocalStore {
+    /// An empty store with this job's ranges.
+    pub fn new(job: &dyn Job, workspace: Workspace) -> Result<LocalStore> {
+        let plan = JobPlan::simple(summarizer(job)?.spec().map_err(Failure::Fatal)?.ranges(), 1);
+        let ranges = vec![Vec::new(); plan.bounds.partitions() as usize];
+        Ok(LocalStore { plan, workspace, next_member: 0, ranges })
+    }
+
+    /// Maps some files, given by their names and contents, into a batch. They become these members.
+    pub fn append(&mut self, job: &dyn Job, files: &[(&str, &Vec<u8>)]) -> Result<Members> {
+        let (workspace, bounds) = (&self.workspace, &*self.plan.bounds);
+        let (mut members, mut runs, mut mapped) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, &(name, file)) in (0..).zip(files) {
+            let (file_bytes, first) = (file.len() as u64, None);
+            let split =
+                InputSplit { name, file, file_bytes, range: 0..file_bytes, first, workspace };
+            let result = map(job, &split, Some(bounds))?;
+            let (accumulators, partitions) = (result.accumulators, FlushInput::of([&result.run]));
+            let labels = accumulators.labels.clone();
+            let identity = xxh3_64(&encode(&(name, file, &labels, &accumulators.premises)));
+            members.push(Member { id: self.next_member + number, identity, labels });
+            let facts = FileFacts { name: name.into(), notes: [result.note].into(), accumulators };
+            mapped.push(FileRecords { file: number, partitions, facts });
+            runs.push(result.run);
+        }
+        let output = flush(job, mapped, bounds, workspace)?;
+        for (range, blobs) in (0..).zip(&mut self.ranges) {
+            let segment = output.extent(range).map(|extent| (MapOutputId::default(), extent));
+            append(job, &members, segment.as_slice(), workspace, blobs)?;
+        }
+        self.next_member += members.len() as MemberId;
+        Ok(members.iter().map(|member| member.id).collect())
+    }
+
+    /// Merges all batches into one, which has only these members.
+    pub fn merge(&mut self, job: &dyn Job, members: &Members) -> Result<()> {
+        let merge =
+            |blobs: &mut Vec<u8>| merge_batches(job, whole(&std::mem::take(blobs)), members, blobs);
+        self.ranges.iter_mut().try_for_each(merge)
+    }
+
+    /// Makes a version of these members, from an `earlier` one that has the same summary key. The inner
+    /// error has the members that this job would label otherwise.
+    pub fn version(
+        &self,
+        job: &dyn Job,
+        members: Members,
+        earlier: Option<&LocalVersion>,
+        baseline: Option<Baseline>,
+    ) -> Result<std::result::Result<LocalVersion, Members>> {
+        let (labels, mut summaries) = (BTreeSet::new(), vec![Vec::new(); self.ranges.len()]);
+        let keys =
+            Vec::from_iter((0..summaries.len() as u32).map(|range| self.plan.keys_of(range)));
+        let about = |index: Partition| PartitionContext {
+            index,
+            keys: &keys[index as usize],
+            ..PartitionContext::sole(&labels, &self.workspace)
+        };
+        let were = earlier.map(|earlier| earlier.members.clone()).unwrap_or_default();
+        let order =
+            ReviewOrder { members: members.clone(), earlier: were, baseline, dropped: vec![] };
+        let (ledger, others) = summaries.split_first_mut().ok_or_else(malformed)?;
+        let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {
+            Review::Relabelled(members) => return Ok(Err(members)),
+            Review::Sound(findings) => *findings,
+        };
+        for (range, out) in (1..).zip(others) {
+            let summary = earlier.map(|earlier| &earlier.summaries[range][..]);
+            let describe = |summary: &[u8]| {
+                let (blob, hash) = Default::default();
+                BasePart { blob, bytes: summary.len() as u64, hash }
+            };
+            let order = SummaryOrder {
+                members: members.clone(),
+                earlier: summary.map(describe),
+                touched: findings.touched.clone(),
+                fresh: findings.fresh.clone(),
+            };
+            let blobs = [summary.unwrap_or_default(), &self.ranges[range]].concat();
+            summarize(job, &about(range as u32), whole(&blobs), &order, out)?;
+        }
+        Ok(Ok(LocalVersion { members, findings, summaries }))
+    }
+
+    /// A version's parts, as an [`OutputFormat`](crate::OutputFormat) gets them.
+    pub fn parts(&self, version: &LocalVersion) -> Vec<Vec<u8>> {
+        let part = |(summary, batches): (&Vec<u8>, &Vec<u8>)| [&summary[..], batches].concat();
+        version.summaries.iter().zip(&self.ranges).map(part).collect()
+    }
+}

@@ -1,0 +1,225 @@
+//! Judges a version as a whole, as the leader judges any other job before its commit, and finds out
+//! which labels a night has to count again.
+//!
+//! This is the only task of a night that looks at every member, so it does little for each.
+
+use super::batch::{Batches, StoredMember};
+use super::ledger::Entry;
+use super::scan::Scan;
+use super::trailer::decode;
+use super::version::write_summary;
+use super::{Changes, Members, Subset, Update, malformed, summarizer};
+use crate::tasks::catching_panics;
+use crate::{Failure, Job, KeyRange, PartBytes, PartitionContext, Result};
+use sluice_protocol::{Baseline, Findings, MemberId, Review, ReviewOrder, compare_reads};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io::Write;
+
+/// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary.
+pub fn review(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    ledger: PartBytes<'_>,
+    order: &ReviewOrder,
+    out: &mut dyn Write,
+) -> Result<Review> {
+    catching_panics(|| {
+        let batches = Batches::pop(&mut ledger.into())?;
+        let records = read_records(job, &batches, &order.members)?;
+        let entries = records.iter().map(|record| decode(record)).collect::<Result<Vec<_>>>()?;
+        let relabelled = relabelled(job, order.members.iter().zip(&entries))?;
+        if !relabelled.is_empty() {
+            return Ok(Review::Relabelled(relabelled));
+        }
+
+        let census = Census::take(&batches, order)?;
+        refuse_confusions(job, &census, &entries)?;
+        let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
+        let findings = Findings {
+            touched: census.subset(census.members.iter(), |label| label.is_touched),
+            fresh: order
+                .baseline
+                .as_ref()
+                .map(|_| census.subset(census.present(), Label::is_fresh)),
+            labels: census.present_labels().count() as u64,
+            settled_labels: census.present_labels().filter(is_settled).count() as u64,
+            counters: sum_counters(&entries)?,
+            warnings: judge_cautions(job, &census, &entries)?,
+        };
+        let (schema, fresh) = (summarizer(job)?.schema(), findings.fresh.as_ref());
+        let update = Update::without_records(schema, &order.members, fresh);
+        write_summary(job, partition, &update, census.changes(), out)?;
+        Ok(Review::Sound(Box::new(findings)))
+    })
+}
+
+/// The one record that each of these members has, in their order.
+fn read_records(job: &dyn Job, batches: &Batches<'_>, members: &Members) -> Result<Vec<Vec<u8>>> {
+    let mut scan = Scan::new(summarizer(job)?.schema(), batches, members.clone(), &KeyRange::ALL)?;
+    let next = |member| {
+        scan.peek().filter(|(_, found)| *found == member).ok_or_else(malformed)?;
+        let mut record = Vec::new();
+        scan.take(|value| {
+            record = value.into();
+            Ok(())
+        })?;
+        Ok(record)
+    };
+    members.iter().map(next).collect()
+}
+
+/// The members whose files this job would not map as they were mapped.
+fn relabelled<'a>(
+    job: &dyn Job,
+    entries: impl Iterator<Item = (MemberId, &'a Entry<'a>)>,
+) -> Result<Members> {
+    let (key, mut found) = (summarizer(job)?.labelling_key(), Vec::new());
+    for (member, entry) in entries.filter(|(_, entry)| !entry.was_labelled_by(key)) {
+        let accepts = |note| job.reusable().is_some_and(|job| job.accepts(entry.name, note));
+        if !entry.notes()?.into_iter().all(accepts) {
+            found.push(member);
+        }
+    }
+    Ok(found.into_iter().collect())
+}
+
+/// Fails if two files would give a label the same reads, or would be one label only by chance.
+fn refuse_confusions(job: &dyn Job, census: &Census<'_>, entries: &[Entry<'_>]) -> Result<()> {
+    let mut files = Vec::new();
+    for (member, entry) in census.present().zip(entries) {
+        let is_alone = matches!(member.labels[..], [label] if census.labels[label].files == 1);
+        if !is_alone || entry.has_doubtful_labels {
+            files.push((entry.name, entry.reads()?));
+        }
+    }
+    compare_reads(&files, job.refuses_equal_inputs()).map_err(Failure::Fatal)
+}
+
+fn sum_counters(entries: &[Entry<'_>]) -> Result<BTreeMap<String, u64>> {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for entry in entries {
+        for (name, count) in entry.counters()? {
+            let sum = sums.entry(name).or_default();
+            *sum = sum.saturating_add(count);
+        }
+    }
+    Ok(sums.into_iter().map(|(name, sum)| (String::from_utf8_lossy(name).into(), sum)).collect())
+}
+
+fn judge_cautions(
+    job: &dyn Job,
+    census: &Census<'_>,
+    entries: &[Entry<'_>],
+) -> Result<Vec<String>> {
+    let (cautions, mut labels, mut marks) = (job.cautions(), BTreeSet::new(), BTreeSet::new());
+    if !cautions.rosters.is_empty() {
+        labels = census.present_labels().map(|(name, _)| name.into()).collect();
+    }
+    for entry in entries.iter().filter(|_| !cautions.marks.is_empty()) {
+        marks.extend(entry.marks()?);
+    }
+    let dropped = HashSet::from_iter(census.order.dropped.iter().copied());
+    let files = entries.iter().map(|entry| entry.name);
+    cautions.judge(&labels, &marks, files, &dropped).map_err(Failure::Fatal)
+}
+
+/// How one label stands in the new version, the earlier one and the baseline.
+#[derive(Default)]
+struct Label {
+    /// How many members of the new version have her.
+    files: u32,
+    /// Whether those are others than in the earlier version.
+    is_touched: bool,
+    digest: u64,
+    digest_in_baseline: Option<u64>,
+}
+
+impl Label {
+    fn is_fresh(&self) -> bool {
+        self.digest_in_baseline != Some(self.digest)
+    }
+}
+
+/// All members and labels of those three.
+struct Census<'a> {
+    order: &'a ReviewOrder,
+    members: Vec<StoredMember<'a>>,
+    labels: HashMap<&'a str, Label>,
+}
+
+impl<'a> Census<'a> {
+    fn take(batches: &'a Batches<'_>, order: &'a ReviewOrder) -> Result<Census<'a>> {
+        let mut labels = HashMap::<_, Label>::with_capacity(order.members.len());
+        let mut baseline = &Members::default();
+        match &order.baseline {
+            None | Some(Baseline::Empty) => {}
+            Some(Baseline::Version(_, members)) => baseline = members,
+            Some(Baseline::Output(_, digests)) => {
+                for (name, digest) in digests.iter() {
+                    labels.entry(name.as_str()).or_default().digest_in_baseline = Some(*digest);
+                }
+            }
+        }
+        let members = batches.members(&order.members.union(&order.earlier).union(baseline))?;
+        for StoredMember { id, identity, labels: names } in &members {
+            let is_present = order.members.contains(*id);
+            for name in names {
+                let label = labels.entry(name).or_default();
+                label.is_touched |= is_present != order.earlier.contains(*id);
+                if is_present {
+                    label.files += 1;
+                    label.digest = label.digest.wrapping_add(*identity);
+                }
+                if baseline.contains(*id) {
+                    let digest = label.digest_in_baseline.get_or_insert(0);
+                    *digest = digest.wrapping_add(*identity);
+                }
+            }
+        }
+        Ok(Census { order, members, labels })
+    }
+
+    /// The members of the new version.
+    fn present(&self) -> impl Iterator<Item = &StoredMember<'a>> + Clone {
+        self.members.iter().filter(|member| self.order.members.contains(member.id))
+    }
+
+    fn present_labels(&self) -> impl Iterator<Item = (&str, &Label)> {
+        self.labels.iter().map(|(name, label)| (*name, label)).filter(|(_, label)| label.files > 0)
+    }
+
+    /// The chosen labels of some members.
+    fn subset<'s>(
+        &'s self,
+        members: impl Iterator<Item = &'s StoredMember<'a>>,
+        chosen: fn(&Label) -> bool,
+    ) -> Subset {
+        let is_chosen = |name: &&str| chosen(&self.labels[name]);
+        let members = Vec::from_iter(members.filter(|member| member.labels.iter().any(is_chosen)));
+        let labels = members.iter().flat_map(|member| member.labels.iter().copied());
+        Subset {
+            members: members.iter().map(|member| member.id).collect(),
+            except: labels.filter(|name| !is_chosen(name)).map(String::from).collect(),
+        }
+    }
+
+    fn changes(&self) -> Option<Changes> {
+        let since = match self.order.baseline.as_ref()? {
+            Baseline::Empty => None,
+            Baseline::Version(job, _) | Baseline::Output(job, _) => Some(*job),
+        };
+        let mut changes = Changes { since, ..Changes::default() };
+        for (name, label) in &self.labels {
+            match (label.files, label.digest_in_baseline) {
+                (0, Some(_)) => changes.withdrawn.push(name.to_string()),
+                (1.., None) => changes.added.push(name.to_string()),
+                (1.., Some(_)) if label.is_fresh() => changes.changed.push(name.to_string()),
+                _ => {}
+            }
+        }
+        for names in [&mut changes.added, &mut changes.changed, &mut changes.withdrawn] {
+            names.sort_unstable();
+        }
+        Some(changes)
+    }
+}

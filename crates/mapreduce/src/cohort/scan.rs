@@ -1,0 +1,141 @@
+//! Reads some members of several batches, as if they were in one.
+
+use super::batch::{BatchWriter, Batches, Cursor};
+use super::{Members, Schema, Subset, summarizer};
+use crate::tasks::write_part;
+use crate::{Job, KeyRange, PartBytes, Records, Result};
+use sluice_protocol::MemberId;
+use std::cmp::Ordering;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::io::Write;
+
+/// The cursors of a scan read this much ahead between them, and none more than the second figure.
+const READ_AHEAD_BYTES: u64 = 32 << 20;
+const MAX_CURSOR_BYTES: u64 = 512 << 10;
+
+/// Writes one batch that has these members of some others, which lie one after another in a file.
+pub fn merge_batches(
+    job: &dyn Job,
+    batches: PartBytes<'_>,
+    members: &Members,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let (schema, batches) = (summarizer(job)?.schema(), Batches::pop(&mut batches.into())?);
+    let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
+    write_part(out, |out| {
+        let (mut merged, mut key) = (BatchWriter::new(schema, out), Vec::new());
+        while let Some((next, member)) = scan.peek() {
+            next.clone_into(&mut key);
+            scan.take(|value| merged.push(&key, member, value))?;
+        }
+        merged.finish(&batches.members(members)?)
+    })
+}
+
+/// Each member's own records, by key and then by member.
+pub struct Scan<'a> {
+    members: Members,
+    cursors: BinaryHeap<Earliest<'a>>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(
+        schema: &'a dyn Schema,
+        batches: &Batches<'a>,
+        members: Members,
+        groups: &KeyRange,
+    ) -> Result<Self> {
+        let share = READ_AHEAD_BYTES / batches.iter().len().max(1) as u64;
+        let mut cursors = BinaryHeap::new();
+        for batch in batches.iter().filter(|batch| batch.ids.intersects(&members)) {
+            let mut cursor = Cursor::new(schema, batch, groups, share.min(MAX_CURSOR_BYTES))?;
+            if cursor.advance(&members)? {
+                cursors.push(Earliest(Box::new(cursor)));
+            }
+        }
+        Ok(Scan { members, cursors })
+    }
+
+    /// The key and the member of the next record.
+    pub fn peek(&self) -> Option<(&[u8], MemberId)> {
+        self.cursors.peek().map(|cursor| cursor.0.position())
+    }
+
+    /// Visits that record's value, and moves on.
+    pub fn take(&mut self, visit: impl FnOnce(&[u8]) -> Result<()>) -> Result<()> {
+        let Some(mut cursor) = self.cursors.peek_mut() else { return Ok(()) };
+        let has_more =
+            cursor.0.value().and_then(visit).and_then(|()| cursor.0.advance(&self.members));
+        if has_more != Ok(true) {
+            PeekMut::pop(cursor);
+        }
+        has_more.map(drop)
+    }
+}
+
+/// Orders cursors so that the one at the earliest record is the greatest.
+struct Earliest<'a>(Box<Cursor<'a>>);
+
+impl Ord for Earliest<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.0.position().cmp(&self.0.position())
+    }
+}
+
+impl PartialOrd for Earliest<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Earliest<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Earliest<'_> {}
+
+/// The records of some labels as a reducer gets them: each key once, combined over all members.
+pub struct Totals<'a> {
+    schema: &'a dyn Schema,
+    scan: Scan<'a>,
+    except: BTreeSet<Vec<u8>>,
+    key: Vec<u8>,
+    value: Vec<u8>,
+}
+
+impl<'a> Totals<'a> {
+    /// Those of the `labels`, in a version that has these `members`.
+    pub fn new(
+        schema: &'a dyn Schema,
+        batches: &Batches<'a>,
+        (labels, members): (&Subset, &Members),
+        groups: &KeyRange,
+    ) -> Result<Self> {
+        let scan = Scan::new(schema, batches, labels.members.intersection(members), groups)?;
+        let except = labels.except.iter().map(|label| label.as_bytes().into()).collect();
+        Ok(Totals { schema, scan, except, key: Vec::new(), value: Vec::new() })
+    }
+}
+
+impl Records for Totals<'_> {
+    fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let Totals { schema, scan, except, key, value } = self;
+        while let Some((next, _)) = scan.peek() {
+            next.clone_into(key);
+            scan.take(|first| {
+                first.clone_into(value);
+                Ok(())
+            })?;
+            while scan.peek().is_some_and(|(next, _)| next == key) {
+                scan.take(|other| schema.combine(key, value, other))?;
+            }
+            if except.is_empty() || !except.contains(schema.label(key)?) {
+                return Ok(Some((key, value)));
+            }
+        }
+        Ok(None)
+    }
+}

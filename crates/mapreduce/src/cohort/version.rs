@@ -1,0 +1,173 @@
+//! Summaries, and the parts of a version.
+//!
+//! ```text
+//! summary = what the job has written, the version's members, its changes, trailer
+//! part    = summary, the range's blob of each batch that has any of those members
+//! ```
+//!
+//! A summary names members and no batches, so those can be merged under it. It is a stored format.
+
+use super::batch::Batches;
+use super::scan::Totals;
+use super::trailer::{BlobWriter, Kind, Section, decode, encode};
+use super::{Changes, Members, Schema, Subset, malformed, summarizer};
+use crate::tasks::{catching_panics, write_part};
+use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
+use sluice_protocol::SummaryOrder;
+use std::io::Write;
+
+const KIND: Kind = *b"SLSUMRY1";
+
+/// One part of an output that lies in a store.
+pub struct Version<'a> {
+    summary: Section<'a>,
+    changes: Section<'a>,
+    all: Subset,
+    fresh: Option<Subset>,
+    batches: Batches<'a>,
+}
+
+impl<'a> Version<'a> {
+    /// Opens a part, unless it is an ordinary one.
+    pub fn open(part: PartBytes<'a>) -> Result<Option<Version<'a>>> {
+        let file = &mut part.into();
+        let batches = Batches::pop(file)?;
+        let Some([summary, members, changes]) = file.pop_blob(KIND)? else { return Ok(None) };
+        let (members, fresh): (Members, _) = decode(&members.read_all()?)?;
+        Ok(Some(Version { summary, changes, all: members.into(), fresh, batches }))
+    }
+
+    /// What [`Summarizes::summarize`](super::Summarizes::summarize) has written.
+    pub fn summary(&self) -> PartBytes<'_> {
+        self.summary.as_part()
+    }
+
+    /// All of its labels.
+    pub fn all(&self) -> &Subset {
+        &self.all
+    }
+
+    /// Those that were added or have changed, if its job was to tell.
+    pub fn fresh(&self) -> Option<&Subset> {
+        self.fresh.as_ref()
+    }
+
+    /// How they differ from an earlier job's, if its job was to tell. Only the first part has this.
+    pub fn changes(&self) -> Result<Option<Changes>> {
+        decode(&self.changes.read_all()?)
+    }
+
+    /// The names of some of its labels, in ascending order.
+    pub fn labels(&self, of: &Subset) -> Result<Vec<&str>> {
+        let members = self.batches.members(&of.members.intersection(&self.all.members))?;
+        let mut labels = Vec::from_iter(members.into_iter().flat_map(|member| member.labels));
+        labels.retain(|label| !of.except.contains(*label));
+        labels.sort();
+        labels.dedup();
+        Ok(labels)
+    }
+
+    /// The records that some of its labels have in some groups, as a reducer would get them. Many
+    /// threads may each read their own.
+    pub fn records<'s>(
+        &'s self,
+        schema: &'s dyn Schema,
+        of: &Subset,
+        groups: &KeyRange,
+    ) -> Result<impl Records + use<'s, 'a>> {
+        self.batches.check(&of.members.intersection(&self.all.members))?;
+        Totals::new(schema, &self.batches, (of, &self.all.members), groups)
+    }
+}
+
+/// How one range differs from what an earlier summary has.
+///
+/// The *touched* labels are those that have gained or lost a file. Their records come as totals over all
+/// of a label's files, so that a summary can depend on each label in any way.
+pub struct Update<'a> {
+    schema: &'a dyn Schema,
+    batches: Batches<'a>,
+    earlier: Option<(Section<'a>, Members)>,
+    members: &'a Members,
+    touched: Subset,
+    fresh: Option<&'a Subset>,
+}
+
+impl<'a> Update<'a> {
+    pub(super) fn without_records(
+        schema: &'a dyn Schema,
+        members: &'a Members,
+        fresh: Option<&'a Subset>,
+    ) -> Self {
+        let (batches, touched) = Default::default();
+        Update { schema, batches, earlier: None, members, touched, fresh }
+    }
+
+    /// The earlier summary, which has the same [`summary_key`](super::CohortSpec::summary_key). Without
+    /// one, every label is touched.
+    pub fn earlier(&self) -> Option<PartBytes<'_>> {
+        self.earlier.as_ref().map(|(summary, _)| summary.as_part())
+    }
+
+    /// The records that the touched labels had in the earlier summary, to be taken out of it.
+    pub fn before(&self) -> Result<impl Records> {
+        let members = self.earlier.as_ref().map(|(_, members)| members.clone()).unwrap_or_default();
+        self.totals(&self.touched, &members)
+    }
+
+    /// The records that they have now, to be put in.
+    pub fn after(&self) -> Result<impl Records> {
+        self.totals(&self.touched, self.members)
+    }
+
+    /// The records of the labels that will be the version's [`Version::fresh`].
+    pub fn fresh(&self) -> Result<Option<impl Records>> {
+        self.fresh.map(|fresh| self.totals(fresh, self.members)).transpose()
+    }
+
+    fn totals(&self, labels: &Subset, members: &Members) -> Result<Totals<'a>> {
+        Totals::new(self.schema, &self.batches, (labels, members), &KeyRange::ALL)
+    }
+}
+
+/// Writes a range's summary. `blobs` has the earlier summary, if there is one, and then the batches.
+pub fn summarize(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    blobs: PartBytes<'_>,
+    SummaryOrder { members, earlier, touched, fresh }: &SummaryOrder,
+    out: &mut dyn Write,
+) -> Result<()> {
+    catching_panics(|| {
+        let file = &mut blobs.into();
+        let mut update =
+            Update::without_records(summarizer(job)?.schema(), members, fresh.as_ref());
+        (update.batches, update.touched) = (Batches::pop(file)?, touched.clone());
+        let mut were = Members::default();
+        if earlier.is_some() {
+            let [summary, stored, _] = file.pop_blob(KIND)?.ok_or_else(malformed)?;
+            were = decode(&stored.read_all()?)?;
+            update.earlier = Some((summary, were.clone()));
+        }
+        // A summary that misses a member would pass that on to every later one.
+        if were.difference(&touched.members) != members.difference(&touched.members) {
+            return Err(malformed());
+        }
+        fresh.iter().chain([touched]).try_for_each(|read| update.batches.check(&read.members))?;
+        write_summary(job, partition, &update, None, out)
+    })
+}
+
+pub(super) fn write_summary(
+    job: &dyn Job,
+    partition: &PartitionContext<'_>,
+    update: &Update<'_>,
+    changes: Option<Changes>,
+    out: &mut dyn Write,
+) -> Result<()> {
+    write_part(out, |out| {
+        let mut blob = BlobWriter::new(out);
+        summarizer(job)?.summarize(partition, update, &mut blob)?;
+        blob.finish(&encode(&(update.members, update.fresh)), &encode(&changes), KIND)
+    })
+}

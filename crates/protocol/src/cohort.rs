@@ -1,0 +1,194 @@
+//! The cohort store, by which a job over a growing data set costs only what its new files cost.
+//!
+//! The store keeps the records that a job's map has made of each file. A file, under the labels that
+//! it was mapped with, is a *member*. The keys are divided once and for all into *ranges*, and a
+//! *batch* has the records of some members, in one blob for each range. A *version* is a set of
+//! members, and for each range a *summary* of their records. It stands for the job's whole output,
+//! whose cells are made from the records when somebody asks.
+//!
+//! ```text
+//! new files ─map─► ══ shuffle ══► Append ─► batch ─┐
+//!                                  earlier batches ─┼─► Review, then Summarize ─► version
+//!                                  earlier summary ─┘
+//! ```
+//!
+//! All blobs of a range lie on the same workers, so only the first of these steps crosses the switch.
+//! The range [`LEDGER`] has no keys of the job's. It has one record about each member instead.
+
+use crate::{BasePart, ContentHash, JobId, MemberId, Members, Partition, PartitionBounds};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The first range of every store.
+pub const LEDGER: Partition = 0;
+
+/// Whether a job's options let it use a cohort store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum CohortUse {
+    /// No job of its kind does.
+    #[default]
+    Never,
+    /// These options do not, for this reason.
+    Unfit(String),
+    /// They do.
+    Fit(Arc<CohortSpec>),
+}
+
+/// What the leader must know of a job in order to run it on a store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CohortSpec {
+    /// Stands for all that a file's records depend on, besides its content and its labels. Jobs of
+    /// one kind share a data set's store if they have the same key, whatever their revisions.
+    pub key: ContentHash,
+    /// Stands for whatever else a summary depends on. One can be brought up to date only by a job
+    /// that has the same.
+    pub summary_key: ContentHash,
+    /// The ascending groups at which a new store is divided.
+    pub grid: Vec<Vec<u8>>,
+    /// Whether later jobs are likely to have this key, so that a store is worth filling unasked.
+    pub is_worth_filling: bool,
+}
+
+impl CohortSpec {
+    /// The ranges of a new store. Only the empty key lies in the [`LEDGER`].
+    pub fn ranges(&self) -> PartitionBounds {
+        PartitionBounds([vec![0]].into_iter().chain(self.grid.iter().cloned()).collect())
+    }
+}
+
+/// The earlier job since which a job is to tell what has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Since {
+    /// The user's last one over this data set with the same options, unless its delivery is unfinished.
+    LastDelivered,
+    /// This one.
+    Job(JobId),
+}
+
+/// A file that joins a store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its number there.
+    pub id: MemberId,
+    /// Stands for its name, its content and its [`Labelling`](crate::Labelling). A label's *digest* is
+    /// the wrapping sum of these over her files, and she has changed if that has.
+    pub identity: u64,
+    /// The labels that it has given.
+    pub labels: BTreeSet<String>,
+}
+
+/// Some labels of a version. They are named by their members, which takes far less room.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Subset {
+    /// Every member that has any of them.
+    pub members: Members,
+    /// The labels of those members that are not meant.
+    pub except: BTreeSet<String>,
+}
+
+impl From<Members> for Subset {
+    fn from(members: Members) -> Subset {
+        Subset { members, except: BTreeSet::new() }
+    }
+}
+
+/// How the labels of a version differ from those of an earlier job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Changes {
+    /// That job. Without one, every label is new.
+    pub since: Option<JobId>,
+    /// The labels that it lacked, in ascending order.
+    pub added: Vec<String>,
+    /// Those that it had from other files.
+    pub changed: Vec<String>,
+    /// Those that only it had.
+    pub withdrawn: Vec<String>,
+}
+
+/// What the [`Changes`] of a version are counted from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Baseline {
+    /// There is no earlier job.
+    Empty,
+    /// This job's version of the same store, which has these members.
+    Version(JobId, Members),
+    /// This job's output, whose labels have these [digests](Member::identity).
+    Output(JobId, Arc<BTreeMap<String, u64>>),
+}
+
+/// What a reduce does in a job that works on a store. Each makes one blob of one range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CohortTask {
+    /// What to make.
+    pub step: CohortStep,
+    /// The range's blob of each batch that has a member which the step reads. They are in the worker's
+    /// store. The result is the same to the byte however the members are divided among them.
+    pub batches: Vec<BasePart>,
+}
+
+/// The kinds of [`CohortTask`]. Only the first has any segments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CohortStep {
+    /// Make a batch of the job's files, which become these members, in order. Their ids ascend.
+    Append(Arc<Vec<Member>>),
+    /// Make one batch of these members, and leave out all others.
+    Merge(Members),
+    /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
+    Review(ReviewOrder),
+    /// Make the summary of any other range.
+    Summarize(SummaryOrder),
+}
+
+/// A [`CohortStep::Review`]. It reads all members that it names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReviewOrder {
+    /// The members of the new version.
+    pub members: Members,
+    /// Those of the version whose summaries are to be brought up to date, if any are.
+    pub earlier: Members,
+    /// Present if the job is to tell its changes.
+    pub baseline: Option<Baseline>,
+    /// The paths that the data set has dropped, as [`Cautions::judge`](crate::Cautions::judge) takes them.
+    pub dropped: Vec<u64>,
+}
+
+/// A [`CohortStep::Summarize`]. It reads the members of `touched` and of `fresh`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SummaryOrder {
+    /// The members of the new version.
+    pub members: Members,
+    /// The summary to bring up to date, which is in the worker's store.
+    pub earlier: Option<BasePart>,
+    /// The [`Findings::touched`].
+    pub touched: Subset,
+    /// The [`Findings::fresh`].
+    pub fresh: Option<Subset>,
+}
+
+/// What a [`CohortStep::Review`] has found. If the version must be refused, the task fails instead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Review {
+    /// This job would give these members' files other labels, so it needs new members for them. The
+    /// task's blob is of no use.
+    Relabelled(Members),
+    /// The version is sound.
+    Sound(Box<Findings>),
+}
+
+/// What is known of a sound version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The labels that have other members than in the earlier version, by their members in both.
+    pub touched: Subset,
+    /// The labels that were added or have changed since the baseline, if there is one.
+    pub fresh: Option<Subset>,
+    /// How many labels it has.
+    pub labels: u64,
+    /// How many of those are not touched.
+    pub settled_labels: u64,
+    /// The sums of its members' counters, for the job's report.
+    pub counters: BTreeMap<String, u64>,
+    /// What the job's [cautions](crate::Cautions) have to say.
+    pub warnings: Vec<String>,
+}
