@@ -59,16 +59,20 @@ impl MetaState {
         names.into_iter().cloned().collect()
     }
 
-    /// The data sets of the attachments that an unfinished job or a kept output needs, each with
-    /// such a job.
-    pub(super) fn attachments_in_use(&self) -> BTreeMap<&str, JobId> {
+    /// The data sets of the attachments that an unfinished job or a kept output needs, or a cohort
+    /// store, each with words for one of those.
+    pub(super) fn attachments_in_use(&self) -> BTreeMap<&str, String> {
         let mut used = BTreeMap::new();
+        for store in self.stores.values() {
+            let names = store.spec.program.attached_datasets();
+            used.extend(names.map(|name| (name, format!("a cohort store of {}", store.dataset))));
+        }
         for (&job, record) in &self.jobs {
             let mut names = record.spec.program.attached_datasets().peekable();
             if names.peek().is_some()
                 && (record.end.is_none() || self.datasets.contains_key(&output_name(job)))
             {
-                used.extend(names.map(|name| (name, job)));
+                used.extend(names.map(|name| (name, format!("job {job} or its output"))));
             }
         }
         used

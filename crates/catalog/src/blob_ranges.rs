@@ -4,6 +4,7 @@ use crate::blocks;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, DataFile};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// How many ranges are remembered. The blobs of one that is forgotten are at worst set aside.
 const REMEMBERED: usize = 50_000;
@@ -19,16 +20,21 @@ pub struct BlobRanges {
 
 impl BlobRanges {
     pub fn note(&mut self, files: &[DataFile]) {
+        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
+        ids.sort_unstable();
+        let runs = ids.chunk_by(|id, next| id + 1 == *next);
+        self.note_runs(runs.map(|run| run[0]..run[0] + run.len() as u64));
+    }
+
+    pub fn note_runs(&mut self, runs: impl IntoIterator<Item = Range<u64>>) {
         while self.order.len() > REMEMBERED
             && let Some(first) = self.order.pop_front()
         {
             self.ends.remove(&first);
         }
-        let mut ids = Vec::from_iter(blocks(files).map(|(_, block)| block.blob.0));
-        ids.sort_unstable();
-        for run in ids.chunk_by(|id, next| id + 1 == *next) {
-            if self.ends.insert(run[0], run[0] + run.len() as u64).is_none() {
-                self.order.push_back(run[0]);
+        for run in runs {
+            if self.ends.insert(run.start, run.end).is_none() {
+                self.order.push_back(run.start);
             }
         }
     }

@@ -104,6 +104,26 @@ impl Entry {
         files
     }
 
+    /// The files that it has lost since this unfinished job was accepted, and those that it has gained.
+    pub(super) fn edited_since(&self, job: Option<JobId>) -> (Vec<&DataFile>, &[DataFile]) {
+        let later =
+            self.history.undo.iter().filter(|undo| job.is_some_and(|job| job <= undo.last_job));
+        let before = |count, undo: &Undo| count - undo.added + undo.removed.len();
+        let (mut staying, mut lost) =
+            (later.clone().rfold(self.dataset.files.len(), before), Vec::new());
+        for Undo { removed, .. } in later {
+            let old = &removed[..removed.partition_point(|(place, _)| *place < staying)];
+            lost.extend(old.iter().map(|(_, file)| file));
+            staying -= old.len();
+        }
+        (lost, &self.dataset.files[staying..])
+    }
+
+    /// What the latest edit took out of which places, and how many files it appended.
+    pub(super) fn latest_edit(&self) -> Option<(&[(usize, DataFile)], usize)> {
+        self.history.undo.back().map(|undo| (&undo.removed[..], undo.added))
+    }
+
     /// For each edit that can be undone, the names of the files that it only uploaded again.
     fn uploaded_again(&self) -> VecDeque<BTreeSet<String>> {
         let (mut files, mut all) = (Vec::from_iter(&self.dataset.files), VecDeque::new());
@@ -291,6 +311,7 @@ impl MetaState {
             edit.edit.remove.iter().filter(|_| remembers_drops).flat_map(|file| tails(file));
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
+        self.edit_stores(name);
         self.forget_old_versions(name);
     }
 

@@ -275,6 +275,7 @@ impl MetaState {
             change(entry);
             let name = entry.dataset.name.clone();
             self.review_readers(&name);
+            self.survey_stores(&name);
         }
     }
 
@@ -296,7 +297,10 @@ impl MetaState {
             }
             changed.push(name.clone());
         }
-        changed.iter().for_each(|name| self.review_readers(name));
+        for name in &changed {
+            self.review_readers(name);
+            self.survey_stores(name);
+        }
     }
 
     fn note_reads(&mut self, job: JobId, copies: &[(u32, String)]) {

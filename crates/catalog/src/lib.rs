@@ -12,6 +12,7 @@ mod audit;
 pub mod backup;
 pub mod bases;
 mod blob_ranges;
+pub mod cohort;
 pub mod duplicates;
 mod edits;
 mod input_paths;
@@ -38,6 +39,7 @@ pub use rereads::FilesReread;
 use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
 use crate::blob_ranges::BlobRanges;
+use crate::cohort::{Fate, NewVersion, Store, StoreChange, StoreId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,7 @@ pub struct MetaState {
     pub seen_draining: BTreeMap<String, SeenWorker>,
     /// Where each worker is that has named a rack.
     pub racks: BTreeMap<String, Place>,
+    pub stores: BTreeMap<StoreId, Store>,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -270,6 +273,8 @@ pub enum Change {
     Rack((String, Option<Place>)),
     /// Changes the roster of workers.
     Roster(RosterChange),
+    /// Changes a cohort store.
+    Store(StoreId, Arc<StoreChange>),
 }
 
 impl Change {
@@ -294,6 +299,8 @@ pub enum Ending {
     Failed(String),
     /// By a client's wish.
     Cancelled,
+    /// Committed, with a version of a cohort store as its output.
+    Version(Box<NewVersion>),
 }
 
 pub fn output_name(job: JobId) -> String {
@@ -414,6 +421,7 @@ impl MetaState {
         for &job in backup.jobs.keys() {
             self.end(job, &Ending::Failed(reason.into()), &JobReport::default(), 0, &None);
         }
+        self.settle_stores();
         // Another history may have had these blobs added again. What is left of them is set aside.
         (self.removed_blobs, self.expired_blobs) = Default::default();
     }
@@ -481,6 +489,7 @@ impl MetaState {
             Change::Reread(files) => self.note_reread(files),
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
+            Change::Store(store, change) => self.change_store(*store, change),
             Change::Remove(name) => self.remove(name),
             Change::Expire(name) => self.expire(name),
             Change::Elapsed(span) => {
@@ -538,6 +547,7 @@ impl MetaState {
                 self.seen_draining.retain(|name, _| self.draining.contains(name));
             }
         }
+        self.settle_stores();
     }
 
     /// Why [`MetaState::apply`] would refuse a change. A repeat of one that was made is not
@@ -561,9 +571,9 @@ impl MetaState {
                 _ => Ok(()),
             },
             Change::Remove(name) | Change::Expire(name)
-                if let Some(job) = self.attachments_in_use().get(name.as_str()) =>
+                if let Some(user) = self.attachments_in_use().get(name.as_str()) =>
             {
-                Err(Refusal::conflict(format!("job {job} or its output needs {name}")))
+                Err(Refusal::conflict(format!("{user} needs {name}")))
             }
             Change::Remove(name) | Change::Expire(name)
                 if let Some(job) = self.first_reader(name) =>
@@ -571,6 +581,7 @@ impl MetaState {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::Store(store, change) => self.check_store_change(*store, change),
             Change::Adoption(step) => self.check_step(step),
             Change::Share(sharing) => match &sharing.resource {
                 Resource::Dataset(name) if !self.datasets.contains_key(name) => {
@@ -803,6 +814,11 @@ impl MetaState {
     ) {
         let Some(record) = self.unfinished(job) else { return };
         let (state, message) = match ending {
+            Ending::Version(new) => {
+                let refused = |refusal: Refusal| Ending::Failed(refusal.reason);
+                let ending = self.add_version(job, new).map_or_else(refused, Ending::Committed);
+                return self.end(job, &ending, report, committed_unix_ms, &None);
+            }
             Ending::Committed(_) => (JobState::Committed, None),
             Ending::Failed(reason) => (JobState::Failed, Some(reason.clone())),
             Ending::Cancelled => (JobState::Cancelled, None),
@@ -842,22 +858,23 @@ impl MetaState {
     }
 
     fn remove(&mut self, name: &str) {
-        let Some(entry) = self.take_out(name) else { return };
+        let Some(entry) = self.take_out(name, Fate::Removed) else { return };
         self.note_removed(&entry.dataset.files);
     }
 
     fn expire(&mut self, name: &str) {
         // Version 5 left the blobs to be set aside.
-        if let Some(entry) = self.take_out(name).filter(|_| !self.replays(5)) {
+        if let Some(entry) = self.take_out(name, Fate::Expired).filter(|_| !self.replays(5)) {
             self.expired_blobs.note(&entry.dataset.files);
         }
     }
 
-    fn take_out(&mut self, name: &str) -> Option<Entry> {
+    /// Returns the entry, unless its blobs are a store's.
+    fn take_out(&mut self, name: &str, fate: Fate) -> Option<Entry> {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
-        Some(entry)
+        (!self.take_out_of_stores(name, fate)).then_some(entry)
     }
 
     /// The outputs in the catalog, with their jobs.

@@ -86,6 +86,7 @@ impl Migrate for MetaState {
             memos: self.withdrawals.migrate(self.id_offset),
             seen_draining: self.seen_draining.migrate(),
             racks: BTreeMap::new(),
+            stores: BTreeMap::new(),
             replayed: None,
         }
     }

@@ -1,0 +1,139 @@
+//! How a store follows its data set and its outputs, and when it lets go of things.
+//!
+//! A member that ceases to be current, and a version that ceases to be an output or the head, are first
+//! *released*. They stay so while any job over the data set that was accepted before is unfinished. A
+//! store whose data set is removed loses its head, and lives for as long as its versions do.
+
+use super::{Fate, Store, StoreId, Version};
+use crate::MetaState;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{BlobId, JobId, Members, Resource};
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Released {
+    /// The last job that was accepted before.
+    last_job: JobId,
+    what: Release,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Release {
+    Members(Members),
+    Version(Arc<Version>, Fate),
+}
+
+impl Released {
+    pub fn members(&self) -> &Members {
+        match &self.what {
+            Release::Members(members) => members,
+            Release::Version(version, _) => &version.members,
+        }
+    }
+
+    pub fn version(&self) -> Option<&Arc<Version>> {
+        if let Release::Version(version, _) = &self.what { Some(version) } else { None }
+    }
+}
+
+impl Store {
+    pub(super) fn release(&mut self, last_job: u64, what: Release) {
+        if !matches!(&what, Release::Members(members) if members.is_empty()) {
+            self.released.push_back(Released { last_job: JobId(last_job), what });
+        }
+    }
+
+    pub(super) fn set_head(&mut self, last_job: u64, head: Option<Arc<Version>>) {
+        if let Some(old) = std::mem::replace(&mut self.head, head) {
+            // No later erasure would look for a name among its changes.
+            let fate = if old.names_withdrawn { Fate::Removed } else { Fate::Expired };
+            self.release(last_job, Release::Version(old, fate));
+        }
+    }
+}
+
+impl MetaState {
+    /// Follows the latest edit of a data set, which can still be undone.
+    pub(crate) fn edit_stores(&mut self, name: &str) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let Some((removed, added)) = entry.latest_edit() else { return };
+        let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
+        for store in self.stores.values_mut().filter(is_its) {
+            let left = store.files.edit(removed, added, &entry.dataset.files);
+            store.release(self.last_job, Release::Members(left));
+        }
+    }
+
+    /// Follows any other change to its files.
+    pub(crate) fn survey_stores(&mut self, name: &str) {
+        let files = self.datasets.get(name).map(|entry| &entry.dataset.files[..]);
+        let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
+        for store in self.stores.values_mut().filter(is_its) {
+            let left = store.files.survey(files.unwrap_or_default());
+            store.release(self.last_job, Release::Members(left));
+            if files.is_none() {
+                store.is_attached = false;
+                store.set_head(self.last_job, None);
+            }
+        }
+    }
+
+    /// Follows the removal of a data set or an output. Returns whether it was a version, whose blobs are
+    /// its store's to dispose of.
+    pub(crate) fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
+        self.survey_stores(name);
+        let mut was_version = false;
+        for store in self.stores.values_mut() {
+            if let Resource::Job(job) = Resource::in_catalog(name)
+                && let Some(version) = store.versions.remove(&job)
+            {
+                store.release(self.last_job, Release::Version(version, fate));
+                was_version = true;
+            }
+        }
+        let is_over = |store: &&Store| !store.is_attached && store.versions.is_empty();
+        let over = Vec::from_iter(self.stores.values().filter(is_over).map(|store| store.id));
+        over.into_iter().for_each(|id| self.remove_store(id, fate));
+        was_version
+    }
+
+    pub(super) fn remove_store(&mut self, id: StoreId, fate: Fate) {
+        if let Some(store) = self.stores.remove(&id) {
+            self.dispose(store.traces.into_runs(), fate);
+        }
+    }
+
+    /// Lets go of all that is released, and that no unfinished job can have seen.
+    pub(crate) fn settle_stores(&mut self) {
+        let unsettled = self.stores.values().filter(|store| !store.released.is_empty());
+        let reader =
+            |store: &Store| self.first_reader(&store.dataset).filter(|_| store.is_attached);
+        for (id, reader) in Vec::from_iter(unsettled.map(|store| (store.id, reader(store)))) {
+            let is_unseen =
+                |released: &mut Released| reader.is_none_or(|job| job > released.last_job);
+            while let Some(store) = self.stores.get_mut(&id)
+                && let Some(released) = store.released.pop_front_if(is_unseen)
+            {
+                if let Release::Version(version, fate) = released.what
+                    && !store.kept_versions().any(|kept| kept.is(&version))
+                {
+                    let runs = store.traces.give_up(&version.summaries, fate);
+                    self.dispose(runs, fate);
+                }
+            }
+        }
+    }
+
+    pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {
+        match fate {
+            Fate::Removed => self.removed_blobs.note_runs(runs),
+            Fate::Expired => self.expired_blobs.note_runs(runs),
+        }
+    }
+
+    /// Whether a job on a store may have made this blob, and has not committed.
+    pub fn is_store_scratch(&self, blob: BlobId) -> bool {
+        self.stores.values().any(|store| store.traces.is_uncommitted(blob))
+    }
+}

@@ -1,0 +1,241 @@
+//! The [cohort stores](sluice_protocol::CohortSpec) in the catalog.
+//!
+//! Whatever changes are proposed, and in whatever order, these hold:
+//!
+//! - Each member is in one batch at most, and its number is never used again.
+//! - Every member of a kept version, of the head, and of a file of the data set is in a batch.
+//! - What a store lets go of stays until the jobs over its data set that were accepted before have
+//!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
+//! - When a member is erased, every blob that was ever made of her counts as removed by a user.
+
+mod changes;
+mod files;
+mod lifetime;
+mod traces;
+
+pub use changes::{NewVersion, StoreChange};
+pub use files::{Coverage, MemberKey};
+pub(crate) use traces::Fate;
+
+use crate::MetaState;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
+    MemberId, Members, Partition, PartitionBounds, Resource,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// How many stores a data set may have.
+pub const MAX_STORES: usize = 4;
+
+/// A store's number, which no other ever has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoreId(pub u64);
+
+/// A batch is known by its first blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId(pub BlobId);
+
+/// The records of some members.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub members: Members,
+    /// One for each range.
+    pub blobs: Vec<BasePart>,
+    /// The size of those together.
+    pub bytes: u64,
+    /// The file of each member, in order.
+    files: Vec<MemberKey>,
+}
+
+impl Batch {
+    pub fn id(&self) -> BatchId {
+        BatchId(self.blobs[0].blob)
+    }
+}
+
+/// Some members, and what their records add up to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// The job that made it, unless that was an internal one.
+    pub job: Option<JobId>,
+    pub members: Members,
+    /// The [`CohortSpec::summary_key`] of the job that made it.
+    pub summary_key: ContentHash,
+    /// One for each range.
+    pub summaries: Vec<BasePart>,
+    /// Whether its [changes](sluice_protocol::Changes) may name a label that was withdrawn.
+    pub names_withdrawn: bool,
+}
+
+/// Where a range's blobs were last known to be.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The workers that are to have all of them.
+    pub homes: Vec<String>,
+    /// Any others that have some.
+    pub others: Vec<String>,
+}
+
+/// The records of one data set's files, as jobs of one kind and [key](CohortSpec::key) map them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Store {
+    pub id: StoreId,
+    pub dataset: String,
+    pub owner: String,
+    pub ranges: Arc<PartitionBounds>,
+    /// What internal jobs are made from: the spec of the latest job that wrote here, without what
+    /// concerned only its own input.
+    pub spec: Arc<JobSpec>,
+    /// One for each range.
+    pub placements: Vec<Placement>,
+    /// The members whose files gave no records.
+    pub blank: Members,
+    /// Whether its data set still exists. A later one of the same name has stores of its own.
+    is_attached: bool,
+    batches: Vec<Arc<Batch>>,
+    /// The members of those.
+    held: Members,
+    /// The members that have ever been in a batch.
+    used: Members,
+    next_member: MemberId,
+    files: files::Files,
+    head: Option<Arc<Version>>,
+    versions: BTreeMap<JobId, Arc<Version>>,
+    released: VecDeque<lifetime::Released>,
+    traces: traces::Traces,
+}
+
+impl Store {
+    pub fn range_count(&self) -> u32 {
+        self.ranges.partitions()
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.is_attached
+    }
+
+    /// The latest version that the owner or an operator has made.
+    pub fn head(&self) -> Option<&Arc<Version>> {
+        self.head.as_ref()
+    }
+
+    /// The versions that are kept as outputs.
+    pub fn versions(&self) -> &BTreeMap<JobId, Arc<Version>> {
+        &self.versions
+    }
+
+    /// Every version whose summaries must be kept. One may come twice.
+    pub fn kept_versions(&self) -> impl Iterator<Item = &Arc<Version>> {
+        let released = self.released.iter().filter_map(|released| released.version());
+        self.head.iter().chain(self.versions.values()).chain(released)
+    }
+
+    /// The batches, the oldest first. A merge takes the place of the oldest that it replaces.
+    pub fn batches(&self) -> &[Arc<Batch>] {
+        &self.batches
+    }
+
+    /// The members that are in a batch.
+    pub fn held(&self) -> &Members {
+        &self.held
+    }
+
+    /// The members of the files that the data set has now.
+    pub fn current(&self) -> &Members {
+        self.files.current()
+    }
+
+    /// The log has given out no member from this one on.
+    pub fn next_member(&self) -> MemberId {
+        self.next_member
+    }
+
+    pub fn member_of(&self, file: &DataFile) -> Option<MemberId> {
+        self.files.member_of(file)
+    }
+
+    /// How many of the data set's files have no member.
+    pub fn lacking_files(&self) -> usize {
+        self.files.lacking()
+    }
+
+    /// The batches that have any of these members.
+    pub fn batches_of<'a>(&'a self, members: &Members) -> impl Iterator<Item = &'a Arc<Batch>> {
+        self.batches.iter().filter(move |batch| batch.members.intersects(members))
+    }
+
+    /// A range's blob of each of those.
+    pub fn blobs_of(&self, members: &Members, range: Partition) -> Vec<BasePart> {
+        self.batches_of(members).map(|batch| batch.blobs[range as usize]).collect()
+    }
+
+    /// The members that a merge may leave out, and so erase.
+    pub fn unneeded(&self) -> Members {
+        let released = self.released.iter().map(|released| released.members());
+        let needed = released.chain(self.head.iter().map(|head| &head.members));
+        needed.fold(self.without_kept(&self.held), |left, needed| left.difference(needed))
+    }
+
+    /// Whether only the head keeps somebody, or her name, from being erased.
+    pub fn head_is_stale(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| {
+            !self.versions.values().rev().any(|version| version.is(head))
+                && (head.names_withdrawn || !self.without_kept(&head.members).is_empty())
+        })
+    }
+
+    /// Those of some members that neither the data set nor an output has.
+    fn without_kept(&self, members: &Members) -> Members {
+        let left = members.difference(self.current());
+        self.versions.values().fold(left, |left, version| left.difference(&version.members))
+    }
+
+    fn serves(&self, spec: &JobSpec) -> bool {
+        let key = |spec| cohort_of(spec).map(|cohort| cohort.key);
+        self.is_attached
+            && dataset_of(spec) == Some(&self.dataset)
+            && (&spec.program.kind, key(spec)) == (&self.spec.program.kind, key(&self.spec))
+    }
+}
+
+impl Version {
+    /// Whether the two are one. No blob is in two versions.
+    pub fn is(&self, other: &Version) -> bool {
+        self.summaries.first() == other.summaries.first()
+    }
+}
+
+fn cohort_of(spec: &JobSpec) -> Option<&CohortSpec> {
+    if let CohortUse::Fit(cohort) = &spec.cohort { Some(cohort) } else { None }
+}
+
+fn dataset_of(spec: &JobSpec) -> Option<&String> {
+    if let [Input::Dataset(name)] = &spec.inputs[..] { Some(name) } else { None }
+}
+
+impl MetaState {
+    /// The store that a job could use.
+    pub fn store_for(&self, spec: &JobSpec) -> Option<&Store> {
+        self.stores.values().find(|store| store.serves(spec))
+    }
+
+    pub fn stores_of<'a>(&'a self, dataset: &str) -> impl Iterator<Item = &'a Store> {
+        self.stores.values().filter(move |store| store.is_attached && store.dataset == dataset)
+    }
+
+    /// A job's output, if that is a version and is kept.
+    pub fn version_of(&self, job: JobId) -> Option<(&Store, &Arc<Version>)> {
+        self.stores.values().find_map(|store| Some((store, store.versions.get(&job)?)))
+    }
+
+    /// The same, by the output's name.
+    pub fn version_named(&self, name: &str) -> Option<(&Store, &Arc<Version>)> {
+        if let Resource::Job(job) = Resource::in_catalog(name) {
+            self.version_of(job)
+        } else {
+            None
+        }
+    }
+}

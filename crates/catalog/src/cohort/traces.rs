@@ -1,0 +1,117 @@
+//! Every blob that has been made for a store, so that an erasure misses none.
+//!
+//! Each job on a store takes the ids of its blobs from runs that are its alone, and the log is told
+//! whose records those blobs may have. A run is remembered after its blobs have gone to the trash, and
+//! also if they were never committed.
+
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{BasePart, BlobId, Members};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// So many runs are remembered besides those in use. The blobs of one that is forgotten leave a trash
+/// only when their time there is up.
+const REMEMBERED: usize = 4096;
+
+/// What becomes of blobs that leave the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    /// They are deleted, as a user has wished.
+    Removed,
+    /// They go to the trash, since a log that is rolled back may name them.
+    Expired,
+}
+
+/// The runs, by their first ids.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Traces {
+    runs: BTreeMap<u64, Trace>,
+    begun: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Trace {
+    end: u64,
+    members: Members,
+    state: State,
+    /// How many were begun before it.
+    number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum State {
+    Uncommitted,
+    InUse,
+    Expired,
+}
+
+impl Traces {
+    pub fn begin(&mut self, ids: &Range<u64>, members: &Members) {
+        let earlier = self.runs.range(..ids.end).next_back();
+        if ids.is_empty() || earlier.is_some_and(|(_, trace)| trace.end > ids.start) {
+            return;
+        }
+        let (members, state) = (members.clone(), State::Uncommitted);
+        self.runs.insert(ids.start, Trace { end: ids.end, members, state, number: self.begun });
+        self.begun += 1;
+        let unused = self.runs.iter().filter(|(_, trace)| trace.state != State::InUse);
+        if self.runs.len() > REMEMBERED
+            && unused.clone().count() > REMEMBERED
+            && let Some((&oldest, _)) = unused.min_by_key(|(_, trace)| trace.number)
+        {
+            self.runs.remove(&oldest);
+        }
+    }
+
+    fn run_of(&self, blob: BlobId) -> Option<(u64, &Trace)> {
+        let (first, trace) = self.runs.range(..=blob.0).next_back()?;
+        (blob.0 < trace.end).then_some((*first, trace))
+    }
+
+    pub fn is_uncommitted(&self, blob: BlobId) -> bool {
+        self.run_of(blob).is_some_and(|(_, trace)| trace.state == State::Uncommitted)
+    }
+
+    pub fn was_committed(&self, blob: BlobId) -> bool {
+        self.run_of(blob).is_some_and(|(_, trace)| trace.state != State::Uncommitted)
+    }
+
+    /// Notes the blobs of a new batch or version. One that is in no run gets its own.
+    pub fn commit(&mut self, parts: &[BasePart], members: &Members) {
+        for BasePart { blob, .. } in parts {
+            self.begin(&(blob.0..blob.0 + 1), members);
+            if let Some((_, trace)) = self.runs.range_mut(..=blob.0).next_back()
+                && trace.state != State::InUse
+            {
+                (trace.state, trace.members) = (State::InUse, trace.members.union(members));
+            }
+        }
+    }
+
+    /// Notes that a batch or version is no longer in use, and returns its runs.
+    pub fn give_up(&mut self, parts: &[BasePart], fate: Fate) -> Vec<Range<u64>> {
+        let runs = parts.iter().filter_map(|part| self.run_of(part.blob));
+        let runs = BTreeSet::from_iter(runs.map(|(first, trace)| (first, trace.end)));
+        for (first, _) in &runs {
+            match fate {
+                Fate::Removed => _ = self.runs.remove(first),
+                Fate::Expired => {
+                    self.runs.entry(*first).and_modify(|trace| trace.state = State::Expired);
+                }
+            }
+        }
+        runs.into_iter().map(|(first, end)| first..end).collect()
+    }
+
+    /// Forgets and returns the runs that may have any of these members, who are in none that is in use.
+    pub fn erase(&mut self, members: &Members) -> Vec<Range<u64>> {
+        let has_any = |_: &u64, trace: &mut Trace| {
+            trace.state != State::InUse && members.intersects(&trace.members)
+        };
+        self.runs.extract_if(.., has_any).map(|(first, trace)| first..trace.end).collect()
+    }
+
+    pub fn into_runs(self) -> Vec<Range<u64>> {
+        self.runs.into_iter().map(|(first, trace)| first..trace.end).collect()
+    }
+}
