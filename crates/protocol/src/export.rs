@@ -3,7 +3,8 @@
 //! The client drives an export. It prepares a place on storage, asks for one task for each part,
 //! and publishes the result once every task has succeeded. The leader only chooses a holder for
 //! each task. Any task may run several times, even on two workers at once, because it always writes
-//! the same bytes to the same place. See `docs/guide/delivery.md`.
+//! the same bytes to the same place. What one worker has written to a file, the leader has another
+//! read back before it tells the client. See `docs/guide/delivery.md`.
 
 use crate::{BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,8 @@ pub enum ExportStep {
     /// Write the rendered part at `offset` of the `target`, and the format's trailer too if it
     /// `ends_file`. It fails unless the rendering is as `expected`.
     Write { target: Target, offset: u64, ends_file: bool, expected: Option<Rendering> },
+    /// Read back what lies at `offset` of the `file`. Any worker that mounts it can do this.
+    Check { file: Secret, offset: u64, expected: Rendering },
 }
 
 impl ExportStep {
@@ -109,12 +112,13 @@ impl ExportStep {
         matches!(self, ExportStep::Write { target: Target::Upload(_, UploadAs::Gathered(_)), .. })
     }
 
-    /// Whether all that it writes is staged for publication at `destination`.
+    /// Whether all that it writes or reads back is staged for publication at `destination`.
     pub fn keeps_to(&self, destination: Option<&str>) -> bool {
         let is_plain = |path: &Path| path.components().all(|step| step != Component::ParentDir);
         let destination = destination.map(Path::new).filter(|it| is_plain(it));
         match self {
-            ExportStep::Write { target: Target::File(Secret(file)), .. } => {
+            ExportStep::Write { target: Target::File(Secret(file)), .. }
+            | ExportStep::Check { file: Secret(file), .. } => {
                 let beside = staged_in(file.as_ref()).filter(|_| is_plain(file.as_ref()));
                 destination.zip(beside).is_some_and(|(it, beside)| it.starts_with(beside))
             }
@@ -248,6 +252,8 @@ pub enum Exported {
     Rendered(Rendering),
     /// The bytes are durable on storage.
     Written(Written),
+    /// The range has been read back. It is `None` if it differs from what was expected.
+    Checked(Option<ReadBack>),
 }
 
 /// A part as the user gets it.
@@ -257,6 +263,22 @@ pub struct Rendering {
     pub bytes: u64,
     /// Its hash.
     pub hash: ContentHash,
+}
+
+impl Rendering {
+    /// The length and the hash of this content.
+    pub fn of(content: &[u8]) -> Rendering {
+        Rendering { bytes: content.len() as u64, hash: ContentHash::of(content) }
+    }
+}
+
+/// What a machine says of a range that it has read back and found intact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReadBack {
+    /// The hash of its first and last few bytes, by which the client makes sure that it sees the same.
+    pub ends: ContentHash,
+    /// Its CRC-64. Unlike their hashes, those of a file's ranges add up to the file's.
+    pub crc: u64,
 }
 
 /// What a task has put on storage.
@@ -272,6 +294,8 @@ pub struct Written {
     pub fragment: Option<Fragment>,
     /// The second fragment, if both ends of a [`Cut`] made one.
     pub second_fragment: Option<Fragment>,
+    /// The leader fills this in, if a machine other than the writer has found the part in its file.
+    pub read_back: Option<ReadBack>,
 }
 
 /// The direction of a worker's access to shared storage.

@@ -12,6 +12,7 @@ use std::time::Duration;
 pub(crate) const AHEAD: &str = "ahead";
 
 /// The work of writing out the rendering of a part's byte, as the bytes that a core would map instead.
+/// Reading it back is charged the same, since that too reads and hashes it.
 const WRITING_WORK: f64 = 0.9;
 
 /// How a client gets its output.
@@ -27,6 +28,8 @@ pub(crate) struct Delivery {
     parts: BTreeMap<u32, BlobId>,
     /// The tasks whose parts some worker has written.
     on_storage: BTreeSet<u32>,
+    /// Those for which the storage has lost a write.
+    lost: BTreeSet<u32>,
     /// The selections that have been announced in this session, and their tasks.
     selections: BTreeMap<BlobId, u32>,
     /// The parts that no worker could handle.
@@ -86,10 +89,17 @@ impl World {
                 client.delivery.selections.insert(blob, task);
                 return self.marks.note("worker selected from a part");
             }
-            Ok(Exported::Written(_)) => {
+            Ok(Exported::Written(Written { read_back: Some(_), .. })) => {
                 assert!(client.delivery.on_storage.contains(&task), "a part was never written");
                 client.delivery.parts.remove(&task);
                 "worker delivered a part"
+            }
+            Ok(Exported::Written(_)) => {
+                let Delivery { on_storage, lost, parts, left_over, .. } = &mut client.delivery;
+                let is_there = on_storage.contains(&task);
+                assert!(is_there || lost.contains(&task), "a part was never written");
+                left_over.extend(parts.remove(&task).filter(|_| !is_there));
+                "client had to read a part back"
             }
             Ok(Exported::Rendered(_)) => {
                 client.delivery.parts.remove(&task);
@@ -124,15 +134,22 @@ impl World {
     /// rendered.
     fn step_time(&mut self, node: usize, order: &ExportOrder, rendering_work: f64) -> Duration {
         let (bytes, worker) = (self.checker.part_bytes[&order.blob] as f64, self.worker(node));
-        let rendered_bytes = if worker.rendered.insert(order.blob) { bytes } else { 0.0 };
+        let reads_back = matches!(order.step, ExportStep::Check { .. });
+        let rendered_bytes =
+            if !reads_back && worker.rendered.insert(order.blob) { bytes } else { 0.0 };
         let written_bytes = if order.step == ExportStep::Render { 0.0 } else { bytes };
         let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
         let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
         self.queue_task(node, Lanes::Threads, work).max(reading)
     }
 
+    fn delivery_to(&mut self, Secret(path): &Secret) -> &mut Delivery {
+        let client = path[1 + STAGING_PREFIX.len()..].parse().expect("it names a client");
+        &mut self.client_mut(client).delivery
+    }
+
     /// A worker runs a step. Unless the workload says what that costs, it is now and then slow, or
-    /// refused by the storage.
+    /// refused or lost by the storage.
     pub fn run_export_step(&mut self, node: usize, order: ExportOrder) {
         let session = self.nodes[node].session;
         if order.setup.format == AHEAD {
@@ -148,16 +165,23 @@ impl World {
         self.on(node, took, move |world| {
             let selected = BlobId(order.number);
             let result = match order.step {
-                _ if !world.worker(node).disk.blobs.contains(&order.blob) => {
-                    Err(Failure::LostBlob(order.blob))
-                }
                 _ if work.is_none() && world.rng.random_bool(0.2) => {
                     Err(Failure::Fatal("not mounted".into()))
                 }
-                ExportStep::Write { target: Target::File(Secret(path)), offset, .. } => {
-                    let client = &path[1 + STAGING_PREFIX.len()..];
-                    let client = world.client_mut(client.parse().expect("it names a client"));
-                    client.delivery.on_storage.insert(offset as u32);
+                ExportStep::Check { file, offset, .. } => {
+                    let is_there = world.delivery_to(&file).on_storage.contains(&(offset as u32));
+                    Ok(Exported::Checked(is_there.then(ReadBack::default)))
+                }
+                _ if !world.worker(node).disk.blobs.contains(&order.blob) => {
+                    Err(Failure::LostBlob(order.blob))
+                }
+                ExportStep::Write { target: Target::File(file), offset, .. } => {
+                    if work.is_none() && world.rng.random_bool(0.1) {
+                        world.marks.note("storage lost a write");
+                        world.delivery_to(&file).lost.insert(offset as u32);
+                    } else {
+                        world.delivery_to(&file).on_storage.insert(offset as u32);
+                    }
                     Ok(Exported::Written(Written::default()))
                 }
                 ExportStep::Render => Ok(Exported::Rendered(Rendering::default())),

@@ -245,6 +245,8 @@ fn every_promise_holds_when_workers_deliver_the_output() {
         Variation::Exports,
         &[
             "worker delivered a part",
+            "storage lost a write",
+            "client had to read a part back",
             "worker selected from a part",
             "client had to download a part",
             "export step outlived its session",

@@ -8,6 +8,7 @@ mod aws_settings;
 mod if_match;
 mod lease;
 mod outage;
+mod read_back;
 mod renderings;
 mod s3;
 mod sink;
@@ -15,10 +16,11 @@ mod step;
 
 pub use lease::Lease;
 pub use outage::wait_out_outages;
+pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};
 pub use sink::{UploadPlan, open_to_workers, upload};
-pub use step::{Exporter, failure_of, rendered_differently};
+pub use step::{Exporter, check, failure_of, rendered_differently};
 
 use sluice_mapreduce::{Host, Result};
 use sluice_protocol::StorageAccess;

@@ -63,7 +63,8 @@ impl<'a> Sink<'a> {
         let mut later = Vec::new();
         let (place, buffer) = match target {
             Target::File(path) => {
-                (Place::File(open_staged(Path::new(&path.0), writer.host)?, offset), Vec::new())
+                let file = open_staged(Path::new(&path.0), writer.host, StorageAccess::Write)?;
+                (Place::File(file, offset), Vec::new())
             }
             Target::Upload(
                 upload,
@@ -357,9 +358,9 @@ fn derived_secret(
 
 /// Opens a file that a client has made for us.
 ///
-/// A worker never creates a file, and it writes only to one that lies in a staging folder and that
-/// anyone who knew its path could write to. The path is a secret, and stays out of the errors.
-fn open_staged(path: &Path, host: Option<&Host>) -> Result<File> {
+/// A worker never creates a file, and it reads or writes only one that lies in a staging folder, and
+/// only as anyone could who knew its path. The path is a secret, and stays out of the errors.
+pub(crate) fn open_staged(path: &Path, host: Option<&Host>, access: StorageAccess) -> Result<File> {
     let admit = |path: &Path| {
         let Some(host) = host else { return Ok(path.to_owned()) };
         let why = "the folder is not mounted on this worker, not open to it, or not under a --root";
@@ -370,13 +371,15 @@ fn open_staged(path: &Path, host: Option<&Host>) -> Result<File> {
     };
     // Without O_DSYNC, an NFS client may widen a write to whole pages, over its neighbour's bytes.
     let flags = libc::O_DSYNC | libc::O_NONBLOCK;
-    let file = File::options().write(true).custom_flags(flags).open(admit(path)?);
+    let writes = access == StorageAccess::Write;
+    let file = File::options().read(!writes).write(writes).custom_flags(flags).open(admit(path)?);
     let file = file.map_err(unwritable)?;
     if host.is_some() {
         // A link may have been swapped in since. The kernel knows what was really opened.
         admit(&fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).map_err(unwritable)?)?;
         let found = file.metadata().map_err(unwritable)?;
-        if !found.is_file() || found.nlink() != 1 || found.mode() & 0o002 == 0 {
+        let open_to_all = if writes { 0o002 } else { 0o006 };
+        if !found.is_file() || found.nlink() != 1 || found.mode() & open_to_all != open_to_all {
             return Err(Failure::Fatal("the file was not made for the workers to write".into()));
         }
     }
@@ -566,11 +569,15 @@ mod tests {
         fs::hard_link(path("victim"), path(".sluice-x/hard")).unwrap();
 
         let host = Host { roots: vec![path("")], ..Host::default() };
-        for name in ["../victim", "../shut", "shut", "soft", "hard", "new"] {
-            let opened = open_staged(&path(".sluice-x").join(name), Some(&host));
-            assert!(!opened.unwrap_err().to_string().contains(".sluice-x"), "{name}");
+        for access in [StorageAccess::Write, StorageAccess::Read] {
+            let open = |name, host| open_staged(&path(".sluice-x").join(name), Some(host), access);
+            for name in ["../victim", "../shut", "shut", "soft", "hard", "new"] {
+                assert!(
+                    !open(name, &host).unwrap_err().to_string().contains(".sluice-x"),
+                    "{name}"
+                );
+            }
+            assert!(open("staged", &host).is_ok() && open("staged", &Host::default()).is_err());
         }
-        assert!(open_staged(&path(".sluice-x/staged"), Some(&host)).is_ok());
-        assert!(open_staged(&path(".sluice-x/staged"), Some(&Host::default())).is_err());
     }
 }

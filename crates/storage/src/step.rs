@@ -1,10 +1,10 @@
 //! One step of an export, on the machine that has the part.
 
 use crate::renderings::Measured;
-use crate::sink::Sink;
-use crate::{RenderingKey, Renderings, Writer};
+use crate::sink::{Sink, open_staged};
+use crate::{RenderingKey, Renderings, Writer, WrittenRange};
 use sluice_mapreduce::{Failure, OutputFormat, PartBytes, Result};
-use sluice_protocol::{ExportStep, Exported, Rendering, Target, Written};
+use sluice_protocol::{ExportStep, Exported, Rendering, Secret, StorageAccess, Target, Written};
 use std::io::{self, Write};
 
 /// What the steps on one part work with.
@@ -44,6 +44,9 @@ impl Exporter<'_> {
             }
             &ExportStep::Write { ref target, offset, ends_file, expected } => {
                 Ok(Exported::Written(self.write(target, offset, ends_file, expected)?))
+            }
+            &ExportStep::Check { ref file, offset, expected } => {
+                Ok(check(self.writer, file, offset, expected)?)
             }
         }
         .map_err(failure_of)
@@ -97,6 +100,17 @@ impl Exporter<'_> {
     }
 }
 
+/// Carries out an [`ExportStep::Check`], which needs neither the part nor its format.
+pub fn check(
+    reader: Writer<'_>,
+    file: &Secret,
+    start: u64,
+    expected: Rendering,
+) -> Result<Exported> {
+    let file = &open_staged(file.0.as_ref(), reader.host, StorageAccess::Read)?;
+    WrittenRange { file, start, expected }.check(reader.gate).map(Exported::Checked)
+}
+
 /// The failure of a part whose rendering is not the one for which its place was chosen.
 pub fn rendered_differently() -> Failure {
     Failure::Fatal("a part was rendered twice, with different results".into())
@@ -121,7 +135,7 @@ pub fn failure_of(error: io::Error) -> Failure {
 mod tests {
     use super::*;
     use sluice_mapreduce::Layout;
-    use sluice_protocol::{BlobId, ContentHash, ExportSetup, Secret};
+    use sluice_protocol::{BlobId, ContentHash, ExportSetup};
     use std::fs;
     use std::os::unix::fs::FileExt;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result, at};
 use crate::local_file::text;
-use crate::output::read_back::consists_of;
+use crate::output::read_back::holds;
 use crate::output::s3::{
     changed_between, check_listed_whole, half_published, is_being_published, success_of,
 };
@@ -153,7 +153,7 @@ fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
     let hash_path = folder.with_extension("hash");
     let hash = fs::read(&hash_path).ok().and_then(|it| it.try_into().ok()).map(ContentHash);
     let expected = hash.map(|hash| Rendering { bytes: object.bytes, hash });
-    if expected.is_some_and(|it| consists_of(&path, &[it]).unwrap_or(false)) {
+    if expected.is_some_and(|content| holds(&path, content)) {
         return Ok(path);
     }
     let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
@@ -177,7 +177,7 @@ fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
 fn put_in_place(download: NamedTempFile, path: &Path, content: Rendering) -> io::Result<()> {
     download.as_file().sync_all()?;
     let Err(refused) = download.persist_noclobber(path) else { return Ok(()) };
-    let is_sound = || consists_of(path, std::slice::from_ref(&content)).unwrap_or(false);
+    let is_sound = || holds(path, content);
     let inode = || path.metadata().ok().map(|it| it.ino());
     // Another command may replace a damaged copy while this one reads it.
     let first = inode();

@@ -9,12 +9,12 @@ use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::destination::LOST_WRITE;
 use crate::output::export::Output;
+use crate::output::read_back::Piece;
 use crate::transfer::download::below;
 use crate::{Client, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Layout, PartFile, Placement, Registry, assemble, disk};
 use sluice_protocol::{
-    ContentHash, DataFile, Dataset, ExportStep, Exported, JobId, Program, Rendering, Selection,
-    Target, Written,
+    DataFile, Dataset, ExportStep, Exported, JobId, Program, Rendering, Selection, Target, Written,
 };
 use sluice_storage::{Renderings, UploadPlan, rendered_differently};
 use std::collections::BTreeMap;
@@ -295,8 +295,7 @@ impl Delivery {
             true => output.dataset.files[first..].iter().map(verbatim).collect::<Result<_>>()?,
             false => client.render(output, &header, parts.clone()).await?,
         };
-        let trailer = output.format.layout().trailer();
-        let trailer = Rendering { bytes: trailer.len() as u64, hash: ContentHash::of(trailer) };
+        let trailer = Piece::from(Rendering::of(output.format.layout().trailer()));
         self.lengths.extend(renderings.iter().map(|it| it.bytes));
         self.pieces.resize(parts.end, Vec::new());
         let (places, targets) = self.place(first, more_parts)?;
@@ -326,8 +325,8 @@ impl Delivery {
                 steps.push((part as u32, step));
             }
             self.pieces[part] = written.index;
-            let pieces: &[_] =
-                if ends_file { &[renderings[at], trailer] } else { &[renderings[at]] };
+            let piece = Piece { expected: renderings[at], read_back: written.read_back };
+            let pieces: &[_] = if ends_file { &[piece, trailer] } else { &[piece] };
             self.staging.record(name, pieces, written.chunks);
         }
         let results = client.export(&self.output, Vec::new(), steps).await?;

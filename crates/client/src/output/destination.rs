@@ -10,18 +10,18 @@
 //! Workers run as another user than the analyst, and yet must fill her files. So the hidden folder
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
 //! open to everyone until they are published, but only the workers are told where they are.
-//! What they have written is read back and checked against its hashes before it is published.
+//! What they have written is [read back](crate::output::read_back) before it is published.
 
 use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::folder::marks::{self, not_ours};
 use crate::output::folder::previous::Replaced;
-use crate::output::read_back::consists_of;
+use crate::output::read_back::{Piece, crc_if_intact};
 use crate::output::s3::S3Output;
 use crate::{Client, LocalFile, output::folder::adoption_notes};
 use rayon::prelude::*;
 use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{FileStamp, JobId, Rendering, STAGING_PREFIX, Secret, Target, UploadAs};
+use sluice_protocol::{FileStamp, JobId, STAGING_PREFIX, Secret, Target, UploadAs};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -307,7 +307,7 @@ pub struct StagingFolder {
     /// What has been opened to the workers, and the permissions to restore.
     opened: BTreeMap<PathBuf, Permissions>,
     /// What each file that was made for the workers must consist of.
-    expected: BTreeMap<String, Vec<Rendering>>,
+    expected: BTreeMap<String, Vec<Piece>>,
     s3: Option<S3Output>,
 }
 
@@ -375,7 +375,7 @@ impl StagingFolder {
     }
 
     /// Notes that the next pieces of a file have been written, and on S3 as which chunks.
-    pub(crate) fn record(&mut self, name: &str, pieces: &[Rendering], chunks: Vec<(u32, String)>) {
+    pub(crate) fn record(&mut self, name: &str, pieces: &[Piece], chunks: Vec<(u32, String)>) {
         match &mut self.s3 {
             Some(s3) => s3.record(name, chunks),
             None => self.expected.entry(name.into()).or_default().extend(pieces),
@@ -404,14 +404,16 @@ impl StagingFolder {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
             }
-            expected.par_iter().try_for_each(|(name, pieces)| {
-                let is_intact = consists_of(&folder.join(name), pieces).map_err(at(&folder))?;
-                is_intact.then_some(()).ok_or_else(|| Error::Local(LOST_WRITE.into()))
-            })?;
+            let check = |(name, pieces): (String, Vec<Piece>)| {
+                let path = folder.join(name);
+                let crc = crc_if_intact(&path, &pieces).map_err(at(&folder))?;
+                Ok((path, crc.ok_or_else(|| Error::Local(LOST_WRITE.into()))?))
+            };
+            let crcs = expected.into_par_iter().map(check).collect::<Result<_>>()?;
             fill(&folder)?;
             let mut paths = walk(&folder).map_err(at(&folder))?;
             if is_local {
-                paths.extend(marks::mark(&folder, &paths).map_err(at(&folder))?);
+                paths.extend(marks::mark(&folder, &paths, &crcs).map_err(at(&folder))?);
                 let old = &destination.path;
                 crate::output::folder::permissions::inherit(old, &folder, &paths)
                     .map_err(at(old))?;
@@ -672,7 +674,7 @@ mod tests {
         let first = Destination::new(&path, true).await.unwrap().stage().unwrap();
         fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
         fs::write(first.folder().join("first"), "").unwrap();
-        marks::mark(&first.folder(), &[first.folder().join("first")]).unwrap();
+        marks::mark(&first.folder(), &[first.folder().join("first")], &BTreeMap::new()).unwrap();
         let replaced = first.rename().unwrap().unwrap();
         overwrite(&path, &["second"]).await;
         replaced.clear_up(Vec::new());

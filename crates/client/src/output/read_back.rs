@@ -1,68 +1,135 @@
-//! Reads files back, to check that they hold what was written to them.
+//! Checks that files, as this machine sees them, hold what was written to them.
 //!
-//! A write that has succeeded proves little. It may have gone to a layer that only its writer sees, or
-//! the storage may have lost or damaged it since.
+//! Every byte has been read back and hashed before it is published. Where another machine has done that
+//! for a piece, this one reads only the piece's two ends. It reads any other piece itself, and also one
+//! whose ends differ.
 
 use rayon::prelude::*;
-use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES, Rendering};
+use sluice_protocol::{ReadBack, Rendering};
+use sluice_storage::{OpenGate, WrittenRange, crc_of_joined};
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-/// A file is read in steps of this length, side by side.
-const STEP_BYTES: u64 = 64 * HASH_CHUNK_BYTES as u64;
-
-/// Whether a file is exactly these pieces, one after another.
-pub(crate) fn consists_of(path: &Path, pieces: &[Rendering]) -> io::Result<bool> {
-    // Opening the file makes an NFS client ask the server for its length.
-    let file = File::open(path)?;
-    let mut end = 0u64;
-    let starts = Vec::from_iter(pieces.iter().map(|piece| {
-        let start = end;
-        end = end.saturating_add(piece.bytes);
-        start
-    }));
-    if file.metadata()?.len() != end {
-        return Ok(false);
-    }
-    let is_intact = |(start, piece): (u64, &Rendering)| {
-        hash_of_range(&file, start, piece.bytes).map(|found| found == piece.hash)
-    };
-    starts.into_par_iter().zip(pieces).map(is_intact).try_reduce(|| true, |a, b| Ok(a && b))
+/// A range that was written in one go.
+#[derive(Clone, Copy)]
+pub(crate) struct Piece {
+    pub expected: Rendering,
+    /// What another machine has found there, if one has found it intact.
+    pub read_back: Option<ReadBack>,
 }
 
-fn hash_of_range(file: &File, start: u64, bytes: u64) -> io::Result<ContentHash> {
-    let hash = |buffer: &mut Vec<u8>, step: u64| {
-        let offset = step * STEP_BYTES;
-        buffer.resize(STEP_BYTES.min(bytes - offset) as usize, 0);
-        file.read_exact_at(buffer, start + offset)?;
-        Ok(Vec::from_iter(buffer.chunks(HASH_CHUNK_BYTES).flat_map(ContentHash::of_chunk)))
+impl From<Rendering> for Piece {
+    fn from(expected: Rendering) -> Piece {
+        Piece { expected, read_back: None }
+    }
+}
+
+/// Whether a file has exactly this content.
+pub(crate) fn holds(path: &Path, content: Rendering) -> bool {
+    matches!(crc_if_intact(path, &[content.into()]), Ok(Some(_)))
+}
+
+/// The CRC of a file, if it is exactly these pieces, one after another.
+pub(crate) fn crc_if_intact(path: &Path, pieces: &[Piece]) -> io::Result<Option<u64>> {
+    // Opening the file makes an NFS client ask the server for its length.
+    let (file, for_ends) = (File::open(path)?, File::open(path)?);
+    // The kernel would otherwise read far beyond each end.
+    let _ = rustix::fs::fadvise(&for_ends, 0, None, rustix::fs::Advice::Random);
+    let mut end = 0u64;
+    let ranges = Vec::from_iter(pieces.iter().map(|&Piece { expected, .. }| {
+        let start = end;
+        end = end.saturating_add(expected.bytes);
+        WrittenRange { file: &file, start, expected }
+    }));
+    if file.metadata()?.len() != end {
+        return Ok(None);
+    }
+    let check = |(range, piece): (WrittenRange<'_>, &Piece)| {
+        let ends = WrittenRange { file: &for_ends, ..range };
+        let found = match piece.read_back {
+            Some(theirs) if ends.has_ends_of(&theirs)? => Some(theirs),
+            _ => read_whole(range).map_err(io::Error::other)?,
+        };
+        Ok(found.map(|found| (found.crc, range.expected.bytes)))
     };
-    let steps = (0..bytes.div_ceil(STEP_BYTES)).into_par_iter().map_init(Vec::new, hash);
-    Ok(ContentHash::from_chunk_hashes(&steps.collect::<io::Result<Vec<_>>>()?.concat(), bytes))
+    let crcs = ranges.into_par_iter().zip(pieces).map(check);
+    Ok(crcs.collect::<io::Result<Option<Vec<_>>>>()?.map(crc_of_joined))
+}
+
+fn read_whole(range: WrittenRange<'_>) -> sluice_mapreduce::Result<Option<ReadBack>> {
+    let read = |buffer: &mut Vec<u8>, number| range.read(number, &OpenGate, buffer);
+    let stretches = range.stretches().into_par_iter().map_init(Vec::new, read);
+    let stretches = stretches.collect::<sluice_mapreduce::Result<Option<Vec<_>>>>()?;
+    Ok(stretches.and_then(|stretches| range.judge(&stretches)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use sluice_protocol::ContentHash;
+    use sluice_storage::crc_of;
+
+    const STRETCH: usize = 4 << 20;
+
+    /// A file's content and its pieces, which another machine has read back from a file of its own.
+    fn checked_elsewhere(contents: &[Vec<u8>]) -> (Vec<u8>, Vec<Piece>) {
+        let piece = |content: &Vec<u8>| {
+            let theirs = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&theirs, content).unwrap();
+            let expected = Rendering::of(content);
+            let range = WrittenRange { file: theirs.as_file(), start: 0, expected };
+            Piece { expected, read_back: Some(range.check(&OpenGate).unwrap().unwrap()) }
+        };
+        (contents.concat(), contents.iter().map(piece).collect())
+    }
+
+    fn patterned(bytes: usize) -> Vec<u8> {
+        (0..bytes).map(|at| (at % 251) as u8).collect()
+    }
+
+    fn check(content: &[u8], pieces: &[Piece]) -> Option<u64> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, content).unwrap();
+        crc_if_intact(file.path(), pieces).unwrap()
+    }
+
+    fn flipped(content: &[u8], at: usize) -> Vec<u8> {
+        let mut damaged = content.to_vec();
+        damaged[at] ^= 1;
+        damaged
+    }
 
     #[test]
     fn any_other_byte_or_length_is_found() {
-        let lengths = [3, 0, 2 * STEP_BYTES + 70_000, STEP_BYTES, 28];
-        let contents = lengths.map(|bytes| Vec::from_iter((0..bytes).map(|at| (at % 251) as u8)));
-        let piece = |it: &Vec<u8>| Rendering { bytes: it.len() as u64, hash: ContentHash::of(it) };
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let passes = |content: &[u8]| {
-            std::fs::write(&file, content).unwrap();
-            consists_of(file.path(), &contents.each_ref().map(piece)).unwrap()
-        };
+        let contents = [3, 0, 2 * STRETCH + 70_000, STRETCH, 28].map(patterned);
+        let pieces = contents.each_ref().map(|content| Rendering::of(content).into());
         let whole = contents.concat();
-        assert!(passes(&whole) && !passes(&whole[1..]) && !passes(&[&whole[..], &[0]].concat()));
-        for at in [0, 3, 2 * STEP_BYTES as usize + 70_002, whole.len() - 1] {
-            let mut damaged = whole.clone();
-            damaged[at] ^= 1;
-            assert!(!passes(&damaged), "{at}");
+        assert_eq!(check(&whole, &pieces), Some(crc_of(&whole)));
+        assert_eq!(
+            check(&whole[1..], &pieces).or(check(&[&whole[..], &[0]].concat(), &pieces)),
+            None
+        );
+        for at in [0, 3, 2 * STRETCH + 70_002, whole.len() - 1] {
+            assert_eq!(check(&flipped(&whole, at), &pieces), None, "{at}");
         }
+    }
+
+    #[test]
+    fn of_a_piece_that_another_has_checked_only_the_ends_are_read() {
+        let (whole, mut pieces) = checked_elsewhere(&[3, 0, STRETCH + 5, 1000].map(patterned));
+        assert_eq!(check(&flipped(&whole, 5000), &pieces), Some(crc_of(&whole)));
+        for at in [2, 3, STRETCH + 7, STRETCH + 8] {
+            assert_eq!(check(&flipped(&whole, at), &pieces), None, "{at}");
+        }
+        // This machine has the last word.
+        pieces[2].read_back = Some(ReadBack { ends: ContentHash::default(), crc: 0 });
+        assert_eq!(check(&whole, &pieces), Some(crc_of(&whole)));
+    }
+
+    #[test]
+    fn a_hole_is_found_though_others_see_the_piece_and_it_ends_in_zeros() {
+        let (whole, pieces) = checked_elsewhere(&[[vec![0; 99], vec![1], vec![0; 99]].concat()]);
+        assert!(check(&whole, &pieces).is_some() && check(&[0; 199], &pieces).is_none());
     }
 }

@@ -5,6 +5,7 @@ mod download;
 mod export;
 mod lazy_adoption;
 mod operation;
+mod read_back;
 mod render_ahead;
 mod repeat;
 mod roll_call;

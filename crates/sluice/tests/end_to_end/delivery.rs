@@ -131,6 +131,44 @@ fn the_client_takes_over_if_what_the_workers_wrote_is_not_in_its_files() {
 }
 
 #[test]
+fn other_machines_read_the_output_back_so_that_the_client_reads_next_to_nothing() {
+    if !has_tool("cc --version") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let expected = committed(&sandbox, "");
+    sandbox.write("log.c", LOG_READS);
+    sandbox.shell(
+        "cc -shared -fPIC -o log.so log.c; LD_PRELOAD=$PWD/log.so sluice fetch 1 -o out 9>reads",
+    );
+    let reads = sandbox.shell("cat reads");
+    let read_bytes: usize = reads.lines().map(|bytes| bytes.parse::<usize>().unwrap()).sum();
+    let parts = sandbox.status(1).report.partitions as usize;
+    assert!((1..=128 * parts + 28).contains(&read_bytes), "{reads}");
+    // The file has the right mark, though nobody has read it whole.
+    sandbox.ok("fetch 1 -o out --overwrite");
+    assert!(sandbox.vcf("out") == expected);
+    sandbox.shell("printf mine | dd of=out/variants.vcf.gz bs=1 seek=5000 conv=notrunc");
+    sandbox.fails("fetch 1 -o out --overwrite", "not as Sluice delivered it");
+}
+
+/// Loaded into a client, this writes the length of each read of a VCF to descriptor 9.
+const LOG_READS: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".vcf.gz") && !strstr(path, ".csi"))
+        dprintf(9, "%zu\n", count);
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}"#;
+
+#[test]
 fn the_output_belongs_to_its_analyst_and_no_other_can_replace_it() {
     if !has_tool("setpriv --reuid 4001 true") {
         return;
@@ -256,7 +294,8 @@ fn storage_behind_the_switch_is_read_and_written_in_slots() {
 
     sandbox.ok("fetch 1 -o second");
     let output_bytes = sandbox.path("second/variants.vcf.gz").metadata().unwrap().len();
-    assert!(sandbox.moved(Purpose::Storage) >= output_bytes);
+    // All but the end marker is also read back.
+    assert!(sandbox.moved(Purpose::Storage) >= 2 * output_bytes - 28);
     let run = sandbox.ok(&format!("run {VARIANTS} --reuse none -o third cohort/*.bam"));
     assert!(sandbox.moved(Purpose::Storage) > run["report"]["input_bytes"].as_u64().unwrap());
     assert!(sandbox.vcf("second") == expected && sandbox.vcf("third") == expected);

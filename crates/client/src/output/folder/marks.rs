@@ -1,8 +1,9 @@
 //! Tells the files that Sluice has delivered to a folder from all others, without reading large ones.
 //!
-//! A file's *mark* is a hash of its name within the output and its length, followed by a hash of its
-//! bytes unless it is large. The mark is kept in an extended attribute, or on a file system without
-//! those in one hidden file of the output.
+//! A file's *mark* is a hash of its name within the output and its length, followed by a CRC-64 of its
+//! bytes unless it is large. That can be put together from what the workers have read back, so the client
+//! need not read the file. The mark is kept in an extended attribute, or on a file system without those in
+//! one hidden file of the output.
 //!
 //! An output that is too large to be read again also has a *seal*: the range of its files' `ctime`s
 //! when it was published. No program can set that time back, so a file that still lies in the range is
@@ -17,8 +18,8 @@ use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr, setxattr};
 use rustix::io::Errno;
 use sluice_mapreduce::remove_tree;
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
-use sluice_storage::{Object, is_s3};
-use std::collections::{BTreeSet, HashSet};
+use sluice_storage::{Object, crc_of, crc_of_joined, is_s3};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::RangeInclusive;
@@ -31,7 +32,7 @@ use std::time::{Duration, Instant};
 const ATTRIBUTE: &str = "user.sluice";
 /// Lists the marks that no attribute could take, and then the seal.
 const LIST: &str = ".delivered-by-sluice";
-/// The length of each half of a mark.
+/// The length of a mark's first half, and of a second half that is a hash.
 const HALF: usize = 32;
 /// A file is hashed in pieces of this length, side by side.
 const PIECE_BYTES: u64 = 4 << 20;
@@ -40,13 +41,22 @@ const MAX_READ_BYTES: u64 = 64 << 20;
 /// The coarsest clock of a file system ticks every two seconds.
 const MAX_TICK: Duration = Duration::from_secs(3);
 
-/// Marks these files of an output. Returns the list, if one had to be written.
-pub(crate) fn mark(folder: &Path, paths: &[PathBuf]) -> io::Result<Option<PathBuf>> {
+/// Marks these files of an output, and reads none whose CRC is known. Returns the list, if one had to be
+/// written.
+pub(crate) fn mark(
+    folder: &Path,
+    paths: &[PathBuf],
+    crcs: &BTreeMap<PathBuf, u64>,
+) -> io::Result<Option<PathBuf>> {
     let mark = |path: &PathBuf| {
         let file = File::open(path)?;
         let name = path.strip_prefix(folder).unwrap_or(path);
         let is_large = file.metadata()?.len() > MAX_READ_BYTES;
-        let second = if is_large { String::new() } else { second_half(&file)? };
+        let second = match crcs.get(path) {
+            _ if is_large => String::new(),
+            Some(crc) => second_half(*crc),
+            None => second_half(read_crc(&file)?),
+        };
         let mark = first_half(name, &file)? + &second;
         let is_set = fsetxattr(&file, ATTRIBUTE, mark.as_bytes(), XattrFlags::empty()).is_ok();
         Ok(if is_set { String::new() } else { mark + "\n" })
@@ -105,16 +115,31 @@ fn first_half(name: &Path, file: &File) -> io::Result<String> {
     Ok(ContentHash::of(&described).to_string()[..HALF].into())
 }
 
-fn second_half(file: &File) -> io::Result<String> {
+fn second_half(crc: u64) -> String {
+    format!("{crc:016x}")
+}
+
+fn has_second_half(file: &File, recorded: &str) -> io::Result<bool> {
+    if recorded.len() < HALF {
+        return Ok(recorded == second_half(read_crc(file)?));
+    }
+    // Earlier releases have marked their outputs with a hash.
+    let hashes = read_pieces(file, |piece| ContentHash::of(piece).0)?;
+    Ok(*recorded == ContentHash::of(hashes.as_flattened()).to_string()[..HALF])
+}
+
+fn read_crc(file: &File) -> io::Result<u64> {
+    read_pieces(file, |piece| (crc_of(piece), piece.len() as u64)).map(crc_of_joined)
+}
+
+fn read_pieces<T: Send>(file: &File, digest: fn(&[u8]) -> T) -> io::Result<Vec<T>> {
     let bytes = file.metadata()?.len();
-    let hash = |buffer: &mut Vec<u8>, piece: u64| {
+    let read = |buffer: &mut Vec<u8>, piece: u64| {
         let offset = piece * PIECE_BYTES;
         buffer.resize(PIECE_BYTES.min(bytes - offset) as usize, 0);
-        file.read_exact_at(buffer, offset).map(|()| ContentHash::of(buffer).0)
+        file.read_exact_at(buffer, offset).map(|()| digest(buffer))
     };
-    let pieces = (0..bytes.div_ceil(PIECE_BYTES)).into_par_iter().map_init(Vec::new, hash);
-    let hashes = pieces.collect::<io::Result<Vec<_>>>()?;
-    Ok(ContentHash::of(hashes.as_flattened()).to_string()[..HALF].into())
+    (0..bytes.div_ceil(PIECE_BYTES)).into_par_iter().map_init(Vec::new, read).collect()
 }
 
 /// Of some files and objects, one in each folder that Sluice may have delivered. No others can be
@@ -222,7 +247,7 @@ impl Contents {
             let file = File::open(folder.join(name))?;
             let verdict = match self.recorded_hash(Path::new(name), &file)? {
                 None => Verdict::Foreign,
-                Some(hash) if is_read && hash != second_half(&file)? => Verdict::Foreign,
+                Some(hash) if is_read && !has_second_half(&file, &hash)? => Verdict::Foreign,
                 Some(_) if is_read || is_sealed(&found) => Verdict::Unchanged,
                 Some(_) => Verdict::Unknown,
             };
@@ -340,8 +365,14 @@ mod tests {
         fs::write(&path, "counts").unwrap();
         assert_eq!(first_foreign(folder.path()).unwrap(), Some("part".into()));
         let file = File::open(&path).unwrap();
-        let mark = first_half("part".as_ref(), &file).unwrap() + &second_half(&file).unwrap();
-        fs::write(folder.path().join(LIST), mark).unwrap();
-        assert_eq!(first_foreign(folder.path()).unwrap(), None);
+        let as_in_earlier_releases = ContentHash::of(&ContentHash::of(b"counts").0).to_string();
+        for second in [&second_half(crc_of(b"counts")), &as_in_earlier_releases[..HALF]] {
+            let mark = first_half("part".as_ref(), &file).unwrap() + second;
+            fs::write(folder.path().join(LIST), mark).unwrap();
+            for (content, foreign) in [("counts", None), ("mounts", Some("part".into()))] {
+                fs::write(&path, content).unwrap();
+                assert_eq!(first_foreign(folder.path()).unwrap(), foreign);
+            }
+        }
     }
 }
