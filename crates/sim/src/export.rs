@@ -1,6 +1,7 @@
 //! Exports: a client that has its output written by the holders, or selects from it, and the
 //! workers that do so. Storage is modelled as the set of tasks whose bytes are on it.
 
+use crate::shared_storage::RENDERED_PER_PART_BYTE;
 use crate::worker::Lanes;
 use crate::world::World;
 use rand::Rng;
@@ -140,7 +141,8 @@ impl World {
         let written_bytes = if order.step == ExportStep::Render { 0.0 } else { bytes };
         let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
         let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
-        self.queue_task(node, Lanes::Threads, work).max(reading)
+        let writing = self.storage_time(node, written_bytes * RENDERED_PER_PART_BYTE);
+        self.queue_task(node, Lanes::Threads, work).max(reading).max(writing)
     }
 
     fn delivery_to(&mut self, Secret(path): &Secret) -> &mut Delivery {

@@ -44,7 +44,8 @@ impl Cohort {
 }
 
 impl NightlyJob {
-    /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`, `customer-fast` or `thousand`
+    /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`,
+    /// `customer-fast`, `customer-16`, `customer-64`, `thousand`, `thousand-16` or `four-thousand`
     /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
     pub fn named(name: &str) -> Option<NightlyJob> {
         let customer = Self::customer(400);
@@ -65,7 +66,11 @@ impl NightlyJob {
             "customer-10g" => with_ports(customer, 1250e6),
             // Mapping takes seven tenths of these machines' cores.
             "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
+            "customer-16" => customer.on_large_machines(16, 2e9, 1250e6),
+            "customer-64" => customer.on_large_machines(64, 4e9, 3125e6),
             "thousand" => Self::customer(1000),
+            "thousand-16" => Self::customer(1000).on_large_machines(16, 2e9, 1250e6),
+            "four-thousand" => Self::customer(4000),
             "machines-64" => Self::on_separate_machines(64),
             "machines-192" => Self::on_separate_machines(192),
             "lab-nightly" => nightly,
@@ -100,6 +105,8 @@ impl NightlyJob {
             merge_speedup: REDUCE_SPEED / MAP_SPEED,
             switch: Switch { slots: Benchmark::slots_for(workers), port_rate: 125e6 },
             overheads: Overheads { round_trip: ms(1), transfer_bytes: 400, ..LAB },
+            is_charged: false,
+            storage_rate: None,
             load: Load {
                 input_bytes,
                 shuffle_bytes: map_output_bytes,
@@ -147,7 +154,20 @@ impl NightlyJob {
             cores: Cores::Mixed(MAP_SPEED),
             // A larger genome gains less from sorting reads in memory (`journal/unsorted-reads.md`).
             unsorted_slowdown: 3.3,
+            storage_rate: Some(100e9),
             ..Self::on_cohort(workers, Cohort { rows, ..cohort }, 1.0 / 12.0)
+        }
+    }
+
+    /// The same job on machines that are all up, and whose disks set their speed.
+    fn on_large_machines(self, threads: u32, mean_speed: f64, port_rate: f64) -> NightlyJob {
+        NightlyJob {
+            threads,
+            mean_speed,
+            stagger: Duration::ZERO,
+            switch: Switch { port_rate, ..self.switch },
+            overheads: Overheads { round_trip: Duration::from_micros(200), ..self.overheads },
+            ..self
         }
     }
 

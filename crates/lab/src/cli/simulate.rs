@@ -10,14 +10,21 @@ use std::time::UNIX_EPOCH;
 /// Run the nightly job in virtual time, with the real planner and slot table
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
-    /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast or
-    /// thousand; machines-64 or machines-192; or, to compare with `bench`, lab-congested,
+    /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
+    /// customer-16, customer-64, thousand, thousand-16 or four-thousand; machines-64 or
+    /// machines-192; or, to compare with `bench`, lab-congested,
     /// lab-congested-400, lab-first-night, lab-second-night, lab-one-copy, lab-nightly, lab-tight
     /// or lab-thousand
     name: String,
     /// Draws the speeds, the order of starts and the places of the blocks
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Let the processor time that the leader takes on this machine pass too
+    // Shows when the leader is the limit. It is off since the result then depends on the host, and
+    // no longer on the seed alone. Turn it on for any figure of a large cluster. See
+    // journal/leader-under-load.md.
+    #[arg(long)]
+    charged: bool,
     /// How the input is shared out
     // The other strategies show what Sluice's own gains, and are off since they do not ship. Choose
     // one for that comparison. journal/policies.md has the lab's figures for equal shares; no gain
@@ -64,6 +71,7 @@ impl Simulate {
         night.strategy = self.strategy;
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_per_sample = if self.unsorted { 0 } else { night.files_per_sample };
+        night.is_charged = self.charged;
         night.loss = self.lose_at;
         night.forced_plan = (self.stages, self.waves);
         let timing = night.run(self.seed);
@@ -99,6 +107,13 @@ impl Simulate {
                 report.map_outputs,
                 report.transfers.values().sum::<u64>(),
             );
+            if let Some(cost) = timing.leader_cost {
+                println!(
+                    "the leader took {:.1} s of CPU with its {} messages, and {:.3} s for its \
+                     longest step",
+                    cost.leader_cpu_s, cost.messages, cost.longest_step_s,
+                );
+            }
         }
         Ok(())
     }

@@ -97,6 +97,11 @@ impl<D: Disk> OpenJob<D> {
         busy
     }
 
+    /// How many [those](Self::busy_attempts) are.
+    pub fn busy_attempt_count(&self) -> usize {
+        self.running.values().map(|task| task.attempts.len()).sum()
+    }
+
     /// The map outputs that were made here, in ascending order.
     pub fn map_outputs(&self) -> impl Iterator<Item = &MapOutput> {
         self.segments.map_outputs()

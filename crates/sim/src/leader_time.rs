@@ -1,0 +1,116 @@
+//! What the leader's own work costs.
+//!
+//! Ordinarily its decisions take no time, and each message takes a fixed one. In a *charged* run the
+//! processor time of each step of the real state machine passes in the simulation too. Events then
+//! wait for the leader's one thread in the order that the server gives them, and each message also
+//! occupies one of the sessions' threads. Such a run depends on the host as well as on its seed.
+
+use crate::world::{Step, World};
+use sluice_protocol::Time;
+use sluice_wire::thread_time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The server has so many threads for its sessions, and lets so many messages wait for the leader.
+const SESSION_THREADS: usize = 2;
+const MAX_WAITING_MESSAGES: usize = 4096;
+/// What one message takes of a session's thread: its encoding, compression, cipher and system call.
+const SESSION_MESSAGE: Duration = Duration::from_micros(16);
+/// What it takes the leader's thread to get a message from there, or to hand one over.
+const HAND_OVER: Duration = Duration::from_micros(3);
+
+/// What a charged run cost the leader.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct LeaderCost {
+    /// The processor time of the state machine, as measured on this host.
+    pub deciding_s: f64,
+    /// The same, with what its messages are taken to cost on all threads.
+    pub leader_cpu_s: f64,
+    /// The most that the state machine took over one event.
+    pub longest_step_s: f64,
+    /// The messages in both directions.
+    pub messages: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct LeaderTime {
+    /// Present if the run is charged.
+    pub cost: Option<LeaderCost>,
+    /// When the leader's thread, and each of the sessions', will be done with what it has begun.
+    free: Time,
+    sessions_free: [Time; SESSION_THREADS],
+    /// What waits for the leader's thread.
+    waiting: VecDeque<Step>,
+    is_serving: bool,
+}
+
+/// Where an event joins those that wait for the leader.
+#[derive(Clone, Copy)]
+pub(crate) enum Turn {
+    /// News from consensus comes before all else.
+    Consensus,
+    /// A tick follows the messages that have been read.
+    Tick,
+    Message,
+}
+
+impl LeaderTime {
+    /// Lets the state machine take a step that begins at `now`.
+    pub fn charge_step(&mut self, now: Time, step: impl FnOnce()) {
+        let Some(cost) = &mut self.cost else { return step() };
+        let began = thread_time();
+        step();
+        let took = thread_time() - began;
+        if took.as_secs_f64() > cost.longest_step_s.min(0.1) {
+            tracing::info!("at {} a step of the leader took {took:?}", now.0);
+        }
+        cost.longest_step_s = cost.longest_step_s.max(took.as_secs_f64());
+        cost.deciding_s += took.as_secs_f64();
+        cost.leader_cpu_s += took.as_secs_f64();
+        self.free = self.free.max(now) + took;
+    }
+
+    /// Charges for one message of a session, and returns when it is through.
+    pub fn charge_message(&mut self, now: Time, session: usize, fixed: Duration) -> Time {
+        let Some(cost) = &mut self.cost else {
+            self.free = self.free.max(now) + fixed;
+            return self.free;
+        };
+        cost.messages += 1;
+        cost.leader_cpu_s += (HAND_OVER + SESSION_MESSAGE).as_secs_f64();
+        self.free = self.free.max(now) + HAND_OVER;
+        let thread_free = &mut self.sessions_free[session % SESSION_THREADS];
+        *thread_free = self.free.max(*thread_free) + SESSION_MESSAGE;
+        *thread_free
+    }
+}
+
+impl World {
+    /// Takes a step on the leader's thread, once that has come to it.
+    pub fn in_turn(&mut self, turn: Turn, step: impl FnOnce(&mut World) + 'static) {
+        let LeaderTime { cost: Some(_), free, waiting, is_serving, .. } = &mut self.leader_time
+        else {
+            return step(self);
+        };
+        let ahead = match turn {
+            Turn::Consensus => 0,
+            Turn::Tick => waiting.len().min(MAX_WAITING_MESSAGES),
+            Turn::Message => waiting.len(),
+        };
+        waiting.insert(ahead, Box::new(step));
+        if !std::mem::replace(is_serving, true) {
+            let free = *free;
+            self.at(free, World::serve_next);
+        }
+    }
+
+    fn serve_next(&mut self) {
+        match self.leader_time.waiting.pop_front() {
+            Some(step) => {
+                step(self);
+                self.at(self.leader_time.free, World::serve_next);
+            }
+            None => self.leader_time.is_serving = false,
+        }
+    }
+}
