@@ -4,9 +4,10 @@
 //! be in any cache. Reads that share a window share that cost. So that many fit, a read is kept
 //! without its name and tags, and with one bit for each quality.
 
-use super::compare::{LANES, below, prefetch};
+use super::bases::Bases;
 use super::kernel::Kernel;
-use super::read::Read;
+use super::lanes::{LANES, Portable, prefetch};
+use super::read::{GroupTag, Qualities, Read};
 use crate::reference::Reference;
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
@@ -24,17 +25,6 @@ const WHOLE: Range<u32> = 0..u32::MAX;
 /// A read is fetched from memory while so many before it are counted.
 const PREFETCHED_READS: usize = 8;
 
-/// For each byte of a mask, eight bytes that are all ones where its bits are zero.
-static UNMASKED: [u64; 256] = {
-    let (mut table, mut index) = ([0; 256], 0);
-    while index < 256 * 8 {
-        let (mask, bit) = (index / 8, index % 8);
-        table[mask] |= if mask >> bit & 1 == 0 { 0xff << (8 * bit) } else { 0 };
-        index += 1;
-    }
-    table
-};
-
 pub struct Backlog<'a> {
     reference: &'a Reference,
     min_baseq: u8,
@@ -43,8 +33,6 @@ pub struct Backlog<'a> {
     reads: Vec<u8>,
     /// For each read, its window's number in the high half, and where it lies in the low half.
     order: Vec<u64>,
-    /// The qualities of the read that is being counted.
-    qualities: Vec<[u8; 8]>,
 }
 
 impl<'a> Backlog<'a> {
@@ -56,7 +44,6 @@ impl<'a> Backlog<'a> {
             max_bytes: useful_bytes.clamp(MIN_BYTES, MAX_BYTES).min(memory_bytes),
             reads: Vec::new(),
             order: Vec::new(),
-            qualities: Vec::new(),
         }
     }
 
@@ -86,9 +73,9 @@ impl<'a> Backlog<'a> {
         let numbers = [contig, position, sample, flags, start, end, length, operations];
         self.reads.extend_from_slice(numbers.map(u32::to_ne_bytes).as_flattened());
         self.reads.extend_from_slice(read.cigar.as_flattened());
-        let threshold = read.threshold(self.min_baseq);
+        let bases = Bases::of(read, self.min_baseq, Portable);
         for first in (0..read.length).step_by(LANES) {
-            self.reads.extend(below(&read.qualities[first..], threshold).to_le_bytes());
+            self.reads.extend(bases.low(first).to_le_bytes());
         }
         self.reads.extend_from_slice(&read.packed[..read.length.div_ceil(2)]);
 
@@ -101,8 +88,6 @@ impl<'a> Backlog<'a> {
         self.order.sort_unstable();
         // The kernel is faster if it can load whole vectors in place.
         self.reads.extend([0; 2 * LANES]);
-        // A quality that passes comes back as the least that does.
-        let passing = u64::from_ne_bytes([self.min_baseq; 8]);
         let bytes_of = |entry: &u64| &self.reads[*entry as u32 as usize..];
         for (index, entry) in self.order.iter().enumerate() {
             if let Some(later) = self.order.get(index + PREFETCHED_READS) {
@@ -114,12 +99,7 @@ impl<'a> Backlog<'a> {
                 numbers.map(u32::from_ne_bytes);
             let (cigar, length) = (&rest[..operations as usize], length as usize);
             let rest = &bytes[size_of_val(numbers) + size_of_val(cigar)..];
-            let (mask, packed) = rest.split_at(length.div_ceil(LANES) * LANES / 8);
-
-            let qualities = mask.iter().map(|bits| UNMASKED[usize::from(*bits)] & passing);
-            self.qualities.clear();
-            self.qualities.extend(qualities.map(u64::to_le_bytes));
-            self.qualities.extend([[0; 8]; LANES / 8]);
+            let packed = &rest[length.div_ceil(LANES) * LANES / 8..];
             let read = Read {
                 name: b"*",
                 flags: flags as u16,
@@ -129,8 +109,8 @@ impl<'a> Backlog<'a> {
                 cigar,
                 length,
                 packed,
-                qualities: self.qualities.as_flattened(),
-                group: None,
+                qualities: Qualities::Low { bits: rest, first: 0 },
+                group: GroupTag::Missing,
             };
             kernel.add(
                 &read,

@@ -1,14 +1,16 @@
 //! Builds the pileups of one mapper.
 //!
-//! A builder is a log of the cells that reads have added one to. Appending costs the same whatever
+//! A builder is a few logs of what reads have added to a window. Appending costs the same whatever
 //! the order of the reads or the number of samples, and memory follows what was seen, not the size
 //! of the genome. When the budget is used up, all builders are counted and emitted; a window that
 //! is emitted twice is combined later. While reads come in order, a builder is emitted as soon as
 //! they have passed it, when it is still in the cache.
 
-use super::compare::{LANES, below};
-use crate::pileup::{Allele, Change, Column, Pileup, Strands, Track, encode_strands};
-use crate::window::{Key, Window};
+use super::lanes::with_lanes;
+use super::tally::Tally;
+use crate::pileup::{Allele, Change, Pileup, Room, ShortIndel, Strands, Track, encode_strands};
+use crate::simd::Simd;
+use crate::window::{Key, WIDTH, Window};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Emit, Result};
 use std::collections::BTreeMap;
@@ -17,12 +19,11 @@ use std::ops::Range;
 /// More would save few emissions.
 const MAX_BYTES: usize = 256 << 20;
 
-/// A loop over a mask's few bits would end in a mispredicted branch. Logging this many, set or not,
-/// costs less.
-const BITS_AT_ONCE: usize = 6;
+/// Logs are kept for another builder only up to this part of the budget, which they use up.
+const SPARE_SHARE: usize = 64;
 
-/// A longer log is not kept for another builder, whose budget it would use up.
-const MAX_SPARE_LOG: usize = 2048;
+/// A builder's memory is looked at again whenever it has logged so many more cells.
+const CELLS_PER_CHECK: usize = 128;
 
 /// The ends of long gaps that are held at once, in under a megabyte.
 const MAX_GAP_ENDS: usize = 16 << 10;
@@ -30,56 +31,111 @@ const MAX_GAP_ENDS: usize = 16 << 10;
 /// A window, and a sample by its index in the file's header.
 type PileupId = (Window, u32);
 
+/// The holes of one read among 64 positions.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub struct Holes {
+    pub mask: u64,
+    /// That of the mask's first bit. Only bits that are not set may lie outside the window.
+    pub offset: i16,
+    pub strand: u16,
+}
+
+#[derive(Default)]
+pub struct Logs {
+    /// Each adds one to a cell, as [`Track::first`] numbers them.
+    pub cells: Vec<u16>,
+    pub holes: Vec<Holes>,
+    indels: Vec<ShortIndel>,
+}
+
+impl Logs {
+    fn bytes(&self) -> usize {
+        // Sorting and coding the indels takes three times their room.
+        capacity_bytes(&self.cells) + capacity_bytes(&self.holes) + 4 * capacity_bytes(&self.indels)
+    }
+}
+
+fn capacity_bytes<T>(log: &Vec<T>) -> usize {
+    log.capacity() * size_of::<T>()
+}
+
+/// Appends the first few entries. Writing them all saves a branch that is hard to predict.
+#[inline(always)]
+fn append<T: Copy, const N: usize>(log: &mut Vec<T>, entries: [T; N], count: usize) {
+    let length = log.len();
+    log.extend(entries);
+    log.truncate(length + count.min(N));
+}
+
 pub struct PileupBuilder {
     id: PileupId,
-    pub usual_length: u16,
-    log: Vec<u16>,
-    indels: Vec<(Allele, Strands)>,
+    usual_length: u16,
+    logs: Logs,
+    long_indels: Vec<(Allele, Strands)>,
     letters: usize,
+    /// The length of the log of cells at which its memory is next looked at.
+    next_check: usize,
 }
 
 impl PileupBuilder {
-    #[inline]
-    pub fn add(&mut self, track: Track, cell: usize) {
-        self.log.push(track.first() + cell as u16);
+    /// Adds an interval of bases, which may be empty.
+    #[inline(always)]
+    pub fn add_interval(&mut self, Range { start, end }: Range<usize>, strand: usize) {
+        let is_whole = end - start == usize::from(self.usual_length);
+        let track = if is_whole { Track::Whole } else { Track::Open };
+        let cells = [track.cell(2 * start + strand), Track::Close.cell(2 * end + strand)];
+        let count = usize::from(start < end) << usize::from(!is_whole & (end < WIDTH as usize));
+        append(&mut self.logs.cells, cells, count);
     }
 
-    /// Adds one to the cell `first + 2 * n` for each bit `n` of `mask`.
-    #[inline]
-    pub fn add_each(&mut self, track: Track, first: usize, mut mask: u64) {
-        let first = track.first().wrapping_add(first as u16);
-        let length = self.log.len() + mask.count_ones() as usize;
-        loop {
-            self.log.extend((0..BITS_AT_ONCE).map(|_| {
-                let bit = mask.trailing_zeros() as u16;
-                mask &= mask.wrapping_sub(1);
-                first.wrapping_add(2 * bit)
-            }));
-            if mask == 0 {
-                return self.log.truncate(length);
-            }
-        }
+    /// Adds a hole at `offset + n` for each bit `n` of `mask`.
+    #[inline(always)]
+    pub fn add_holes(&mut self, offset: i16, mask: u64, strand: usize) {
+        let holes = Holes { mask, offset, strand: strand as u16 };
+        append(&mut self.logs.holes, [holes], usize::from(mask != 0));
     }
 
-    pub fn add_indel(&mut self, allele: Allele, strand: usize) {
+    /// `base` is an index in `ACGT`.
+    #[inline(always)]
+    pub fn add_snv(&mut self, offset: usize, base: usize, strand: usize) {
+        self.logs.cells.push(Track::Snv.cell(8 * offset + 2 * base + strand));
+    }
+
+    /// Adds a blank, which may be empty.
+    #[inline(always)]
+    pub fn add_blank(&mut self, Range { start, end }: Range<usize>) {
+        let cells = [Track::Blank.cell(2 * start), Track::Blank.cell(2 * end + 1)];
+        let count = usize::from(start < end) << usize::from(end < WIDTH as usize);
+        append(&mut self.logs.cells, cells, count);
+    }
+
+    #[inline(always)]
+    pub fn add_short_indel(&mut self, indel: ShortIndel, counts: bool) {
+        append(&mut self.logs.indels, [indel], counts.into());
+    }
+
+    pub fn add_long_indel(&mut self, allele: Allele, strand: usize) {
         if let Change::Insertion(letters) = &allele.change
             && letters.spilled()
         {
             // The allocator adds a header, and rounds up.
             self.letters += letters.len() + 32;
         }
-        self.indels.push((allele, [1 - strand as u64, strand as u64]));
+        self.long_indels.push((allele, [1 - strand as u64, strand as u64]));
+        self.next_check = 0;
     }
 
     fn bytes(&self) -> usize {
-        let indels = self.indels.capacity() * size_of::<(Allele, Strands)>();
-        3 * size_of::<PileupBuilder>() + 2 * self.log.capacity() + indels + self.letters
+        let long_indels = capacity_bytes(&self.long_indels) + self.letters;
+        3 * size_of::<PileupBuilder>() + self.logs.bytes() + long_indels
     }
 }
 
 /// All builders of one mapper.
 pub struct PileupBuilders<'a> {
     pub out: &'a mut dyn Emit,
+    pub simd: Simd,
     samples: &'a [String],
     builders: Vec<PileupBuilder>,
     indexes: FxHashMap<PileupId, usize>,
@@ -92,10 +148,12 @@ pub struct PileupBuilders<'a> {
     front: Window,
     /// For a sample and a window, how many more long gaps fill it than fill the window before.
     gap_ends: BTreeMap<(u32, Window), i64>,
-    cell_counter: CellCounter,
+    tally: Option<Box<Tally>>,
     /// Buffers that are used again, since sparse reads end a window after every few reads.
     pileup: Pileup,
-    spare_log: Vec<u16>,
+    room: Room,
+    spare_logs: Vec<Logs>,
+    spare_bytes: usize,
     key: Vec<u8>,
     value: Vec<u8>,
 }
@@ -108,6 +166,7 @@ impl<'a> PileupBuilders<'a> {
     ) -> PileupBuilders<'a> {
         PileupBuilders {
             out,
+            simd: Simd::chosen(),
             samples,
             builders: Vec::new(),
             indexes: FxHashMap::default(),
@@ -116,9 +175,11 @@ impl<'a> PileupBuilders<'a> {
             limit_bytes: memory_bytes.clamp(16 << 10, MAX_BYTES),
             front: Window::of(0, 0),
             gap_ends: BTreeMap::new(),
-            cell_counter: CellCounter::default(),
+            tally: None,
             pileup: Pileup::default(),
-            spare_log: Vec::new(),
+            room: Room::default(),
+            spare_logs: Vec::new(),
+            spare_bytes: 0,
             key: Vec::new(),
             value: Vec::new(),
         }
@@ -136,10 +197,9 @@ impl<'a> PileupBuilders<'a> {
     }
 
     /// The builder of a pileup. A new one gets `usual_length`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&mut self, id: PileupId, usual_length: u16) -> Result<&mut PileupBuilder> {
-        let fits =
-            |builder: &PileupBuilder| self.others_bytes + builder.bytes() <= self.limit_bytes;
+        let fits = |builder: &PileupBuilder| builder.logs.cells.len() < builder.next_check;
         if !self.builders.get(self.current).is_some_and(|builder| builder.id == id && fits(builder))
         {
             self.switch_to(id, usual_length)?;
@@ -156,14 +216,17 @@ impl<'a> PileupBuilders<'a> {
         self.current = *self.indexes.entry(id).or_insert(self.builders.len());
         match self.builders.get(self.current) {
             Some(builder) => self.others_bytes -= builder.bytes(),
-            None => self.builders.push(PileupBuilder {
-                id,
-                usual_length,
-                log: std::mem::take(&mut self.spare_log),
-                indels: vec![],
-                letters: 0,
-            }),
+            None => {
+                let logs = self.spare_logs.pop().unwrap_or_default();
+                self.spare_bytes -= logs.bytes();
+                let (long_indels, letters, next_check) = Default::default();
+                let builder =
+                    PileupBuilder { id, usual_length, logs, long_indels, letters, next_check };
+                self.builders.push(builder);
+            }
         }
+        let builder = &mut self.builders[self.current];
+        builder.next_check = builder.logs.cells.len() + CELLS_PER_CHECK;
         Ok(())
     }
 
@@ -203,24 +266,29 @@ impl<'a> PileupBuilders<'a> {
     /// Emits the pileups of some windows, and drops their builders.
     fn emit(&mut self, is_due: impl Fn(Window) -> bool) -> Result<()> {
         let (pileup, key, value) = (&mut self.pileup, &mut self.key, &mut self.value);
-        for mut builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {
+        let room = &mut self.room;
+        for builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {
             let name = &self.samples[builder.id.1 as usize];
             // A trial reduces this split alone, and needs a column for each of its samples.
             self.out.label(name);
             let (window, sample) = (builder.id.0, name.as_bytes());
             pileup.usual_length = builder.usual_length;
-            pileup.set_indels(builder.indels);
-            let long =
-                Vec::from_iter(pileup.indels.extract_if(.., |indel| indel.0.change.is_long()));
-            self.cell_counter.count(&builder.log, &mut pileup.columns);
-            if builder.log.capacity() <= MAX_SPARE_LOG {
-                builder.log.clear();
-                self.spare_log = builder.log;
-            }
+            let (tally, columns) = (self.tally.get_or_insert_with(Tally::new), &mut pileup.columns);
+            let mut logs = builder.logs;
+            tally.sort(&mut logs.indels);
+            with_lanes!(self.simd, |lanes| tally.count(lanes, &logs, columns));
+            with_lanes!(self.simd, |_lanes| pileup.encode_with(&logs.indels, room, value));
             Key::write(window, None, sample, key);
-            pileup.encode(value);
             self.out.emit(key, value)?;
-            for (allele, reads) in long {
+            if self.spare_bytes + logs.bytes() <= self.limit_bytes / SPARE_SHARE {
+                logs.cells.clear();
+                logs.holes.clear();
+                logs.indels.clear();
+                self.spare_bytes += logs.bytes();
+                self.spare_logs.push(logs);
+            }
+            pileup.set_indels(builder.long_indels);
+            for (allele, reads) in std::mem::take(&mut pileup.indels) {
                 Key::write(window, Some(&allele), sample, key);
                 encode_strands(reads, value);
                 self.out.emit(key, value)?;
@@ -231,121 +299,5 @@ impl<'a> PileupBuilders<'a> {
         (self.current, self.others_bytes) =
             (0, self.builders.iter().skip(1).map(PileupBuilder::bytes).sum());
         Ok(())
-    }
-}
-
-/// A counter for every cell, all zero between uses. They are bytes, so that they stay in the
-/// nearest cache and are soon scanned.
-#[derive(Default)]
-struct CellCounter {
-    counts: Vec<u8>,
-    /// A cell for each time that its counter was full and began again.
-    carries: Vec<u16>,
-    /// For a short log, a bit for each counter that is not zero.
-    used: Vec<u64>,
-    /// The cells of those bits, ascending.
-    distinct: Vec<u16>,
-}
-
-impl CellCounter {
-    /// With a log shorter than this, marking its cells costs less than scanning all counters.
-    const SHORT_LOG: usize = 2048;
-
-    fn count(&mut self, log: &[u16], columns: &mut [Column; Track::ALL.len()]) {
-        columns.iter_mut().for_each(Column::clear);
-        self.counts.resize(Track::CELLS, 0);
-        for &cell in log {
-            let count = &mut self.counts[usize::from(cell)];
-            *count = count.checked_add(1).unwrap_or_else(|| {
-                self.carries.push(cell);
-                1
-            });
-        }
-        if log.len() < CellCounter::SHORT_LOG {
-            self.take_marked(log, columns);
-        } else {
-            self.take_scanned(columns);
-        }
-        for cell in self.carries.drain(..) {
-            let track = track_of(cell);
-            let Column { cells, counts } = &mut columns[track as usize];
-            counts[cells.partition_point(|other| *other < cell - track.first())] +=
-                u64::from(u8::MAX);
-        }
-    }
-
-    /// Moves the counts of the log's cells to the columns, by way of a bitmap with two levels.
-    fn take_marked(&mut self, log: &[u16], columns: &mut [Column; Track::ALL.len()]) {
-        self.used.resize(Track::CELLS / 64, 0);
-        let mut used_words = [0u64; (1 << 16) / 64 / 64];
-        for cell in log.iter().map(|cell| usize::from(*cell)) {
-            self.used[cell / 64] |= 1 << (cell % 64);
-            used_words[cell / 64 / 64] |= 1 << (cell / 64 % 64);
-        }
-        self.distinct.clear();
-        for (group, mut words) in used_words.into_iter().enumerate() {
-            // One loop for both levels, because a branch at the end of each word is unpredictable.
-            while words != 0 {
-                let word = 64 * group + words.trailing_zeros() as usize;
-                let bits = &mut self.used[word];
-                self.distinct.push((64 * word) as u16 + bits.trailing_zeros() as u16);
-                *bits &= *bits - 1;
-                words &= words - u64::from(*bits == 0);
-            }
-        }
-        let mut rest = &self.distinct[..];
-        for (track, column) in Track::ALL.into_iter().zip(columns).rev() {
-            let cells;
-            (rest, cells) = rest.split_at(rest.partition_point(|cell| *cell < track.first()));
-            let take = |cell: &u16| u64::from(std::mem::take(&mut self.counts[usize::from(*cell)]));
-            column.cells.extend(cells.iter().map(|cell| cell - track.first()));
-            column.counts.extend(cells.iter().map(take));
-        }
-    }
-
-    /// Moves all counts to the columns.
-    fn take_scanned(&mut self, columns: &mut [Column; Track::ALL.len()]) {
-        for (counts, start) in
-            self.counts.as_chunks_mut::<LANES>().0.iter_mut().zip((0..).step_by(LANES))
-        {
-            let mut used = !below(counts, 1);
-            if used == 0 {
-                continue;
-            }
-            let track = track_of(start);
-            let (column, first) = (&mut columns[track as usize], start - track.first());
-            let known = column.cells.len();
-            column.cells.extend((0..used.count_ones()).map(|_| {
-                let lane = used.trailing_zeros() as u16;
-                used &= used - 1;
-                first + lane
-            }));
-            let count_of = |cell: &u16| u64::from(counts[usize::from(*cell) % LANES]);
-            column.counts.extend(column.cells[known..].iter().map(count_of));
-            counts.fill(0);
-        }
-    }
-}
-
-fn track_of(cell: u16) -> Track {
-    Track::ALL[usize::from(cell / Track::Open.first()).min(Track::Snv as usize)]
-}
-
-#[cfg(test)]
-proptest::proptest! {
-    #[test]
-    fn a_cell_counter_counts_each_cell_however_often_it_was_logged(
-        times in proptest::collection::btree_map(0..Track::CELLS as u16, 1..800usize, 0..20),
-    ) {
-        let (mut cell_counter, mut pileup) = (CellCounter::default(), Pileup::default());
-        for _ in 0..2 {
-            let log =
-                Vec::from_iter(times.iter().flat_map(|(cell, times)| vec![*cell; *times]));
-            cell_counter.count(&log, &mut pileup.columns);
-            let counted = Track::ALL.into_iter().zip(&pileup.columns).flat_map(|(track, column)| {
-                column.iter().map(move |(cell, count)| (track.first() + cell, count as usize))
-            });
-            assert!(counted.eq(times.clone()));
-        }
     }
 }

@@ -3,7 +3,7 @@
 //! Only what every format keeps goes into the sum, and nothing that marking duplicates or
 //! recalibrating qualities changes.
 
-use super::read::{FIRST_OF_PAIR, REVERSE, Read, SECOND_OF_PAIR};
+use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
 use crate::input::{Group, Samples};
 use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, RecordTotals, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -15,6 +15,14 @@ const MAX_LANES: usize = 256;
 /// The hash of a read's name, if it has one.
 pub fn hash_of_name(name: &[u8]) -> Option<u64> {
     (!matches!(name, b"" | b"*")).then(|| xxh3_64(name))
+}
+
+/// What is needed only of the earliest reads of a lane, and may be costly for a reader to find.
+pub struct Details {
+    /// The [hash](hash_of_name) of the name that the file stores.
+    pub name: Option<u64>,
+    /// The qualities, of a read that has only [`Qualities::Low`]. They are empty without `QUAL`.
+    pub qualities: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,8 +49,8 @@ impl<'a> Fingerprints<'a> {
         Fingerprints { samples, by, lanes: vec![Default::default(); lanes] }
     }
 
-    /// Adds a read that lies on this contig of the reference. `name` gives the [hash](hash_of_name) of
-    /// its name, and is called only if no read of its lane so far lies before it.
+    /// Adds a read that lies on this contig of the reference. `details` is called only if no read of
+    /// its lane so far lies before it.
     #[inline(always)]
     pub fn add(
         &mut self,
@@ -50,7 +58,7 @@ impl<'a> Fingerprints<'a> {
         (contig, position): (u32, u32),
         group: Group,
         counts: bool,
-        name: impl FnOnce() -> Result<Option<u64>>,
+        details: impl FnOnce() -> Result<Details>,
     ) -> Result<()> {
         let (lane, sample) = &mut self.lanes[match self.by {
             LanesBy::Group => group.number as usize,
@@ -66,7 +74,8 @@ impl<'a> Fingerprints<'a> {
         };
         let place = u64::from(contig) << 32 | u64::from(position);
         // The half of a byte that follows an odd number of bases may hold anything.
-        let odd_base = if read.length % 2 == 1 { 16 | read.code(read.length - 1) } else { 0 };
+        let odd_base =
+            if read.length % 2 == 1 { 16 | read.packed[read.length / 2] >> 4 } else { 0 };
         let flags = read.flags & (REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR);
         let seed = (place ^ of_sample).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
             ^ (u64::from(flags) << 8 | u64::from(odd_base));
@@ -75,7 +84,7 @@ impl<'a> Fingerprints<'a> {
         let totals = RecordTotals { records: 1, checksum };
         let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
         if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {
-            add_first(lane, read, (place, totals), counts, name()?);
+            add_first(lane, read, (place, totals), counts, details()?);
         } else {
             lane.mapped.totals += totals;
             if counts {
@@ -108,10 +117,15 @@ fn add_first(
     read: &Read<'_>,
     (place, totals): (u64, RecordTotals),
     counts: bool,
-    names: Option<u64>,
+    Details { name: names, qualities }: Details,
 ) {
-    let given = if read.quality(0) == u8::MAX { 0 } else { read.length };
-    let qualities = xxh3_64_with_seed(&read.qualities[..given], totals.checksum);
+    let given = match (&qualities, read.qualities) {
+        (Some(qualities), _) => qualities,
+        (None, Qualities::Bytes(bytes)) => &bytes[..read.length],
+        (None, Qualities::Low { .. }) => unreachable!("a reader that gives bits has the qualities"),
+    };
+    let given = if given.first() == Some(&u8::MAX) { &[] } else { given };
+    let qualities = xxh3_64_with_seed(given, totals.checksum);
     let mapped = Fingerprint { totals, first: Some(FirstReads { place, names, qualities }) };
     *lane += Lane { mapped, counted: if counts { mapped } else { Fingerprint::default() } };
 }

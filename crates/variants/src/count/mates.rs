@@ -6,9 +6,11 @@
 //! is the window, the sample and the read's name. That brings a pair's claims together. What one mate
 //! offers and the other does not keep is added to the pileups by [`Paired`], just before the reduce.
 
+use super::bases::Bases;
 use super::builder::PileupBuilders;
 use super::kernel::{Kernel, split_at_windows};
-use super::read::{Halves, Read};
+use super::lanes::Portable;
+use super::read::{GroupTag, Halves, Qualities, Read};
 use crate::lookahead::Lookahead;
 use crate::options::PileupOptions;
 use crate::pileup::{combine, combine_strands};
@@ -60,15 +62,27 @@ pub fn emit(
     read: &Read<'_>,
     (contig, positions): (u32, Range<u32>),
     halves: &Halves,
-    sample: &str,
+    (sample, min_baseq): (&str, u8),
     out: &mut dyn Emit,
 ) -> Result<()> {
+    let made_up: Vec<u8>;
+    let qualities = match read.qualities {
+        Qualities::Bytes(bytes) => &bytes[..read.length],
+        Qualities::Low { .. } if halves.mates.start >= positions.end.min(halves.mates.end) => &[],
+        Qualities::Low { .. } => {
+            // A quality that passes becomes the least that does.
+            let bases = Bases::of(read, min_baseq, Portable);
+            let passes = (0..read.length).map(|index| bases.low(index) & 1 == 0);
+            made_up = passes.map(|passes| u8::from(passes) * min_baseq).collect();
+            &made_up
+        }
+    };
     let offer = Offer {
         position: positions.start,
         flags: read.flags,
         cigar: read.cigar.as_flattened(),
         packed: &read.packed[..read.length.div_ceil(2)],
-        qualities: &read.qualities[..read.length],
+        qualities,
     };
     let (mut key, mut value) = (Vec::new(), Vec::new());
     // No mate offers what lies before its start.
@@ -183,8 +197,8 @@ impl<'a> Paired<'a> {
                     cigar: cigar.as_chunks().0,
                     length: qualities.len(),
                     packed,
-                    qualities,
-                    group: None,
+                    qualities: Qualities::Bytes(qualities),
+                    group: GroupTag::Missing,
                 };
                 let at = |offset: u16| window.start() as u32 + u32::from(offset);
                 kernel.add(&read, place, 0, Some(at(offsets.start)..at(offsets.end)))?;

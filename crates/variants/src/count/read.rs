@@ -1,6 +1,7 @@
 //! One aligned read, laid out as in BAM so that a BAM record needs no copying.
 
-use super::compare::LANES;
+use super::lanes::LANES;
+use crate::input::Group;
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -43,10 +44,33 @@ pub struct Read<'a> {
     /// Two codes a byte. Like `qualities`, it may run on past the read, which lets vectors load it
     /// in place.
     pub packed: &'a [u8],
-    /// The first is 255 if the read has no `QUAL`.
-    pub qualities: &'a [u8],
-    /// The `RG` tag.
-    pub group: Option<&'a [u8]>,
+    pub qualities: Qualities<'a>,
+    pub group: GroupTag<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Qualities<'a> {
+    /// One for each base. The first is 255 if the read has no `QUAL`.
+    Bytes(&'a [u8]),
+    /// Bit `first + n` is set if base `n` is under `--min-baseq`. A byte's lowest bit comes first.
+    Low { bits: &'a [u8], first: usize },
+}
+
+/// What a read says of its read group.
+#[derive(Clone, Copy)]
+pub enum GroupTag<'a> {
+    Missing,
+    /// The value of its `RG` tag.
+    Id(&'a [u8]),
+    /// One that the reader has found in the header.
+    #[allow(dead_code)]
+    Listed(Group),
+}
+
+impl<'a> From<Option<&'a [u8]>> for GroupTag<'a> {
+    fn from(id: Option<&'a [u8]>) -> GroupTag<'a> {
+        id.map_or(GroupTag::Missing, GroupTag::Id)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -95,8 +119,20 @@ impl<'a> Read<'a> {
         }
     }
 
+    /// Whether it has bases, and its CIGAR is one `M` of them all.
+    #[inline(always)]
+    pub fn is_one_stretch(&self) -> bool {
+        let is_all = |word: [u8; 4]| u32::from_le_bytes(word) as usize == self.length << 4;
+        matches!(self.cigar, [word] if is_all(*word)) && self.length > 0
+    }
+
     /// How many positions the CIGAR spans, if it agrees with the rest of the read.
+    #[inline(always)]
     pub fn span(&self) -> Result<u64, String> {
+        if self.is_one_stretch() { Ok(self.length as u64) } else { self.sum_cigar() }
+    }
+
+    fn sum_cigar(&self) -> Result<u64, String> {
         let (mut bases, mut span) = (0, 0);
         for word in self.cigar.iter().map(|word| u32::from_le_bytes(*word)) {
             let (kind, length) = (word % 16, u64::from(word / 16));
@@ -154,30 +190,6 @@ impl<'a> Read<'a> {
             }
         }
     }
-
-    /// The code of a base; N for one that the read lacks.
-    pub fn code(&self, index: usize) -> u8 {
-        if index < self.length { code_at(self.packed, index) } else { 15 }
-    }
-
-    /// What the bytes of `qualities` must reach for their bases to count. Without `QUAL` they mean
-    /// nothing, and all bases count.
-    pub fn threshold(&self, min_baseq: u8) -> u8 {
-        if self.length == 0 || self.qualities[0] == u8::MAX { 0 } else { min_baseq }
-    }
-
-    /// The quality of a base; 0 for one that the read lacks.
-    pub fn quality(&self, index: usize) -> u8 {
-        match index < self.length {
-            true if self.qualities[0] == u8::MAX => u8::MAX,
-            true => self.qualities[index],
-            false => 0,
-        }
-    }
-}
-
-pub fn code_at(packed: &[u8], index: usize) -> u8 {
-    packed[index / 2] >> (4 - index % 2 * 4) & 15
 }
 
 /// Replaces `packed` with `codes`, two to a byte, and then enough zeros for one comparison.

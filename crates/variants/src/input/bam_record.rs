@@ -1,6 +1,6 @@
 //! Validates a BAM record and parses it without copying.
 
-use crate::count::{Mate, Read};
+use crate::count::{GroupTag, Mate, Qualities, Read};
 
 /// The size of a record's length field and its fixed-size fields.
 pub const FIXED_BYTES: usize = 36;
@@ -76,8 +76,8 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         cigar: bytes[cigar..packed].as_chunks().0,
         length: fixed.bases(),
         packed: &bytes[packed..],
-        qualities: &bytes[qualities..],
-        group: None,
+        qualities: Qualities::Bytes(&bytes[qualities..]),
+        group: GroupTag::Missing,
     };
     let mut tags = &bytes[tags..fixed.record_bytes()];
     while !tags.is_empty() {
@@ -87,7 +87,9 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
             .and_then(|length| rest.split_at_checked(length))
             .ok_or(BAD_TAGS)?;
         match (&[first, second, kind], value) {
-            (b"RGZ", [group @ .., 0]) if read.group.is_none() => read.group = Some(group),
+            (b"RGZ", [group @ .., 0]) if matches!(read.group, GroupTag::Missing) => {
+                read.group = GroupTag::Id(group)
+            }
             (b"CGB", _) => read.take_long_cigar(long_cigar(value)),
             _ => {}
         }

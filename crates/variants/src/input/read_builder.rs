@@ -1,6 +1,6 @@
 //! Builds a read in BAM's layout from the fields of a SAM or CRAM record.
 
-use crate::count::{LANES, OPERATIONS, Read, pack};
+use crate::count::{GroupTag, LANES, OPERATIONS, Qualities, Read, pack};
 use crate::reference::code;
 
 /// The number in BAM of each letter that is a CIGAR operation.
@@ -66,8 +66,8 @@ impl ReadBuilder {
             cigar: &self.cigar,
             length: self.codes.len(),
             packed: &self.packed,
-            qualities: &self.qualities,
-            group: None,
+            qualities: Qualities::Bytes(&self.qualities),
+            group: GroupTag::Missing,
         };
         read.take_long_cigar(&self.long_cigar);
         read

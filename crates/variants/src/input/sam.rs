@@ -174,7 +174,7 @@ fn parse<'a>(
         mapq: number(mapq).ok_or("MAPQ is not a number from 0 to 255")?,
         place: contig.zip(position.checked_sub(1)),
         mate,
-        group,
+        group: group.into(),
         ..builder.finish()
     })
 }

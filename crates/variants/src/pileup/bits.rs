@@ -4,34 +4,64 @@
 /// The most bits that one step can move.
 pub const STEP: u32 = 56;
 
-/// Appends bits to a vector.
+/// One bit for each of eight bytes that are 0 or 1.
+#[inline(always)]
+pub fn bits_of(bytes: [u8; 8]) -> u8 {
+    (u64::from_le_bytes(bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+}
+
+/// Appends bits to a vector, which holds more than was written until [`Writer::finish`].
 pub struct Writer<'a> {
     bytes: &'a mut Vec<u8>,
+    /// How many bytes are complete.
+    full: usize,
     pending: u64,
     pending_bits: u32,
 }
 
 impl<'a> Writer<'a> {
+    #[inline]
     pub fn new(bytes: &'a mut Vec<u8>) -> Writer<'a> {
-        Writer { bytes, pending: 0, pending_bits: 0 }
+        Writer { full: bytes.len(), bytes, pending: 0, pending_bits: 0 }
+    }
+
+    /// What `write` writes, which must be at most [`STEP`] bits, and how many those are.
+    pub fn record(write: impl FnOnce(&mut Writer<'_>)) -> (u64, u32) {
+        let mut bytes = Vec::new();
+        let mut out = Writer::new(&mut bytes);
+        write(&mut out);
+        let bits = 8 * out.full as u32 + out.pending_bits;
+        out.finish();
+        (Reader::new(&bytes).take(bits), bits)
+    }
+
+    /// Lends a copy of the writer to code that is not inlined, so that this one can stay in
+    /// registers.
+    #[inline(always)]
+    pub fn lend(&mut self, write: impl FnOnce(&mut Writer<'_>)) {
+        let mut copy = Writer { bytes: self.bytes, ..*self };
+        write(&mut copy);
+        (self.full, self.pending, self.pending_bits) = (copy.full, copy.pending, copy.pending_bits);
     }
 
     /// Writes `value`, which fits `bits`, which is at most [`STEP`].
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, value: u64, bits: u32) {
         self.pending |= value << self.pending_bits;
         self.pending_bits += bits;
         // Storing all eight bytes and keeping the full ones costs less than a branch.
-        let (length, full) = (self.bytes.len(), self.pending_bits / 8);
-        self.bytes.extend_from_slice(&self.pending.to_le_bytes());
-        self.bytes.truncate(length + full as usize);
-        self.pending >>= full * 8;
+        match self.bytes.get_mut(self.full..self.full + 8) {
+            Some(room) => room.copy_from_slice(&self.pending.to_le_bytes()),
+            None => grow_and_store(self.bytes, self.full, self.pending),
+        }
+        self.full += self.pending_bits as usize / 8;
+        self.pending >>= self.pending_bits & 56;
         self.pending_bits %= 8;
     }
 
     /// A Rice code, for gaps between random events: the low `shift` bits as they are, the rest in
     /// unary.
-    #[inline]
+    #[inline(always)]
     pub fn rice(&mut self, value: u32, shift: u32) {
         let mut zeros = value >> shift;
         while zeros > 32 {
@@ -43,38 +73,34 @@ impl<'a> Writer<'a> {
     }
 
     /// Many Rice codes: all of their low bits, and then all of their unary parts. Apart, neither
-    /// has to be shifted out before the next can be read. Gathering bits into words first keeps the
-    /// state in registers.
-    #[inline]
-    pub fn rices(&mut self, shift: u32, values: impl Iterator<Item = u32> + Clone) {
-        let (mut word, mut used) = (0, 0);
+    /// has to be shifted out before the next can be read.
+    #[inline(always)]
+    pub fn rices(&mut self, codes: Rices<'_>) {
+        let Rices { shift, lows, unary, count, unary_bits } = codes;
         if shift > 0 {
-            for value in values.clone() {
-                if used + shift > STEP {
-                    self.put(word, used);
-                    (word, used) = (0, 0);
-                }
-                word |= u64::from(value & ((1 << shift) - 1)) << used;
-                used += shift;
+            lows[count..count + 4].fill(0);
+            let mut left = count as u32;
+            for four in &lows.as_chunks::<4>().0[..count.div_ceil(4)] {
+                let [a, b, c, d] = four.map(u64::from);
+                self.put(a | b << shift | (c | d << shift) << (2 * shift), left.min(4) * shift);
+                left = left.wrapping_sub(4);
             }
         }
-        for value in values {
-            used += value >> shift;
-            while used >= STEP {
-                self.put(word, STEP);
-                (word, used) = (0, used - STEP);
-            }
-            word |= 1 << used;
-            used += 1;
+        let mut left = unary_bits as u32;
+        for step in &unary.as_chunks::<{ STEP as usize }>().0[..left.div_ceil(STEP) as usize] {
+            let eights = step.as_chunks().0.iter().rev();
+            let word = eights.fold(0, |word, eight| word << 8 | u64::from(bits_of(*eight)));
+            self.put(word, left.min(STEP));
+            left = left.wrapping_sub(STEP);
         }
-        self.put(word, used);
+        unary[..unary_bits].fill(0);
     }
 
     /// An exponential Golomb code, for numbers of any size that are mostly below `1 << shift`.
-    #[inline]
+    #[inline(always)]
     pub fn golomb(&mut self, value: u64, shift: u32) {
         if value >= 1 << 24 {
-            return self.long_golomb(value, shift);
+            return self.lend(|out| out.long_golomb(value, shift));
         }
         let biased = value + (1 << shift);
         let (bits, zeros) = (biased.ilog2(), biased.ilog2() - shift);
@@ -92,8 +118,76 @@ impl<'a> Writer<'a> {
     }
 
     /// Pads the last byte.
+    #[inline(always)]
     pub fn finish(mut self) {
         self.put(0, 7);
+        self.bytes.truncate(self.full);
+    }
+}
+
+#[cold]
+fn grow_and_store(bytes: &mut Vec<u8>, at: usize, word: u64) {
+    bytes.resize(bytes.capacity().clamp(at + 16, 2 * at + 256), 0);
+    bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+}
+
+/// The room in which [`Rices`] are laid out, which serves one list after another.
+#[derive(Default)]
+pub struct RiceRoom {
+    lows: Vec<u16>,
+    /// All zero between uses.
+    unary: Vec<u8>,
+}
+
+impl RiceRoom {
+    /// Begins a list of `count` codes, whose unary parts add up to `zeros`. Four low parts must fit
+    /// a [`STEP`].
+    #[inline(always)]
+    pub fn begin(&mut self, shift: u32, count: usize, zeros: usize) -> Rices<'_> {
+        let RiceRoom { lows, unary } = self;
+        lows.resize(lows.len().max(count + Rices::AT_ONCE), 0);
+        unary.resize(unary.len().max(count + zeros + STEP as usize), 0);
+        Rices { shift, lows, unary, count: 0, unary_bits: count + zeros }
+    }
+}
+
+/// A list of Rice codes, with a byte for each bit of their unary parts. Each code is then only stored
+/// in its place, and waits for no shift or branch of the one before.
+pub struct Rices<'a> {
+    shift: u32,
+    lows: &'a mut [u16],
+    unary: &'a mut [u8],
+    count: usize,
+    unary_bits: usize,
+}
+
+impl Rices<'_> {
+    /// Storing more than are needed saves a branch that is hard to predict.
+    const AT_ONCE: usize = 8;
+
+    /// Adds a code. `zeros` is the sum of the unary parts so far.
+    #[inline(always)]
+    pub fn push(&mut self, low: u16, zeros: usize) {
+        (self.lows[self.count], self.unary[self.count + zeros]) = (low, 1);
+        self.count += 1;
+    }
+
+    /// Adds several codes with the same low bits and the same sum.
+    #[inline(always)]
+    pub fn repeat(&mut self, low: u16, zeros: usize, times: usize) {
+        const ONES: [u8; 16] = [1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+        let (at, bit) = (self.count, self.count + zeros);
+        if times > Self::AT_ONCE {
+            self.lows[at..at + times].fill(low);
+            self.unary[bit..bit + times].fill(1);
+        } else {
+            if self.shift > 0 {
+                self.lows[at..at + Self::AT_ONCE].fill(low);
+            }
+            let ones = &ONES[Self::AT_ONCE - times..][..Self::AT_ONCE];
+            self.unary[bit..bit + Self::AT_ONCE].copy_from_slice(ones);
+        }
+        self.count += times;
     }
 }
 

@@ -5,8 +5,9 @@
 //! which are recoded as one before they are written. Whoever only reads them adds up what it needs.
 
 use super::bits::{Reader, Writer};
-use super::{Allele, Change, Column, Pileup, Strands, Track};
+use super::{Allele, Change, Column, Pileup, Room, ShortIndel, Strands, Track};
 use crate::window::WIDTH;
+use std::sync::LazyLock;
 
 const LETTERS: &[u8; 5] = b"ACGTN";
 
@@ -66,11 +67,34 @@ pub fn combine_strands(value: &mut Vec<u8>, other: &[u8]) -> Option<()> {
 impl Pileup {
     /// Replaces `value` with this pileup's code.
     pub fn encode(&self, value: &mut Vec<u8>) {
+        self.encode_around(|_, out| self.write_indels(out), &mut Room::default(), value);
+    }
+
+    /// The same, but with these indels in place of its own. They are sorted by their alleles.
+    #[inline(always)]
+    pub fn encode_with(&self, indels: &[ShortIndel], room: &mut Room, value: &mut Vec<u8>) {
+        self.encode_around(
+            #[inline(always)]
+            |room, out| write_short_indels(indels, &mut room.ends, out),
+            room,
+            value,
+        );
+    }
+
+    #[inline(always)]
+    fn encode_around(
+        &self,
+        indels: impl FnOnce(&mut Room, &mut Writer<'_>),
+        room: &mut Room,
+        value: &mut Vec<u8>,
+    ) {
         value.clear();
         let mut out = Writer::new(value);
         out.golomb(self.usual_length.into(), 8);
-        self.write_indels(&mut out);
-        ORDER.iter().for_each(|track| self.column(*track).write(&mut out));
+        indels(room, &mut out);
+        for track in &ORDER {
+            self.column(*track).write(room, &mut out);
+        }
         out.finish();
 
         let (body, mut rest) = (value.len(), value.len());
@@ -145,21 +169,7 @@ impl Pileup {
             out.rice(u32::from(offset - previous), shift);
             previous = *offset;
             reads.iter().for_each(|count| out.golomb(*count, 0));
-            match change {
-                Change::Deletion(length) => out.golomb(u64::from(length - 1) * 2, 1),
-                Change::Insertion(letters) => {
-                    out.golomb(letters.len() as u64 * 2 - 1, 1);
-                    let width = if letters.contains(&b'N') { 3 } else { 2 };
-                    out.put(u64::from(width - 2), 1);
-                    for letter in letters {
-                        out.put(
-                            LETTERS.iter().take_while(|other| *other != letter).count() as u64,
-                            width,
-                        );
-                    }
-                }
-                Change::Snv(_) => unreachable!("SNVs are kept in their column"),
-            }
+            write_change(change, out);
         }
     }
 
@@ -183,6 +193,51 @@ impl Pileup {
             self.indels.push((Allele { offset, change }, reads));
         }
         Some(())
+    }
+}
+
+fn write_change(change: &Change, out: &mut Writer<'_>) {
+    match change {
+        Change::Deletion(length) => out.golomb(u64::from(length - 1) * 2, 1),
+        Change::Insertion(letters) => {
+            out.golomb(letters.len() as u64 * 2 - 1, 1);
+            let width = if letters.contains(&b'N') { 3 } else { 2 };
+            out.put(u64::from(width - 2), 1);
+            for letter in letters {
+                out.put(LETTERS.iter().take_while(|other| *other != letter).count() as u64, width);
+            }
+        }
+        Change::Snv(_) => unreachable!("SNVs are kept in their column"),
+    }
+}
+
+/// Writes what [`Pileup::write_indels`] would for the sums of these. `ends` is a buffer.
+#[inline(always)]
+fn write_short_indels(indels: &[ShortIndel], ends: &mut Vec<[u32; 2]>, out: &mut Writer<'_>) {
+    static CODES: LazyLock<Vec<(u64, u32)>> = LazyLock::new(|| {
+        let changes = (0..ShortIndel::CHANGES as u32).map(ShortIndel::change);
+        let code = |change| Writer::record(|out| write_change(&change, out));
+        changes.map(|change| change.map_or((0, 0), code)).collect()
+    });
+    // For each allele, the reads up to its last, and how many of those are on the reverse strand.
+    ends.resize(ends.len().max(indels.len()), [0, 0]);
+    let (ends, mut alleles, mut reverse) = (&mut ends[..], 0, 0);
+    for (index, indel) in indels.iter().enumerate() {
+        reverse += indel.strand() as u32;
+        ends[alleles] = [index as u32 + 1, reverse];
+        alleles +=
+            usize::from(!indels.get(index + 1).is_some_and(|next| next.has_allele_of(*indel)));
+    }
+    out.golomb(alleles as u64, 0);
+    let (codes, shift, mut previous, mut before) = (&CODES[..], gap_shift(alleles), 0, [0, 0]);
+    for end in &ends[..alleles] {
+        let (indel, reverse) = (indels[end[0] as usize - 1], end[1] - before[1]);
+        out.rice(u32::from(indel.offset() - previous), shift);
+        out.golomb((end[0] - before[0] - reverse).into(), 0);
+        out.golomb(reverse.into(), 0);
+        let (code, bits) = codes[indel.change_number()];
+        out.put(code, bits);
+        (previous, before) = (indel.offset(), *end);
     }
 }
 

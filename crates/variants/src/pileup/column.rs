@@ -9,7 +9,7 @@
 //! Such a code must be read from its start. So a long column of small counts, which is most of a
 //! pileup at an ordinary depth, is written as a [`Multiset`] instead.
 
-use super::bits::{Reader, Writer};
+use super::bits::{Reader, RiceRoom, STEP, Writer};
 use super::multiset::Multiset;
 
 /// In the place of a Golomb code's parameter, this says that another subset follows.
@@ -76,16 +76,17 @@ impl Column {
         self.counts.truncate(kept);
     }
 
-    pub fn write(&self, out: &mut Writer<'_>) {
-        match Multiset::shift_for(self) {
-            Some(shift) => {
+    #[inline(always)]
+    pub fn write(&self, room: &mut Room, out: &mut Writer<'_>) {
+        match Multiset::shape_of(self) {
+            Some(shape) => {
                 out.put(1, 1);
-                Multiset::write(self, shift, out);
+                Multiset::write(self, shape, &mut room.rices, out);
             }
             None => {
                 out.put(0, 1);
-                write_set(&self.cells, out);
-                write_counts(&self.counts, 1, out);
+                write_set(&self.cells, &mut room.rices, out);
+                write_counts(&self.counts, room, out);
             }
         }
     }
@@ -106,33 +107,54 @@ impl Column {
     }
 }
 
-/// Which of the counts are over `min_count`, which none is under, and then those counts.
-fn write_counts(counts: &[u64], min_count: u64, out: &mut Writer<'_>) {
+/// The encoder's buffers, which serve one column after another.
+#[derive(Default)]
+pub struct Room {
+    rices: RiceRoom,
+    places: Vec<u16>,
+    greater: Vec<u64>,
+    pub(super) ends: Vec<[u32; 2]>,
+}
+
+/// Which of the counts are over 1, which of those are over 2, and so on, and then the last of them.
+#[inline(always)]
+fn write_counts(counts: &[u64], room: &mut Room, out: &mut Writer<'_>) {
     if counts.is_empty() {
         return;
     }
-    if counts.iter().all(|count| *count == min_count) {
-        return write_set(&[], out);
+    let Room { rices, places, greater, .. } = room;
+    greater.clear();
+    // Unlike `any`, a fold is vectorised.
+    if counts.iter().fold(0, |bits, count| bits | count) > 1 {
+        greater.extend_from_slice(counts);
+        places.resize(counts.len(), 0);
     }
-    let (mut places, mut found) = (vec![0; counts.len()], 0);
-    for (place, count) in counts.iter().enumerate() {
-        places[found] = place as u16;
-        found += usize::from(*count > min_count);
+    for min_count in 2.. {
+        let (counts, places, mut found) = (&mut greater[..], &mut places[..], 0);
+        for place in 0..counts.len() {
+            let count = counts[place];
+            (places[found], counts[found]) = (place as u16, count);
+            found += usize::from(count >= min_count);
+        }
+        greater.truncate(found);
+        write_set(&places[..found], rices, out);
+        if found == 0 {
+            return;
+        }
+        let halves = || 2 * greater.iter().filter(|count| **count > min_count).count() <= found;
+        if found >= MIN_TO_NEST && min_count < MAX_NESTING && halves() {
+            out.put(NESTED.into(), 4);
+            continue;
+        }
+        let width_of = |count: &u64| (u64::BITS - (count - min_count).leading_zeros()) as usize;
+        let width: usize = greater.iter().map(width_of).sum();
+        let shift = ((width / found).saturating_sub(1) as u32).min(NESTED - 1);
+        out.put(shift.into(), 4);
+        for count in greater {
+            out.golomb(*count - min_count, shift);
+        }
+        return;
     }
-    places.truncate(found);
-    write_set(&places, out);
-    let (counts, min_count) =
-        (Vec::from_iter(places.iter().map(|place| counts[usize::from(*place)])), min_count + 1);
-    let halves = || 2 * counts.iter().filter(|count| **count > min_count).count() <= found;
-    if found >= MIN_TO_NEST && min_count < MAX_NESTING && halves() {
-        out.put(NESTED.into(), 4);
-        return write_counts(&counts, min_count, out);
-    }
-    let width: usize =
-        counts.iter().map(|count| (u64::BITS - (count - min_count).leading_zeros()) as usize).sum();
-    let shift = ((width / found).saturating_sub(1) as u32).min(NESTED - 1);
-    out.put(shift.into(), 4);
-    counts.iter().for_each(|count| out.golomb(count - min_count, shift));
 }
 
 fn read_counts(bits: &mut Reader<'_>, min_count: u64, counts: &mut [u64]) -> Option<()> {
@@ -161,16 +183,24 @@ fn read_counts(bits: &mut Reader<'_>, min_count: u64, counts: &mut [u64]) -> Opt
 
 /// The size, the first member, and the gaps. The first stands apart since a split may begin in
 /// mid-window.
-fn write_set(members: &[u16], out: &mut Writer<'_>) {
+#[inline(always)]
+fn write_set(members: &[u16], room: &mut RiceRoom, out: &mut Writer<'_>) {
     out.golomb(members.len() as u64, 0);
     let Some((&first, &last)) = members.first().zip(members.last()) else { return };
     out.golomb(first.into(), 6);
     let gaps = members.len() as u32 - 1;
     if gaps > 0 {
         // A Rice code is best when its divisor is near the mean gap times ln 2.
-        let shift = (u32::from(last - first) * 31 / (32 * gaps)).max(1).ilog2();
+        let shift = (u32::from(last - first) * 31 / (32 * gaps)).max(1).ilog2().min(STEP / 4);
         out.put(shift.into(), 4);
-        out.rices(shift, members.windows(2).map(|pair| u32::from(pair[1] - pair[0] - 1)));
+        let steps = || members.iter().zip(&members[1..]).map(|(a, b)| u32::from(b - a - 1));
+        let all_zeros: u32 = steps().map(|step| step >> shift).sum();
+        let (mut codes, mut zeros) = (room.begin(shift, gaps as usize, all_zeros as usize), 0);
+        for step in steps() {
+            zeros += (step >> shift) as usize;
+            codes.push((step & ((1 << shift) - 1)) as u16, zeros);
+        }
+        out.rices(codes);
     }
 }
 
@@ -222,7 +252,7 @@ mod tests {
 
             let (mut bytes, mut decoded) = (Vec::new(), Column::default());
             let mut out = Writer::new(&mut bytes);
-            column.write(&mut out);
+            column.write(&mut Room::default(), &mut out);
             out.finish();
             let mut bits = Reader::new(&bytes);
             decoded.read(&mut bits).unwrap();

@@ -19,10 +19,13 @@ mod column;
 mod divide;
 mod lookup;
 mod multiset;
+mod short_indel;
 
+pub use bits::bits_of;
 pub use codec::{combine, combine_strands, compact, decode_strands, encode_strands};
-pub use column::Column;
+pub use column::{Column, Room};
 pub use lookup::Lookup;
+pub use short_indel::{MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 
 use crate::window::WIDTH;
 use serde::{Deserialize, Serialize};
@@ -55,6 +58,12 @@ impl Track {
     /// Its first cell, when the cells of all tracks are numbered in a row.
     pub const fn first(self) -> u16 {
         self as u16 * 2 * WIDTH as u16
+    }
+
+    /// One of its cells, in that numbering.
+    #[inline(always)]
+    pub const fn cell(self, cell: usize) -> u16 {
+        self.first() + cell as u16
     }
 }
 
@@ -91,8 +100,8 @@ impl Change {
     pub fn is_long(&self) -> bool {
         match self {
             Change::Snv(_) => false,
-            Change::Insertion(letters) => letters.len() > 3,
-            Change::Deletion(length) => *length > 32,
+            Change::Insertion(letters) => letters.len() > MAX_SHORT_INSERTION as usize,
+            Change::Deletion(length) => *length > MAX_SHORT_DELETION,
         }
     }
 }

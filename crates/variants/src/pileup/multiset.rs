@@ -8,7 +8,7 @@
 //! a Rice code of the gaps takes.
 
 use super::Column;
-use super::bits::{Reader, STEP, Writer};
+use super::bits::{Reader, RiceRoom, STEP, Writer};
 
 /// A shorter column is soon decoded whole.
 const MIN_CELLS: usize = 96;
@@ -22,9 +22,10 @@ pub struct Multiset<'a> {
 }
 
 impl<'a> Multiset<'a> {
-    /// The best `shift` for a column, unless it is short, or its repeats would take over about a
-    /// bit for each cell.
-    pub fn shift_for(Column { cells, counts }: &Column) -> Option<u32> {
+    /// A column's members and the best `shift` for them, unless it is short, or its repeats would take
+    /// over about a bit for each cell.
+    #[inline(always)]
+    pub fn shape_of(Column { cells, counts }: &Column) -> Option<(u64, u32)> {
         if cells.len() < MIN_CELLS {
             return None;
         }
@@ -32,28 +33,27 @@ impl<'a> Multiset<'a> {
         let span = u64::from(cells[cells.len() - 1] - cells[0]);
         let shift = (span / members).max(1).ilog2();
         let repeats = members - cells.len() as u64;
-        (repeats * u64::from(shift + 1) <= cells.len() as u64).then_some(shift)
+        (repeats * u64::from(shift + 1) <= cells.len() as u64).then_some((members, shift))
     }
 
-    pub fn write(column: &Column, shift: u32, out: &mut Writer<'_>) {
-        let (first, members) = (column.cells[0] & !1, column.counts.iter().sum());
+    #[inline(always)]
+    pub fn write(
+        column: &Column,
+        (members, shift): (u64, u32),
+        room: &mut RiceRoom,
+        out: &mut Writer<'_>,
+    ) {
+        let (first, last) = (column.cells[0] & !1, column.cells[column.cells.len() - 1]);
         out.golomb(members, 8);
         out.golomb((first / 2).into(), 5);
         out.put(shift.into(), 4);
         // Each member as a Rice code whose unary part is the step from the bucket before.
-        let (mut codes, mut written, mut bucket) = (vec![0; members as usize + 4], 0, 0);
-        for (cell, count) in column.iter() {
-            let (member, count) = (cell - first, count as usize);
-            let low = member & ((1 << shift) - 1);
-            // Writing more than are needed saves a branch that is hard to predict.
-            codes[written..][..4].fill(low);
-            if count > 4 {
-                codes[written..][..count].fill(low);
-            }
-            codes[written] = member - bucket;
-            (written, bucket) = (written + count, member - low);
+        let mut codes = room.begin(shift, members as usize, usize::from(last - first) >> shift);
+        for (cell, count) in column.cells.iter().zip(&column.counts) {
+            let member = usize::from(cell - first);
+            codes.repeat((member & ((1 << shift) - 1)) as u16, member >> shift, *count as usize);
         }
-        out.rices(shift, codes[..written].iter().map(|code| u32::from(*code)));
+        out.rices(codes);
     }
 
     /// Reads the start of one. What is left of it is still in `bits`.

@@ -13,7 +13,7 @@ mod cache;
 mod fasta;
 mod packed;
 
-pub use cache::{PAGE_LEAD, PageCache, code};
+pub use cache::{PAGE_LEAD, Page, PageCache, code};
 pub use packed::{Contig, LastBlock};
 
 use crate::names::NameIndex;

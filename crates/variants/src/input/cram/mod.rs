@@ -16,7 +16,7 @@ mod records;
 use super::as_uncertain_boundary;
 use super::header::Header;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::count::{Counter, OPERATIONS, Read, UNMAPPED, hash_of_name};
+use crate::count::{Counter, Details, OPERATIONS, Read, UNMAPPED, hash_of_name};
 use crate::job::Counting;
 use crate::reference::{Reference, code};
 use codecs::Decompressor;
@@ -360,13 +360,14 @@ impl ContainerReader<'_> {
                     "give --min-baseq 1, which leaves such reads out, or the BAM that the file was made of",
                 ));
             }
-            let name = || match names.as_mut().zip(name_index) {
+            let mut name = || match names.as_mut().zip(name_index) {
                 Some((names, index)) => names
                     .hash(index, file, &mut self.decompressor)
                     .ok_or_else(|| corrupt(file, offset)),
                 None => Ok(hash_of_name(stored_name)),
             };
-            self.counter.add_unnamed(&read, &place, name)?;
+            let details = || Ok(Details { name: name()?, qualities: None });
+            self.counter.add_unnamed(&read, &place, details)?;
         }
         Ok(())
     }

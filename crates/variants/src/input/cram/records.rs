@@ -141,7 +141,7 @@ impl<'a> RecordDecoder<'a> {
             Err(_) => None,
         };
         let name = if self.name.is_empty() { NO_NAME } else { &self.name };
-        let read = Read { name, flags, mapq, place, group, ..self.builder.finish() };
+        let read = Read { name, flags, mapq, place, group: group.into(), ..self.builder.finish() };
         Some(Record { read, has_length: length > 0, name_index })
     }
 
