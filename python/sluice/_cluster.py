@@ -150,6 +150,14 @@ class Cluster:
         """The names of a data set's files."""
         return [file["name"] for file in self._ask(["data", "ls"], [name])["files"]]
 
+    def stores(self, name: str) -> list[dict[str, Any]]:
+        """A data set's cohort stores, as in `sluice data ls NAME --json`."""
+        return list(self._ask(["data", "ls"], [name])["stores"])
+
+    def remove_store(self, name: str, store: str) -> None:
+        """Deletes the cohort store with this `id`, if no output uses it. The data set stays."""
+        self._ask(["data", "rm"], [name], {"store": str(store)})
+
     def remove(self, name: str, *, token: str | None = None) -> None:
         """Deletes a data set, or with `"job-7"` an output. Only an `UnknownOutcome` gives a `token` for this."""
         self._ask(["data", "rm"], [name], {"token": token})

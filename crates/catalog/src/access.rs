@@ -355,6 +355,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             let detail = delivery.as_deref().unwrap_or("export");
             vec![of(Action::Read, Resource::in_catalog(&export.dataset), detail)]
         }
+        Request::RemoveStore { name, store } => {
+            vec![of_edit(name, format!("removal of the cohort store {store:.16}"), &[])]
+        }
         Request::Remove(name) => vec![of(Action::Remove, Resource::in_catalog(name), "")],
         Request::Share(sharing) => vec![of_sharing(Action::Share, sharing)],
         Request::Unshare(sharing) => vec![of_sharing(Action::Unshare, sharing)],

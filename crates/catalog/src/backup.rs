@@ -47,7 +47,12 @@ impl MetaState {
     pub fn continues(&self, earlier: &MetaState) -> bool {
         let blobs = |meta: &MetaState| {
             let blocks = meta.datasets.values().flat_map(|entry| blocks(&entry.dataset.files));
-            BTreeSet::from_iter(blocks.map(|(_, block)| block.blob))
+            let of_stores = meta.stores.values().flat_map(|store| {
+                let batches = store.batches().iter().flat_map(|batch| &batch.blobs);
+                batches.chain(store.kept_versions().flat_map(|version| &version.summaries))
+            });
+            let blobs = blocks.map(|(_, block)| block.blob);
+            BTreeSet::from_iter(blobs.chain(of_stores.map(|part| part.blob)))
         };
         (self.cluster, self.id_offset) == (earlier.cluster, earlier.id_offset)
             && self.last_job >= earlier.last_job

@@ -39,6 +39,10 @@ impl BlobRanges {
         }
     }
 
+    pub fn latest(&self) -> impl Iterator<Item = Range<BlobId>> {
+        self.order.iter().rev().map(|first| BlobId(*first)..BlobId(self.ends[first]))
+    }
+
     pub fn contains(&self, blob: BlobId) -> bool {
         self.ends.range(..=blob.0).next_back().is_some_and(|(_, end)| blob.0 < *end)
     }

@@ -93,6 +93,8 @@ pub struct MetaState {
     /// Where each worker is that has named a rack.
     pub racks: BTreeMap<String, Place>,
     pub stores: BTreeMap<StoreId, Store>,
+    pub store_room: StoreRoom,
+    pub store_copies: Copies,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -539,6 +541,8 @@ impl MetaState {
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
+            Change::Configure(Setting::StoreRoom(room)) => self.store_room = *room,
+            Change::Configure(Setting::StoreCopies(copies)) => self.store_copies = *copies,
             Change::Configure(Setting::Drain(worker, is_draining)) => {
                 match is_draining {
                     true => self.draining.insert(worker.clone()),
@@ -597,6 +601,7 @@ impl MetaState {
                     "{MAX_REVOKED} credentials can be revoked at most; let replaced ones expire"
                 )))
             }
+            Change::Configure(Setting::StoreCopies(copies)) => limits::check_copies(*copies),
             Change::Configure(Setting::Slots(0)) => {
                 Err(Refusal::invalid("a switch needs at least one slot"))
             }
@@ -894,6 +899,11 @@ impl MetaState {
         self.removed_blobs.contains(blob)
     }
 
+    /// The ids of such blobs, the latest to be removed first.
+    pub fn removed_runs(&self) -> impl Iterator<Item = std::ops::Range<BlobId>> {
+        self.removed_blobs.latest()
+    }
+
     /// Whether it is known to have left the catalog by a [`Change::Expire`].
     pub fn has_expired(&self, blob: BlobId) -> bool {
         self.expired_blobs.contains(blob)
@@ -906,8 +916,12 @@ impl MetaState {
 
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
         let moves: FxHashMap<_, _> = moves.iter().map(|(blob, holders)| (*blob, holders)).collect();
-        for entry in self.datasets.values_mut() {
-            if !blocks(entry.kept_files()).any(|(_, block)| moves.contains_key(&block.blob)) {
+        let versions = self.stores.values().flat_map(|store| store.versions().keys());
+        let versions = BTreeSet::from_iter(versions.copied().map(output_name));
+        for (name, entry) in &mut self.datasets {
+            if versions.contains(name)
+                || !blocks(entry.kept_files()).any(|(_, block)| moves.contains_key(&block.blob))
+            {
                 continue;
             }
             for file in entry.kept_files_mut() {

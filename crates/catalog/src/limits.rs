@@ -101,7 +101,7 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
     }
 }
 
-fn check_copies(copies: Copies) -> Result<(), Refusal> {
+pub(crate) fn check_copies(copies: Copies) -> Result<(), Refusal> {
     match copies.confirmed_at() {
         Copies::MIN..=Copies::MAX => Ok(()),
         _ => Err(Refusal::invalid(format!("ask for {} or {} copies", Copies::MIN, Copies::MAX))),

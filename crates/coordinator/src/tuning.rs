@@ -411,6 +411,17 @@ pub const REPAIRS_PER_SLOT: usize = 4;
 pub const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(3600);
 /// Third copies leave free one part in so many of the room that a worker has for blobs.
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
+/// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.
+pub const MOVE_MARGIN: f64 = 1.1;
+/// A worker to which a range was hurried keeps it for so long after it was last asked for.
+pub const KEEP_GUEST: Duration = Duration::from_secs(60);
+/// One transfer of a range's blobs has so many at most, and takes no more once it has so many bytes.
+pub const SHIPMENT_BLOBS: usize = 64;
+pub const SHIPMENT_BYTES: u64 = 64 << 20;
+/// How many urgent ones a worker sends at a time, and how many it receives.
+pub const SHIPMENTS_PER_WORKER: usize = 3;
+/// One step of the leader stops looking at ranges once it has seen so many of their blobs.
+pub const STORE_STEP_BLOBS: usize = 4096;
 /// A copy that has failed is tried again after this long.
 pub const REPAIR_BACKOFF: Duration = Duration::from_millis(500);
 /// When a join ends, the next follows after this long for each damaged blob, since the leader goes over all

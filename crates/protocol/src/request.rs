@@ -97,6 +97,13 @@ pub enum Request {
     /// Ask some workers what they have at these paths, [of which there may be few](MAX_PATHS_TO_EXAMINE).
     /// Answered by [`Reply::Sightings`].
     Examine(Vec<String>),
+    /// Removes a cohort store that no output and no job uses. The reply is [`Reply::Done`].
+    RemoveStore {
+        /// Its data set.
+        name: String,
+        /// Its [id](crate::StoreStatus::id).
+        store: String,
+    },
 }
 
 /// See [`Request::Examine`].
@@ -126,6 +133,7 @@ impl Request {
             | Adopt { .. }
             | Remove(_)
             | RemoveFiles { .. }
+            | RemoveStore { .. }
             | Configure(_)
             | EditRoster(_)
             | Purge
@@ -242,6 +250,10 @@ pub enum Setting {
     KeepOutputs(Option<Duration>),
     /// Give this worker no new work and copy its data elsewhere (`true`), or undo that.
     Drain(String, bool),
+    /// How much room the cohort stores may take.
+    StoreRoom(crate::StoreRoom),
+    /// How many copies they keep.
+    StoreCopies(crate::Copies),
 }
 
 /// The answer to a [`Request`].
@@ -328,6 +340,13 @@ pub struct DatasetSummary {
     /// How many copies it was confirmed at. Any further one that is wanted is made in idle slots.
     #[serde(default)]
     pub needed_copies: u8,
+    /// Its cohort stores.
+    #[serde(default)]
+    pub stores: Vec<crate::StoreStatus>,
+    /// Present if it is a version of a cohort store. Its files are then only that version's summaries,
+    /// while its copies are the fewest of any blob that it is read from.
+    #[serde(default)]
+    pub version: Option<crate::VersionStatus>,
 }
 
 /// The cluster as its leader sees it.

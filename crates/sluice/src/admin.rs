@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Subcommand, value_parser};
 use serde_json::json;
 use sluice_protocol::units::{parse_lifetime, show_bytes};
-use sluice_protocol::{Request, RosterEdit, Setting};
+use sluice_protocol::{Copies, Request, RosterEdit, Setting, StoreRoom};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -33,6 +33,24 @@ pub enum Command {
         /// A span such as 12h or 7d, or `forever`
         #[arg(value_parser = span_or_forever)]
         span: Keep,
+    },
+    /// Set how much of the workers' disks the cohort stores may take, with their copies
+    ///
+    /// The default is 70% of the room that other data leave, and 80% is the most. Stores give up
+    /// their third copies before they stop growing. With 0, no job makes or uses a store.
+    #[command(
+        after_help = "Examples:\n  sluice admin store-room 50%\n  sluice admin store-room 300TB"
+    )]
+    StoreRoom {
+        /// A share such as 50%, a size such as 300TB, or 0
+        room: StoreRoom,
+    },
+    /// Set how many machines hold each part of a cohort store
+    #[command(after_help = "Example:\n  sluice admin store-copies 2")]
+    StoreCopies {
+        /// 2, 3, or `default`: two at a commit, and later a third if there is room
+        #[arg(value_parser = copies_or_default)]
+        copies: Copies,
     },
     /// Give a worker no new work, and copy its data elsewhere
     ///
@@ -96,6 +114,14 @@ fn span_or_forever(text: &str) -> Result<Keep, String> {
     (text != "forever").then(|| parse_lifetime(text)).transpose().map(Keep)
 }
 
+fn copies_or_default(text: &str) -> Result<Copies, &'static str> {
+    match text.parse() {
+        Ok(count @ Copies::MIN..=Copies::MAX) => Ok(Copies::Exactly(count)),
+        _ if text == "default" => Ok(Copies::Default),
+        _ => Err("give 2, 3 or `default`"),
+    }
+}
+
 pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
     let (text, setting) = match command {
         Command::Backup { file } => {
@@ -141,6 +167,19 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
         Command::KeepOutputs { span: Keep(span) } => {
             let shown = span.map_or("ever".into(), |span| show::seconds(span.as_secs_f64()));
             (format!("outputs are kept for {shown}"), Setting::KeepOutputs(span))
+        }
+        Command::StoreRoom { room } => {
+            let text = match room.is_none() {
+                true => "no job uses a cohort store from now on; those that exist are kept".into(),
+                false => format!("the cohort stores may take {room}"),
+            };
+            (text, Setting::StoreRoom(room))
+        }
+        Command::StoreCopies { copies } => {
+            let more =
+                if copies == Copies::Default { ", and a third if there is room" } else { "" };
+            let text = format!("the cohort stores keep {} copies{more}", copies.confirmed_at());
+            (text, Setting::StoreCopies(copies))
         }
         Command::Drain { worker } => (
             format!("{worker} is draining; `sluice nodes` shows when it is drained"),

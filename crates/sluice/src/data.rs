@@ -4,7 +4,7 @@ use crate::global::Global;
 use crate::input_args::read_list;
 use crate::job_args::{OutputArgs, copies, nonzero_bytes};
 use crate::outcome::{Outcome, say};
-use crate::show;
+use crate::{show, show_stores};
 use anyhow::Result;
 use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
@@ -137,7 +137,7 @@ pub enum Command {
     },
     /// List the data sets, and the outputs of jobs
     Ls {
-        /// List the files of this data set instead
+        /// List the files and the cohort stores of this data set instead
         #[arg(value_parser = bare_name)]
         name: Option<String>,
     },
@@ -150,6 +150,9 @@ pub enum Command {
         /// The token that an unanswered removal gave. Only the data set that it meant is removed
         #[arg(long, value_parser = removal_token)]
         token: Option<String>,
+        /// Keep the data set, and remove only this cohort store of it, which no output may use
+        #[arg(long, value_name = "ID", conflicts_with = "token")]
+        store: Option<String>,
     },
 }
 
@@ -321,13 +324,23 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
         Command::Ls { name: Some(name) } => {
             let files = client.dataset(&name).await?.0.files;
             let list = Vec::from_iter(files.iter().map(file_as_json));
-            Outcome::new(json!({ "files": list }), show::files(&files))
+            let all = client.datasets().await?;
+            let summary = all.into_iter().find(|other| other.name == name).unwrap_or_default();
+            Outcome::new(
+                json!({ "files": list, "stores": summary.stores, "version": summary.version }),
+                show::files(&files) + &show_stores::details(&summary),
+            )
         }
         Command::Ls { name: None } => {
             let datasets = client.datasets().await?;
             Outcome::new(json!({ "datasets": datasets }), show::datasets(&datasets))
         }
-        Command::Rm { name, token } => {
+        Command::Rm { name, store: Some(store), .. } => {
+            let text = format!("the cohort store {store} of data:{name} is removed");
+            client.change(Request::RemoveStore { name, store }).await?;
+            Outcome::done(text)
+        }
+        Command::Rm { name, token, store: None } => {
             let (id, notes) = match token {
                 Some(_) => (token, Default::default()),
                 None => (client.id_of(&name).await?, client.adoption_notes(&name).await),

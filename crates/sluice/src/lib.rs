@@ -29,6 +29,7 @@ mod s3_options;
 mod s3_outage;
 mod setup;
 mod show;
+mod show_stores;
 
 pub use sluice_jobs::registry;
 pub use sluice_mapreduce::{self as mapreduce, Registry, typed};

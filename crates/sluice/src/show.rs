@@ -279,7 +279,10 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
             true => format!("{copies} of {wanted_copies}"),
             false => copies.to_string(),
         };
-        [name.clone(), owner.clone(), files.to_string(), show_bytes(*bytes), copies]
+        let shared = dataset.version.as_ref().map(|version| show_bytes(version.shared_bytes));
+        let size =
+            show_bytes(*bytes) + &shared.map_or(String::new(), |size| format!(" + {size} shared"));
+        [name.clone(), owner.clone(), files.to_string(), size, copies]
     });
     let notes = datasets.iter().flat_map(|dataset| {
         let DatasetSummary { name, incomplete, unproved_copies, differing_files, .. } = dataset;
@@ -293,6 +296,7 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
             .then(|| "some of it has all its copies in one rack, so they count as one".into());
         let notes = [incomplete.clone(), differing, unproved, one_rack].into_iter().flatten();
         let notes = notes.chain(dataset.absent.warning());
+        let notes = notes.chain(dataset.stores.iter().map(crate::show_stores::note));
         notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))
     });
     headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)

@@ -22,7 +22,8 @@ pub enum StoreChange {
     /// Makes the store that this job can use. If it exists, this only renews [`Store::spec`].
     Open(Arc<JobSpec>),
     /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
-    Begin { ids: Range<u64>, members: Members },
+    /// The leader has given out no id below `first_of_term`.
+    Begin { ids: Range<u64>, members: Members, first_of_term: u64 },
     /// Adds a batch. Its members supersede any that their files had.
     Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
     /// Replaces some batches by one, or by none if no member is left. Their other members are erased.
@@ -231,7 +232,8 @@ impl MetaState {
         };
         match change {
             StoreChange::Open(spec) => store.spec = template(spec),
-            StoreChange::Begin { ids, members } => {
+            StoreChange::Begin { ids, members, first_of_term } => {
+                store.traces.abandon_all_but(*first_of_term..ids.end);
                 store.traces.begin(ids, members);
                 store.reserve(members);
             }

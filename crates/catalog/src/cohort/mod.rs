@@ -33,6 +33,12 @@ pub const MAX_STORES: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StoreId(pub u64);
 
+impl std::fmt::Display for StoreId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:x}", self.0)
+    }
+}
+
 /// A batch is known by its first blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId(pub BlobId);
@@ -142,6 +148,10 @@ impl Store {
         &self.held
     }
 
+    pub fn has_erased(&self) -> bool {
+        self.used != self.held
+    }
+
     /// The members of the files that the data set has now.
     pub fn current(&self) -> &Members {
         self.files.current()
@@ -230,7 +240,12 @@ impl MetaState {
         self.stores.values().find_map(|store| Some((store, store.versions.get(&job)?)))
     }
 
-    /// The same, by the output's name.
+    /// The entry of this name, unless it is a version, whose blobs are its store's.
+    pub fn plain_entry(&self, name: &str) -> Option<&crate::Entry> {
+        self.datasets.get(name).filter(|_| self.version_named(name).is_none())
+    }
+
+    /// The version that is the output of this name.
     pub fn version_named(&self, name: &str) -> Option<(&Store, &Arc<Version>)> {
         if let Resource::Job(job) = Resource::in_catalog(name) {
             self.version_of(job)

@@ -41,6 +41,8 @@ struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum State {
     Uncommitted,
+    /// An earlier leader left it uncommitted. Its files may have become other members since.
+    Abandoned,
     InUse,
     Expired,
 }
@@ -68,12 +70,18 @@ impl Traces {
         (blob.0 < trace.end).then_some((*first, trace))
     }
 
-    pub fn is_uncommitted(&self, blob: BlobId) -> bool {
-        self.run_of(blob).is_some_and(|(_, trace)| trace.state == State::Uncommitted)
+    /// Notes that only the jobs which have these ids can still be running.
+    pub fn abandon_all_but(&mut self, ids: Range<u64>) {
+        for (first, trace) in &mut self.runs {
+            if trace.state == State::Uncommitted && !ids.contains(first) {
+                trace.state = State::Abandoned;
+            }
+        }
     }
 
     pub fn was_committed(&self, blob: BlobId) -> bool {
-        self.run_of(blob).is_some_and(|(_, trace)| trace.state != State::Uncommitted)
+        self.run_of(blob)
+            .is_some_and(|(_, trace)| matches!(trace.state, State::InUse | State::Expired))
     }
 
     /// Notes the blobs of a new batch or version. One that is in no run gets its own.
@@ -105,8 +113,10 @@ impl Traces {
 
     /// Forgets and returns the runs that may have any of these members, who are in none that is in use.
     pub fn erase(&mut self, members: &Members) -> Vec<Range<u64>> {
-        let has_any = |_: &u64, trace: &mut Trace| {
-            trace.state != State::InUse && members.intersects(&trace.members)
+        let has_any = |_: &u64, trace: &mut Trace| match trace.state {
+            State::InUse => false,
+            State::Abandoned => !members.is_empty(),
+            State::Uncommitted | State::Expired => members.intersects(&trace.members),
         };
         self.runs.extract_if(.., has_any).map(|(first, trace)| first..trace.end).collect()
     }

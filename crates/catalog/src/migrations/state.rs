@@ -87,6 +87,8 @@ impl Migrate for MetaState {
             seen_draining: self.seen_draining.migrate(),
             racks: BTreeMap::new(),
             stores: BTreeMap::new(),
+            store_room: Default::default(),
+            store_copies: Default::default(),
             replayed: None,
         }
     }

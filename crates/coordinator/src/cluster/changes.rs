@@ -151,7 +151,18 @@ impl Cluster {
         let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
         let seen = self.meta.memos.seen.clone();
+        let last_removed = self.meta.removed_runs().next();
         self.apply_to_meta(change);
+        let concerns_stores = |part: &Change| {
+            matches!(
+                part,
+                Change::Store(..) | Change::End { .. } | Change::Remove(_) | Change::Expire(_)
+            )
+        };
+        if change.parts().iter().any(concerns_stores) {
+            self.follow_stores();
+            self.suspect_removed_since(last_removed);
+        }
         let memos = self.meta.memos.since(&seen);
         for worker in self.workers.ids().filter(|_| !memos.is_empty()) {
             self.send(worker, sluice_protocol::FromLeader::Memos(memos.clone()));
@@ -212,10 +223,10 @@ impl Cluster {
     /// Changes the metadata, and keeps the list of copies in step with its catalog.
     fn apply_to_meta(&mut self, change: &Change) {
         let touched = Vec::from_iter(change.parts().iter().flat_map(|it| self.touched_by(it)));
-        let before = Vec::from_iter(touched.iter().map(|it| self.meta.datasets.get(it).cloned()));
+        let before = Vec::from_iter(touched.iter().map(|it| self.meta.plain_entry(it).cloned()));
         self.meta.apply(change);
         for (name, before) in touched.iter().zip(before) {
-            let after = self.meta.datasets.get(name);
+            let after = self.meta.plain_entry(name);
             let gained = self.replicas.follow(before.as_ref(), after, &mut self.workers);
             let removed = self.kept.follow(before.as_ref(), after);
             self.drop_kept(removed);
@@ -227,6 +238,7 @@ impl Cluster {
 
     fn configure(&mut self, setting: &Setting) {
         self.table.topology_mut().set_slots(self.meta.slots.unwrap_or(self.settings.slots));
+        self.homes.review_all();
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);
             self.workers[worker].draining = *draining;

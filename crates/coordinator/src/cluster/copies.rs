@@ -6,7 +6,7 @@
 //! waits for, and *complete* when it also has its [third](super::third_copies).
 
 use super::Cluster;
-use sluice_protocol::BlobId;
+use sluice_protocol::{BlobId, Copies};
 use sluice_slots::{NodeId, Spread};
 
 impl Cluster {
@@ -24,14 +24,18 @@ impl Cluster {
         self.spread_of_staying(self.replicas.holders(blob)).copies() >= copies.into()
     }
 
+    fn copies_of(&self, blob: BlobId) -> Copies {
+        self.replicas.copies(blob).unwrap_or_else(|| self.store_copies())
+    }
+
     /// How many copies a blob must have for an upload or a commit.
     pub fn needed_copies(&self, blob: BlobId) -> u8 {
-        self.replicas.copies(blob).confirmed_at()
+        self.copies_of(blob).confirmed_at()
     }
 
     /// How many it should have in the end, on the machines that are there to take them.
     pub fn wanted_copies(&self, blob: BlobId) -> u8 {
-        self.replicas.copies(blob).kept_on(self.places.staying_machines())
+        self.copies_of(blob).kept_on(self.places.staying_machines())
     }
 
     pub fn is_confirmable(&self, blob: BlobId) -> bool {

@@ -27,7 +27,12 @@ impl Cluster {
     /// A purge also gives up what unknown workers may have set aside. It does not while a blob of the
     /// catalog lacks copies, since they may have been given one in a history that the log has lost.
     pub(super) fn purge_unknown_workers(&mut self) {
-        if self.replicas.catalog_blobs().all(|blob| self.is_confirmable(blob)) {
+        if self
+            .replicas
+            .catalog_blobs()
+            .chain(self.replicas.store_blobs())
+            .all(|blob| self.is_confirmable(blob))
+        {
             self.vouch_for_draining_workers(true);
         }
     }

@@ -32,6 +32,7 @@ impl Cluster {
     pub fn close_flow(&mut self, flow: Flow) {
         self.table.close(self.now, flow);
         self.replicas.release(flow);
+        self.end_store_job(flow);
     }
 
     /// Ends a request's transfers, and proposes the change that they were for. Its blobs are kept

@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// What the workers may have in their trash. They do not say when they empty it.
 #[derive(Default)]
@@ -67,10 +68,26 @@ impl Cluster {
 
     /// Asks for the blobs in the trash that the catalog has, and that lack copies.
     pub(super) fn recover_from_trash(&mut self) {
-        self.recover(self.trash.copies.keys().copied().collect());
+        let mut blobs = Vec::from_iter(
+            self.replicas.catalog_blobs().filter(|blob| self.may_be_in_trash(*blob)),
+        );
+        blobs.sort_unstable();
+        self.recover(blobs);
     }
 
-    fn recover(&mut self, blobs: Vec<BlobId>) {
+    pub(super) fn may_be_in_trash(&self, blob: BlobId) -> bool {
+        self.trash.copies.contains_key(&blob)
+    }
+
+    /// An erasure from a cohort store also names blobs that left the catalog long ago. This has the next
+    /// sweep look at those that were named after the `last` run.
+    pub(super) fn suspect_removed_since(&mut self, last: Option<Range<BlobId>>) {
+        for run in self.meta.removed_runs().take_while(|run| Some(run) != last.as_ref()) {
+            self.trash.copies.range(run).for_each(|(blob, _)| self.replicas.suspect(*blob));
+        }
+    }
+
+    pub(super) fn recover(&mut self, blobs: Vec<BlobId>) {
         let mut orders = BTreeMap::<NodeId, Vec<_>>::new();
         for blob in blobs {
             let Some(Item::Blob { hash, .. }) = self.replicas.catalog_item(blob) else { continue };
@@ -125,7 +142,7 @@ impl Cluster {
 
     /// The blobs that are set aside on this worker.
     pub fn set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
-        let held = self.replicas.held_by(worker).map(|(id, _)| id);
+        let held = self.replicas.plain_on(worker).map(|(id, _)| id);
         held.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
     }
 

@@ -53,6 +53,12 @@ impl Cluster {
         }
     }
 
+    /// Whether a blob has damaged copies, and not every way to put them together has been tried twice.
+    pub(super) fn may_be_joined(&self, blob: BlobId) -> bool {
+        let is_spent = |tries: &Tries| tries.count >= 2 * tries.holders.len().pow(2);
+        self.replicas.damaged_copies(blob) > 0 && !self.joins.tries.get(&blob).is_some_and(is_spent)
+    }
+
     fn try_join(&mut self, blob: BlobId, holders: &[NodeId], tries: &mut Tries) {
         let Some(Item::Blob { bytes, hash, .. }) = self.replicas.catalog_item(blob) else { return };
         let (flow, purpose, count) = (Flow::Repair, Purpose::Repair, holders.len());
@@ -74,6 +80,7 @@ impl Cluster {
             self.replicas.note_copying(blob, to);
         }
         tries.count += 1;
+        self.replicas.holdings.changed.extend(self.replicas.range_of(blob));
         if turn + 1 == count.pow(2) {
             tries.next = self.now + (JOIN_BACKOFF * (1 << round.min(16))).min(MAX_JOIN_BACKOFF);
         }

@@ -16,6 +16,7 @@
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
+//! | `homes`, `holdings` | on which workers each range of a cohort store is kept together |
 //! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
@@ -34,6 +35,9 @@ mod expiry;
 mod flows;
 mod garbage;
 mod health;
+mod holdings;
+#[allow(dead_code, reason = "the jobs on stores are yet to come")]
+mod homes;
 mod joins;
 pub(crate) mod kept;
 mod links;
@@ -55,6 +59,7 @@ mod third_copies;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;
+pub(crate) use homes::StoreSurvey;
 pub(crate) use session_table::RequestId;
 pub use session_table::SessionId;
 
@@ -139,6 +144,7 @@ pub(crate) struct Cluster {
     repair: Repair,
     third_copies: third_copies::ThirdCopies,
     joins: joins::Joins,
+    homes: homes::Homes,
     adopted: adopted::AdoptedCopies,
     examinations: examinations::Examinations,
     proofs: proofs::Proofs,
@@ -174,7 +180,7 @@ impl Cluster {
         table.await_workers(meta.workers.not_gone().cloned());
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
         let mut kept = KeptFiles::default();
-        for entry in meta.datasets.values() {
+        for entry in meta.datasets.keys().filter_map(|name| meta.plain_entry(name)) {
             replicas.follow(None, Some(entry), &mut workers);
             kept.follow(None, Some(entry));
         }
@@ -203,6 +209,7 @@ impl Cluster {
             repair: Repair::default(),
             third_copies: Default::default(),
             joins: Default::default(),
+            homes: Default::default(),
             adopted: Default::default(),
             examinations: Default::default(),
             proofs: Default::default(),
@@ -216,6 +223,7 @@ impl Cluster {
             commands: VecDeque::new(),
         };
         cluster.recall_racks();
+        cluster.follow_stores();
         cluster.expect_workers();
         cluster.repair.review_soon(now);
         cluster

@@ -14,11 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub(super) struct Places {
     staying_machines: u32,
+    workers_up: u32,
     /// What the log has, or will have once this leader's proposals are committed.
     noted: BTreeMap<NodeId, Option<Place>>,
 }
 
 impl Places {
+    pub fn workers_up(&self) -> u32 {
+        self.workers_up
+    }
+
     /// How many machines have a worker that is up and not draining.
     pub fn staying_machines(&self) -> u32 {
         self.staying_machines
@@ -112,5 +117,7 @@ impl Cluster {
         self.table.topology_mut().set_racks(racks, in_service.len());
         let staying = self.workers.ids().filter(|id| self.workers[*id].is_staying());
         self.places.staying_machines = self.workers.machines(staying);
+        self.places.workers_up = self.workers.iter().filter(|(_, worker)| worker.up).count() as u32;
+        self.homes.review_all();
     }
 }

@@ -110,8 +110,8 @@ impl Cluster {
     /// It may be down, since its disk can still be kept.
     pub(super) fn to_prove_for(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, Time)> {
         let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.term.began());
-        let held = self.replicas.held_by(worker).map(|(blob, _)| blob);
-        held.chain(self.replicas.damaged_on(worker))
+        self.held_by(worker)
+            .chain(self.replicas.damaged_on(worker))
             .filter(|blob| self.replicas.catalog_item(*blob).is_some())
             .map(move |blob| (blob, since))
     }

@@ -252,6 +252,7 @@ pub(crate) fn cost_of_request(request: &Request) -> Duration {
         Request::Submit(_)
         | Request::Put { .. }
         | Request::Remove(_)
+        | Request::RemoveStore { .. }
         | Request::RemoveFiles { .. } => COST_PER_CHANGE,
         _ => Duration::ZERO,
     };
@@ -295,6 +296,12 @@ impl Footprint {
                 footprint.stored_for_jobs += size_of(program) + bytes;
             }
             footprint.files += entry.dataset.files.len() as u64;
+        }
+        for store in meta.stores.values().filter(|store| store.owner == user) {
+            // Each range has a blob in each batch and in the head, and its homes.
+            let blobs = (store.batches().len() as u64 + 2) * u64::from(store.range_count());
+            footprint.bytes += ENTRY_BYTES + size_of(&store.spec);
+            footprint.bytes += ITEM_BYTES * (blobs + store.held().len() as u64);
         }
         footprint
     }

@@ -2,6 +2,8 @@
 //! for, in two racks if there are several. The new copies use slots like any other transfer, except
 //! for the [third copies](super::third_copies) of blobs that are confirmed at two.
 //!
+//! The blobs of cohort stores are repaired [by their ranges](super::homes) instead.
+//!
 //! Nothing that goes wrong for one blob or one worker holds up the others. Blobs take turns, and no
 //! worker has more than a part of the copies that are under way.
 
@@ -59,6 +61,7 @@ impl Cluster {
         self.start_repairs();
         self.start_joins();
         self.start_third_copies();
+        self.advance_homes();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY
         {
             self.repair.recorded = self.now;
@@ -71,14 +74,14 @@ impl Cluster {
 
     /// Replaces a copy that has failed a read. The grace is for a worker that may return, so this has none.
     pub(super) fn replace_damaged(&mut self, blob: BlobId) {
-        if !self.is_confirmable(blob) {
+        if !self.is_confirmable(blob) && self.replicas.range_of(blob).is_none() {
             self.repair.waiting.push_back((blob, self.now));
         }
         self.repair.review_soon(self.now);
     }
 
     /// Whether a blob's next copy can wait for an idle slot. A drain waits for it, so then it cannot.
-    fn can_wait(&self, blob: BlobId) -> bool {
+    pub(super) fn can_wait(&self, blob: BlobId) -> bool {
         self.is_confirmable(blob)
             && !self.replicas.holders(blob).iter().any(|holder| self.workers[*holder].draining)
     }
@@ -153,9 +156,20 @@ impl Cluster {
     }
 
     /// When workers began to start, if they still are starting. Each prolongs that only once.
-    fn first_arrival(&self) -> Option<Time> {
+    pub(super) fn first_arrival(&self) -> Option<Time> {
         let (first, latest) = self.repair.arrivals?;
         (self.now - latest <= self.arrival_timeout()).then_some(first)
+    }
+
+    /// Whether a worker is to stay, and is up, has only just left, or may be among those that are starting.
+    pub(super) fn is_expected(&self, worker: NodeId) -> bool {
+        let worker = &self.workers[worker];
+        let are_some_missing = self.places.workers_up() < self.settings.expect_workers;
+        !worker.draining
+            && (worker.up
+                || self.now - worker.since.unwrap_or(self.term.began()) < REPAIR_GRACE
+                || are_some_missing
+                    && self.first_arrival().is_some_and(|first| worker.since < Some(first)))
     }
 
     fn review_copies(&mut self) {
@@ -163,21 +177,17 @@ impl Cluster {
         self.repair.waiting.clear();
         self.reset_third_copies();
         self.recover_from_trash();
-        let up = self.workers.iter().filter(|(_, worker)| worker.up).count();
-        let arriving = self.first_arrival().filter(|_| up < self.settings.expect_workers as usize);
+        for blob in self.replicas.damaged_in_stores() {
+            if self.is_complete(blob) {
+                self.drop_damaged(blob);
+            }
+        }
         let has_one_domain =
             self.spread_of_staying(&Vec::from_iter(self.workers.ids())).copies() < 2;
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {
             let workers = &self.workers;
             let (holders, now) = (self.replicas.holders(blob), self.now);
-            // It is up, has only just left, or may be among the workers that are starting.
-            let is_expected = |holder: &NodeId| {
-                let worker = &workers[*holder];
-                !worker.draining
-                    && (worker.up
-                        || worker.since.is_some_and(|left| now - left < REPAIR_GRACE)
-                        || arriving.is_some_and(|first| worker.since < Some(first)))
-            };
+            let is_expected = |holder: &NodeId| self.is_expected(*holder);
             let wanted = self.wanted_copies(blob);
             let expected = || self.spread(holders.iter().copied().filter(is_expected)).copies();
             if self.replicas.is_relayed(blob) && self.is_confirmable(blob) {

@@ -221,7 +221,8 @@ impl Cluster {
             self.send(node, message);
         }
         self.send_storage(&self.workers[node].name.clone());
-        self.replicas.set_inventory(node, &inventory.blobs, &inventory.damaged);
+        let known = self.held_by(node).collect();
+        self.replicas.set_inventory(node, known, &inventory.blobs, &inventory.damaged);
         self.note_trash(node, inventory);
         self.kept.forget(node);
         self.note_kept(node, &inventory.kept, &[]);

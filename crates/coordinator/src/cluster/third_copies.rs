@@ -33,49 +33,72 @@ impl ThirdCopies {
     }
 }
 
+/// What is free for copies that can wait.
+pub(super) struct IdleSlots {
+    pub slots: u32,
+    /// The workers that may send no more, and those that may receive no more.
+    pub sending: FxHashSet<NodeId>,
+    pub receiving: FxHashSet<NodeId>,
+}
+
+impl IdleSlots {
+    pub fn take(&mut self, [from, to]: [NodeId; 2]) {
+        self.sending.insert(from);
+        self.receiving.insert(to);
+        self.slots -= 1;
+    }
+}
+
 impl Cluster {
     /// Forgets which blobs wait, before all are looked at anew.
     pub(super) fn reset_third_copies(&mut self) {
         let reserves = self.workers.iter().map(|(id, worker)| {
-            let stored = self.replicas.held_by(id).map(|(_, bytes)| bytes);
-            stored.fold(worker.free_bytes, u64::saturating_add) / THIRD_COPY_RESERVE_DIVISOR
+            worker.free_bytes.saturating_add(self.replicas.bytes_on(id))
+                / THIRD_COPY_RESERVE_DIVISOR
         });
         self.third_copies.reserves = reserves.collect();
         self.third_copies.waiting.clear();
     }
 
-    pub(super) fn start_third_copies(&mut self) {
+    pub(super) fn idle_slots(&mut self) -> Option<IdleSlots> {
+        let none_waits = self.third_copies.waiting.is_empty() && !self.has_unhurried_shipments();
         let (now, table) = (self.now, &self.table);
         let serves_client = table.flows().any(|flow| matches!(flow, Flow::Request(..)));
         let is_idle = !serves_client && !table.flows().any(|flow| matches!(flow, Flow::Job(_)));
-        if is_idle || self.third_copies.waiting.is_empty() {
+        if is_idle || none_waits {
             self.third_copies.unhindered = now;
         }
         let is_overdue = now - self.third_copies.unhindered > THIRD_COPY_PATIENCE;
-        if self.third_copies.waiting.is_empty()
+        if none_waits
             || table.waiting_pairs() > 0
             || !table.has_idle_slot()
             || !is_overdue && (serves_client || table.serves_other_than(Flow::Repair))
         {
-            return;
+            return None;
         }
         let at_work = self.workers.iter().filter(|(_, worker)| worker.is_at_work() && !is_overdue);
         let mut sending = FxHashSet::from_iter(at_work.map(|(id, _)| id));
         let mut receiving = sending.clone();
         let mut free_slots = self.topology().slots().div_ceil(2);
-        for [from, to] in self.repair.ends_under_way() {
+        for [from, to] in self.repair.ends_under_way().chain(self.shipments()) {
             sending.insert(from);
             receiving.insert(to);
             // One that is stuck on a bad disk has given its slot up.
             let has_slot = !self.is_stalled(from) && !self.is_stalled(to);
             free_slots = free_slots.saturating_sub(has_slot.into());
         }
-        let mut passed_over = Vec::new();
-        while free_slots > 0 && passed_over.len() < MAX_PASSED_OVER {
+        Some(IdleSlots { slots: free_slots, sending, receiving })
+    }
+
+    pub(super) fn start_third_copies(&mut self) {
+        let Some(mut idle) = self.idle_slots() else { return };
+        let (now, mut passed_over) = (self.now, Vec::new());
+        while idle.slots > 0 && passed_over.len() < MAX_PASSED_OVER {
             let Some((blob, due)) = self.third_copies.waiting.pop_front() else { break };
             let Some(item) = self.replicas.catalog_item(blob) else { continue };
             let mut senders = self.replicas.holders(blob).to_vec();
-            senders.retain(|id| !sending.contains(id) && !self.workers.is_out_of_reach(now, *id));
+            senders
+                .retain(|id| !idle.sending.contains(id) && !self.workers.is_out_of_reach(now, *id));
             if due > now || senders.is_empty() || self.replicas.is_copying(blob) {
                 passed_over.push((blob, due));
                 continue;
@@ -90,15 +113,11 @@ impl Cluster {
                 })
                 .map(|((id, _), _)| id);
             let roomy = FxHashSet::<NodeId>::from_iter(roomy);
-            let is_busy = |id| receiving.contains(&id) || !roomy.contains(&id);
+            let is_busy = |id| idle.receiving.contains(&id) || !roomy.contains(&id);
             match self.start_repair(blob, Purpose::ThirdCopy, &senders, is_busy) {
-                Some([from, to]) => {
-                    sending.insert(from);
-                    receiving.insert(to);
-                    free_slots -= 1;
-                }
+                Some(ends) => idle.take(ends),
                 // No worker is busy, so none will do for some time.
-                None if receiving.is_empty() => passed_over.push((blob, now + REPAIR_GRACE)),
+                None if idle.receiving.is_empty() => passed_over.push((blob, now + REPAIR_GRACE)),
                 None => passed_over.push((blob, due)),
             }
         }

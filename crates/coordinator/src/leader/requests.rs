@@ -1,14 +1,15 @@
 //! Handling clients' requests.
 
 use super::Leader;
-use crate::cluster::RequestId;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
+use crate::cluster::{RequestId, StoreSurvey};
 use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
 use crate::job::forecast;
 use crate::transfers::switch_probe::Probe;
 use serde::Serialize;
 use sluice_catalog::access::Caller;
 use sluice_catalog::attachments;
+use sluice_catalog::cohort::StoreChange;
 use sluice_catalog::limits::{check_job, check_name, check_request, size_of};
 use sluice_catalog::migrations::hashes::adopt_options;
 use sluice_catalog::{
@@ -129,7 +130,8 @@ impl Leader {
                     !Attachment::is_dataset(name)
                         && caller.may(meta, Action::Inspect, &Resource::in_catalog(name))
                 });
-                let mut list = Vec::from_iter(listed.map(|(_, entry)| self.summary(entry)));
+                let survey = &mut StoreSurvey::default();
+                let mut list = Vec::from_iter(listed.map(|(_, entry)| self.summary(entry, survey)));
                 if size_of(&list) > MAX_LISTING_BYTES {
                     for why in list.iter_mut().filter_map(|it| it.incomplete.as_mut()) {
                         why.truncate(why.floor_char_boundary(LISTED_REASON_BYTES));
@@ -234,6 +236,15 @@ impl Leader {
             Request::Remove(name) => {
                 meta.entry(&name)?;
                 return self.change(request_id, Change::Remove(name));
+            }
+            Request::RemoveStore { name, store } => {
+                let Some(found) = meta.stores_of(&name).find(|found| found.id.to_string() == store)
+                else {
+                    return Err(Refusal::not_found(format!(
+                        "{name} has no cohort store {store}; `sluice data ls {name}` lists them"
+                    )));
+                };
+                return self.change(request_id, StoreChange::Remove.of(found.id));
             }
             Request::Share(sharing) => {
                 self.cluster.check_shares(request_id.0, &sharing)?;
@@ -483,13 +494,14 @@ impl Leader {
         })
     }
 
-    fn summary(&self, entry @ Entry { dataset, owner, .. }: &Entry) -> DatasetSummary {
+    fn summary(
+        &self,
+        entry @ Entry { dataset, owner, .. }: &Entry,
+        survey: &mut StoreSurvey,
+    ) -> DatasetSummary {
         let (workers, replicas) = (self.cluster.workers(), self.cluster.replicas());
         // The fewest copies of any piece of a file, and whether it is on more machines than that.
-        let count = |holders: &mut dyn Iterator<Item = _>| {
-            let spread = self.cluster.spread(holders.filter(|id| workers[*id].up));
-            (spread.copies(), spread.machines() > spread.copies())
-        };
+        let count = |holders: &mut dyn Iterator<Item = _>| self.cluster.count_copies(holders);
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
             Location::Adopted(_) => Some(count(&mut file.adopted_copies().filter_map(|copy| {
@@ -505,18 +517,28 @@ impl Leader {
             _ => None,
         };
         let options = options.and_then(|it| self.cluster.meta().datasets.get(&it.dataset));
-        let needed = dataset.files.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
+        let version = self.cluster.meta().version_named(&dataset.name);
+        let version = version.map(|(store, version)| survey.version(&self.cluster, store, version));
+        let (version, fewest_in_store) = version.unzip();
+        let (own, asked) = match version {
+            Some(_) => (&[][..], self.cluster.store_copies()),
+            None => (&dataset.files[..], dataset.copies),
+        };
+        let needed = own.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
         let unproved = || dataset.files.iter().map(|file| &file.unproved);
-        let (copies, lacks_second_rack) = needed.filter_map(fewest).min().unwrap_or_default();
+        let (copies, lacks_second_rack) =
+            needed.filter_map(fewest).chain(fewest_in_store).min().unwrap_or_default();
         // A machine that is down is missed, and adopted files get no third copy.
         let in_service = workers.ids().filter(|id| {
             !workers[*id].draining && self.cluster.meta().workers.contains(&workers[*id].name)
         });
         let is_adopted = |file: &DataFile| matches!(file.location, Location::Adopted(_));
-        let wanted_copies = match dataset.files.iter().any(is_adopted) {
-            true => dataset.copies.confirmed_at(),
-            false => dataset.copies.kept_on(workers.machines(in_service)),
+        let machines = workers.machines(in_service);
+        let wanted_copies = match own.iter().any(is_adopted) {
+            true => asked.confirmed_at(),
+            false => asked.kept_on(machines),
         };
+        let stores = self.cluster.meta().stores_of(&dataset.name);
         DatasetSummary {
             name: dataset.name.clone(),
             owner: owner.clone(),
@@ -524,7 +546,9 @@ impl Leader {
             bytes: dataset.files.iter().map(|file| file.bytes).sum(),
             copies,
             wanted_copies,
-            needed_copies: dataset.copies.confirmed_at(),
+            needed_copies: asked.confirmed_at(),
+            stores: stores.map(|store| survey.store(&self.cluster, store, machines)).collect(),
+            version,
             lacks_second_rack,
             incomplete: match entry.failure() {
                 Some(reason) => Some(format!("not adopted: {reason}")),
@@ -564,7 +588,7 @@ impl Leader {
             threads: worker.threads,
             mapping: worker.mapping,
             speed: worker.speed(),
-            stored_bytes: cluster.replicas().held_by(id).map(|(_, bytes)| bytes).sum(),
+            stored_bytes: cluster.replicas().bytes_on(id),
             set_aside_blobs: cluster.set_aside(id).count() as u64,
             free_bytes: worker.free_bytes,
             symptom: cluster.symptom_of(id),

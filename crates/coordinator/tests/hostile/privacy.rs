@@ -141,6 +141,7 @@ fn changes() -> Vec<Request> {
         Request::Remove("genome".into()),
         Request::Remove("job-1".into()),
         Request::RemoveFiles { name: "genome".into(), token: "t".into(), files: vec!["f".into()] },
+        Request::RemoveStore { name: "genome".into(), store: "1".into() },
         as_edit(put("genome", &[1], 1)),
         as_edit(Request::Adopt {
             name: "genome".into(),

@@ -1,0 +1,80 @@
+//! How many blobs of each range of a cohort store each worker holds.
+//!
+//! A store may have a million blobs. These counts follow the [replicas](super::replicas), and say
+//! whether a range is where it should be without a look at any of its blobs.
+
+use rustc_hash::FxHashMap;
+use sluice_catalog::cohort::StoreId;
+use sluice_protocol::Partition;
+use sluice_slots::NodeId;
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct RangeId {
+    pub store: StoreId,
+    pub range: Partition,
+}
+
+/// It counts only committed blobs, and also on workers that are down.
+#[derive(Default)]
+pub(super) struct Holdings {
+    counts: FxHashMap<RangeId, Vec<(NodeId, usize)>>,
+    ranges: FxHashMap<NodeId, BTreeSet<RangeId>>,
+    bytes: FxHashMap<NodeId, u64>,
+    /// The ranges that must be looked at again.
+    pub changed: BTreeSet<RangeId>,
+}
+
+impl Holdings {
+    /// The workers that have any of a range's blobs, and how many.
+    pub fn of(&self, range: RangeId) -> &[(NodeId, usize)] {
+        self.counts.get(&range).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn holders(&self, range: RangeId) -> impl Iterator<Item = NodeId> + Clone {
+        self.of(range).iter().map(|(holder, _)| *holder)
+    }
+
+    pub fn count(&self, range: RangeId, worker: NodeId) -> usize {
+        self.of(range).iter().find(|(holder, _)| *holder == worker).map_or(0, |(_, count)| *count)
+    }
+
+    /// The ranges of which a worker has any blobs.
+    pub fn ranges_on(&self, worker: NodeId) -> impl Iterator<Item = RangeId> {
+        self.ranges.get(&worker).into_iter().flatten().copied()
+    }
+
+    /// The bytes of all stores on a worker.
+    pub fn bytes_on(&self, worker: NodeId) -> u64 {
+        self.bytes.get(&worker).copied().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, range: RangeId, worker: NodeId, bytes: u64) {
+        let counts = self.counts.entry(range).or_default();
+        match counts.iter_mut().find(|(holder, _)| *holder == worker) {
+            Some((_, count)) => *count += 1,
+            None => {
+                counts.push((worker, 1));
+                self.ranges.entry(worker).or_default().insert(range);
+            }
+        }
+        self.bytes.insert(worker, self.bytes_on(worker).wrapping_add(bytes));
+        self.changed.insert(range);
+    }
+
+    pub fn remove(&mut self, range: RangeId, worker: NodeId, bytes: u64) {
+        let counts = self.counts.entry(range).or_default();
+        counts.retain_mut(|(holder, count)| {
+            *count -= usize::from(*holder == worker);
+            *count > 0
+        });
+        if counts.is_empty() {
+            self.counts.remove(&range);
+        }
+        if self.count(range, worker) == 0 {
+            self.ranges.entry(worker).or_default().remove(&range);
+        }
+        self.bytes.insert(worker, self.bytes_on(worker).wrapping_sub(bytes));
+        self.changed.insert(range);
+    }
+}

@@ -1,0 +1,73 @@
+//! The members and the blob ids of the jobs that work on stores.
+//!
+//! Such a job takes its blobs' ids from runs that are its alone. So the log can name all that it ever
+//! made in a few bytes, committed or not, and an erasure finds it. Nothing waits for the log here: the
+//! job's commit comes later in it, and is checked by itself.
+
+use crate::cluster::Cluster;
+use crate::cluster::holdings::RangeId;
+use rustc_hash::FxHashMap;
+use sluice_catalog::cohort::{StoreChange, StoreId};
+use sluice_protocol::{BlobId, MemberId, Members, Partition};
+use sluice_slots::Flow;
+use std::ops::Range;
+
+/// A run has ids for so many tries at each range.
+const IDS_PER_RANGE: u64 = 16;
+
+pub(super) struct StoreJob {
+    store: StoreId,
+    members: Members,
+    unused_ids: Range<u64>,
+    ranges: FxHashMap<BlobId, Partition>,
+}
+
+impl Cluster {
+    /// Notes that a flow makes a batch of so many files, and returns their members.
+    pub fn begin_append(&mut self, flow: Flow, store: StoreId, files: usize) -> Range<MemberId> {
+        let Some(state) = self.homes.stores.get_mut(&store) else { return 0..0 };
+        let first = state.next_member.max(self.meta.stores[&store].next_member());
+        let members = first..first.saturating_add(files as MemberId);
+        state.next_member = members.end;
+        self.begin_store_job(flow, store, &members.clone().into());
+        members
+    }
+
+    /// Notes that a flow makes blobs for a store, from the records of these members.
+    pub fn begin_store_job(&mut self, flow: Flow, store: StoreId, members: &Members) {
+        let (members, ranges) = (members.clone(), FxHashMap::default());
+        self.homes.jobs.insert(flow, StoreJob { store, members, unused_ids: 0..0, ranges });
+    }
+
+    /// The id for a blob that a flow is about to make of a partition.
+    pub fn new_part_id(&mut self, flow: Flow, partition: Partition) -> BlobId {
+        let Some(job) = self.homes.jobs.get_mut(&flow) else { return BlobId(self.fresh_id()) };
+        if let Some(id) = job.unused_ids.next() {
+            job.ranges.insert(BlobId(id), partition);
+            return BlobId(id);
+        }
+        let ranges = self.meta.stores.get(&job.store).map_or(1, |store| store.range_count());
+        let count = IDS_PER_RANGE * u64::from(ranges);
+        let first = self.term.fresh_ids(count);
+        job.unused_ids = first..first + count;
+        let (ids, members) = (job.unused_ids.clone(), job.members.clone());
+        let begin = StoreChange::Begin { ids, members, first_of_term: self.term.first_id() };
+        let begin = begin.of(job.store);
+        self.propose(begin, None);
+        self.new_part_id(flow, partition)
+    }
+
+    /// The range for which a flow has made a blob, if it works on a store.
+    pub(in crate::cluster) fn range_of_part(&self, flow: Flow, blob: BlobId) -> Option<RangeId> {
+        let job = self.homes.jobs.get(&flow)?;
+        Some(RangeId { store: job.store, range: *job.ranges.get(&blob)? })
+    }
+
+    pub(in crate::cluster) fn end_store_job(&mut self, flow: Flow) {
+        self.homes.jobs.remove(&flow);
+    }
+
+    pub(super) fn has_job_on(&self, store: StoreId) -> bool {
+        self.homes.jobs.values().any(|job| job.store == store)
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps the replicas in step with the catalog's stores, at the cost of what has changed.
+
+use super::{RangeState, StoreState};
+use crate::cluster::Cluster;
+use crate::cluster::holdings::RangeId;
+use rustc_hash::FxHashSet;
+use sluice_catalog::cohort::{Batch, Placement, StoreId, Version};
+use sluice_protocol::{BasePart, BlobId};
+use std::sync::Arc;
+
+/// Something that has one blob in each range.
+pub(super) enum Layer {
+    Batch(Arc<Batch>),
+    Version(Arc<Version>),
+}
+
+impl Layer {
+    pub fn blobs(&self) -> &[BasePart] {
+        match self {
+            Layer::Batch(batch) => &batch.blobs,
+            Layer::Version(version) => &version.summaries,
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.blobs().iter().map(|part| part.bytes).fold(0, u64::wrapping_add)
+    }
+
+    pub fn id(&self) -> BlobId {
+        self.blobs()[0].blob
+    }
+}
+
+impl Cluster {
+    pub(in crate::cluster) fn follow_stores(&mut self) {
+        let removed = self.homes.stores.extract_if(.., |id, _| !self.meta.stores.contains_key(id));
+        for layer in removed.flat_map(|(_, state)| state.layers) {
+            layer.blobs().iter().for_each(|part| self.replicas.take_out_of_store(part.blob));
+        }
+        for id in Vec::from_iter(self.meta.stores.keys().copied()) {
+            if !self.homes.stores.contains_key(&id) {
+                self.meet_store(id);
+            }
+            self.follow_layers(id);
+        }
+    }
+
+    fn meet_store(&mut self, store: StoreId) {
+        let known = &self.meta.stores[&store];
+        let ranges = vec![RangeState::default(); known.placements.len()];
+        let (layers, loads, next_member) = (Vec::new(), Vec::new(), known.next_member());
+        self.homes
+            .stores
+            .insert(store, StoreState { layers, bytes: 0, ranges, loads, next_member });
+        for (range, placement) in (0..).zip(&known.placements) {
+            let homes = placement.homes.iter().map(|name| self.workers.named(name)).collect();
+            self.homes.set(RangeId { store, range }, homes, None);
+        }
+        if known.placements.iter().all(|placement| placement.homes.is_empty()) {
+            self.choose_first_homes(store);
+        }
+        self.homes.review_all();
+    }
+
+    fn follow_layers(&mut self, id: StoreId) {
+        let Cluster { meta, homes, replicas, workers, .. } = self;
+        let (store, Some(state)) = (&meta.stores[&id], homes.stores.get_mut(&id)) else { return };
+        let mut gone = FxHashSet::from_iter(state.layers.iter().map(Layer::id));
+        let mut seen = FxHashSet::default();
+        let batches = store.batches().iter().cloned().map(Layer::Batch);
+        let all = batches.chain(store.kept_versions().cloned().map(Layer::Version));
+        let new = all.filter(|layer| seen.insert(layer.id()) && !gone.remove(&layer.id()));
+        let new = Vec::from_iter(new);
+        for layer in state.layers.extract_if(.., |layer| gone.contains(&layer.id())) {
+            layer.blobs().iter().for_each(|part| replicas.take_out_of_store(part.blob));
+            state.bytes = state.bytes.wrapping_sub(layer.bytes());
+        }
+        if new.is_empty() {
+            return;
+        }
+        state.bytes = new.iter().map(Layer::bytes).fold(state.bytes, u64::wrapping_add);
+        for (range, Placement { homes, others }) in (0..).zip(&store.placements) {
+            // A worker that had any of a range is believed to have all, until it says what it holds.
+            let named = homes.iter().chain(others).filter(|_| state.layers.is_empty());
+            let mut believed = Vec::from_iter(named.map(|name| workers.named(name)));
+            believed.retain(|worker| workers[*worker].since.is_none());
+            for part in new.iter().map(|layer| layer.blobs()[range as usize]) {
+                replicas.put_in_store(part, RangeId { store: id, range }, &believed);
+            }
+        }
+        state.layers.extend(new);
+    }
+}

@@ -1,0 +1,197 @@
+//! What a range needs next: other homes, more copies, a move, or fewer copies.
+//!
+//! A range is looked at when its copies have changed, and when the workers have. A blob that no worker
+//! is known to have any more is *lost*. The store then forgets that it had those files, so that the
+//! next night takes them in again.
+
+use super::Move;
+use super::choice::Scales;
+use super::layers::Layer;
+use crate::cluster::Cluster;
+use crate::cluster::holdings::RangeId;
+use crate::tuning::{RECORD_HOLDERS_EVERY, STORE_STEP_BLOBS};
+use sluice_catalog::Change;
+use sluice_catalog::cohort::{Placement, StoreChange, StoreId};
+use sluice_protocol::{BlobId, Members};
+use sluice_slots::NodeId;
+use std::collections::BTreeMap;
+
+/// A look at a range costs about as much as one at so many blobs.
+const BLOBS_PER_RANGE: usize = 16;
+
+impl Cluster {
+    pub(in crate::cluster) fn advance_homes(&mut self) {
+        self.end_shipments();
+        if self.now >= self.homes.next_round && !self.homes.stores.is_empty() {
+            self.homes.next_round = self.now + RECORD_HOLDERS_EVERY;
+            self.replicas.holdings.changed.append(&mut self.homes.postponed);
+            self.review_room();
+            self.record_placements();
+        }
+        if std::mem::take(&mut self.homes.is_stale) {
+            for (&store, known) in &self.meta.stores {
+                let ranges = (0..known.range_count()).map(|range| RangeId { store, range });
+                self.replicas.holdings.changed.extend(ranges);
+            }
+        }
+        let (mut scales, mut work) = (BTreeMap::new(), 0);
+        while work < STORE_STEP_BLOBS
+            && let Some(id) = self.replicas.holdings.changed.pop_first()
+        {
+            if self.homes.get(id).is_some() && !self.homes.shipments.is_under_way(id) {
+                let scales = scales.entry(id.store).or_insert_with(|| self.scales(id.store));
+                work += BLOBS_PER_RANGE + self.review_range(id, scales);
+                self.homes.unrecorded.insert(id);
+            }
+        }
+        self.count_steps(work as u64);
+        self.start_shipments();
+    }
+
+    /// Returns about how many blobs it has looked at.
+    fn review_range(&mut self, id: RangeId, scales: &Scales) -> usize {
+        let now = self.now;
+        self.homes[id].guest.take_if(|(_, until)| *until <= now);
+        self.choose_homes(id, self.wanted_homes(), scales);
+        // A job may be reading or writing where the range is, and more workers may be about to come.
+        let is_empty = self.homes.stores[&id.store].layers.is_empty();
+        let is_calm = !self.has_job_on(id.store)
+            && (is_empty || self.first_arrival().is_none())
+            && self.homes[id].homes.iter().all(|home| self.workers[*home].is_schedulable(now));
+        if is_calm && self.homes[id].homes.iter().all(|home| self.lacks(id, *home) == 0) {
+            if self.homes[id].moving.is_none() {
+                self.consider_move(id, scales);
+            }
+            self.finish_move(id);
+        }
+        let lacking = self.homes[id].targets().flat_map(|target| self.lacking(id, target));
+        let lacking = Vec::from_iter(lacking.map(|part| part.blob));
+        for blob in &lacking {
+            self.replicas.fall_back_on_unconfirmed(*blob, &self.workers);
+        }
+        let has_losses = lacking.iter().any(|blob| self.is_lost(*blob));
+        let is_up = |holder: &NodeId| self.workers[*holder].up;
+        let is_short = lacking.iter().any(|blob| self.replicas.holders(*blob).iter().any(is_up));
+        let mut work = lacking.len();
+        self.recover(lacking);
+        let is_stuck = !self.plan_shipment(id) && is_short;
+        if is_calm && !is_short {
+            work += self.drop_surplus(id);
+        }
+        let is_undecided = has_losses && !self.do_without_lost(id);
+        if !is_calm
+            || is_stuck
+            || is_undecided
+            || self.homes[id].guest.is_some()
+            || self.wants_more_homes(id)
+        {
+            self.homes.postponed.insert(id);
+        }
+        work
+    }
+
+    /// Whether it has fewer homes than there are machines for.
+    fn wants_more_homes(&self, id: RangeId) -> bool {
+        self.homes[id].homes.len()
+            < self.wanted_homes().min(self.places.staying_machines() as usize)
+    }
+
+    fn finish_move(&mut self, id: RangeId) {
+        if let Some(Move { to, .. }) = self.homes[id].moving
+            && self.lacks(id, to) == 0
+        {
+            self.homes.set(id, self.homes[id].future_homes().collect(), None);
+            self.replicas.holdings.changed.insert(id);
+        }
+    }
+
+    /// Has other workers move to their trash what all homes have. One that drains keeps its copies.
+    fn drop_surplus(&mut self, id: RangeId) -> usize {
+        let (state, mut work) = (self.homes[id].clone(), 0);
+        let is_surplus = |holder: &NodeId| {
+            self.workers[*holder].is_staying() && state.targets().all(|target| target != *holder)
+        };
+        let surplus = Vec::from_iter(self.replicas.holdings.holders(id).filter(is_surplus));
+        let wanted = self.store_copies().kept_on(self.places.staying_machines());
+        if surplus.is_empty() || self.spread_of_staying(&state.homes).copies() < wanted.into() {
+            return 0;
+        }
+        for worker in surplus {
+            let is_spare = |blob: &BlobId| {
+                let holders = self.replicas.holders(*blob);
+                state.homes.iter().chain([&worker]).all(|holder| holders.contains(holder))
+            };
+            let held =
+                self.blobs_of(id).map(|part| part.blob).inspect(|_| work += 1).filter(is_spare);
+            let blobs = Vec::from_iter(held.take(self.replicas.holdings.count(id, worker)));
+            if !blobs.is_empty() {
+                blobs.iter().for_each(|blob| self.replicas.remove(*blob, worker));
+                self.move_to_trash(worker, blobs);
+            }
+        }
+        work
+    }
+
+    /// A worker that is down may have it for as long as it is on the roster.
+    fn is_lost(&self, blob: BlobId) -> bool {
+        let is_forgotten = |holder: &NodeId| {
+            let worker = &self.workers[*holder];
+            !worker.up && !self.meta.workers.contains(&worker.name)
+        };
+        self.replicas.holders(blob).iter().all(is_forgotten)
+            && !self.may_be_in_trash(blob)
+            && !self.may_be_joined(blob)
+    }
+
+    /// Has the store do without a range's lost blobs. Returns false if it is too early for that.
+    fn do_without_lost(&mut self, id: RangeId) -> bool {
+        let is_its =
+            |change: &Change| matches!(change, Change::Store(store, _) if *store == id.store);
+        if self.awaits_returns() || self.first_arrival().is_some() || self.proposed().any(is_its) {
+            return false;
+        }
+        let (store, mut members, mut changes) =
+            (&self.meta.stores[&id.store], Members::default(), Vec::new());
+        let layers = self.homes.stores[&id.store].layers.iter();
+        for layer in layers.filter(|layer| self.is_lost(layer.blobs()[id.range as usize].blob)) {
+            let spoils_head = store.head().is_some_and(|head| match layer {
+                Layer::Batch(batch) => batch.members.intersects(&head.members),
+                Layer::Version(version) => version.is(head),
+            });
+            if spoils_head && changes.is_empty() {
+                changes.push(StoreChange::DropHead);
+            }
+            if let Layer::Batch(batch) = layer {
+                members = members.union(&batch.members.intersection(store.current()));
+            }
+        }
+        if !members.is_empty() {
+            tracing::warn!(
+                dataset = store.dataset,
+                files = members.len(),
+                "a cohort store has lost files"
+            );
+            changes.push(StoreChange::Retire(members));
+        }
+        changes.into_iter().for_each(|change| self.propose(change.of(id.store), None));
+        true
+    }
+
+    fn record_placements(&mut self) {
+        let mut news = BTreeMap::<StoreId, Vec<_>>::new();
+        for id in std::mem::take(&mut self.homes.unrecorded) {
+            let Some(state) = self.homes.get(id) else { continue };
+            let name = |worker: NodeId| self.workers[worker].name.clone();
+            let is_other = |holder: &NodeId| !state.homes.contains(holder);
+            let others = self.replicas.holdings.holders(id).filter(is_other).map(name).collect();
+            let placement =
+                Placement { homes: state.homes.iter().copied().map(name).collect(), others };
+            if self.meta.stores[&id.store].placements[id.range as usize] != placement {
+                news.entry(id.store).or_default().push((id.range, placement));
+            }
+        }
+        for (store, placements) in news {
+            self.propose(StoreChange::Placed(placements).of(store), None);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What `sluice data ls` says of the stores and their versions.
+
+use crate::cluster::Cluster;
+use crate::cluster::holdings::RangeId;
+use rustc_hash::FxHashMap;
+use sluice_catalog::cohort::{Store, StoreId, Version};
+use sluice_protocol::{BlobId, Copies, StoreStatus, VersionStatus};
+use sluice_slots::NodeId;
+
+/// A number of copies on workers that are up, and whether they are on more machines than that.
+type Count = (u32, bool);
+
+/// The fewest copies of each batch and version, by its first blob. A store is counted when first needed.
+#[derive(Default)]
+pub(crate) struct StoreSurvey(FxHashMap<StoreId, FxHashMap<BlobId, Count>>);
+
+impl StoreSurvey {
+    fn of(&mut self, cluster: &Cluster, store: StoreId) -> &FxHashMap<BlobId, Count> {
+        self.0.entry(store).or_insert_with(|| cluster.count_layers(store))
+    }
+
+    /// What is said of a version, and the fewest copies of any blob that it is read from.
+    pub fn version(
+        &mut self,
+        cluster: &Cluster,
+        store: &Store,
+        version: &Version,
+    ) -> (VersionStatus, Count) {
+        let counts = self.of(cluster, store.id);
+        let (mut fewest, mut shared_bytes) = (counts[&version.summaries[0].blob], 0);
+        for batch in store.batches_of(&version.members) {
+            fewest = fewest.min(counts[&batch.id().0]);
+            shared_bytes += batch.bytes;
+        }
+        (VersionStatus { store: store.id.to_string(), shared_bytes }, fewest)
+    }
+
+    /// The status of a store, in a cluster of so many machines.
+    pub fn store(&mut self, cluster: &Cluster, store: &Store, machines: u32) -> StoreStatus {
+        let is_moving =
+            |id: &RangeId| cluster.homes[*id].targets().any(|to| cluster.lacks(*id, to) > 0);
+        let ranges = (0..store.range_count()).map(|range| RangeId { store: store.id, range });
+        let is_up =
+            |name: &str| cluster.workers.find(name).is_some_and(|id| cluster.workers[id].up);
+        let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_up(name));
+        let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
+        let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
+        let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
+        StoreStatus {
+            id: store.id.to_string(),
+            kind: store.spec.program.kind.clone(),
+            files: files as u64,
+            lacking_files: store.lacking_files() as u64,
+            former_files: (store.held().len() - files - files_to_erase) as u64,
+            files_to_erase: files_to_erase as u64,
+            summary_to_erase: store.head_is_stale(),
+            workers_to_catch_up: down.cloned().collect(),
+            batches: store.batches().len() as u64,
+            bytes: cluster.homes.stores[&store.id].bytes,
+            versions: store.versions().keys().copied().collect(),
+            ranges: store.range_count(),
+            moving_ranges: ranges.filter(is_moving).count() as u32,
+            copies: fewest.unwrap_or(wanted_copies.into()),
+            wanted_copies,
+            no_room: cluster.store_room(0).err().map(|refusal| refusal.reason),
+        }
+    }
+}
+
+impl Cluster {
+    /// How many copies these holders make for a user.
+    pub fn count_copies(&self, holders: impl Iterator<Item = NodeId>) -> Count {
+        let spread = self.spread(holders.filter(|holder| self.workers[*holder].up));
+        (spread.copies(), spread.machines() > spread.copies())
+    }
+
+    fn count_layers(&self, store: StoreId) -> FxHashMap<BlobId, Count> {
+        let state = &self.homes.stores[&store];
+        // The fewest copies of each layer by itself, and those of all layers before each place.
+        let mut own = vec![(u32::MAX, false); state.layers.len()];
+        let mut before = vec![(u32::MAX, false); state.layers.len() + 1];
+        for range in 0..state.ranges.len() {
+            let mut held =
+                self.replicas.holdings.of(RangeId { store, range: range as u32 }).to_vec();
+            held.retain(|(holder, _)| self.workers[*holder].up);
+            let mut left = state.layers.len();
+            // Once each holder has all of the older blobs or none, those are all alike.
+            while held.iter().any(|(_, count)| (1..left).contains(count)) {
+                left -= 1;
+                let holders = self.replicas.holders(state.layers[left].blobs()[range].blob);
+                own[left] = own[left].min(self.count_copies(holders.iter().copied()));
+                held.iter_mut()
+                    .for_each(|(holder, count)| *count -= usize::from(holders.contains(holder)));
+            }
+            let with_all = held.iter().filter(|(_, count)| *count > 0).map(|(holder, _)| *holder);
+            before[left] = before[left].min(self.count_copies(with_all));
+        }
+        let mut fewest = (u32::MAX, false);
+        let layers = state.layers.iter().enumerate().rev().map(|(place, layer)| {
+            fewest = fewest.min(before[place + 1]);
+            (layer.id(), fewest.min(own[place]))
+        });
+        layers.collect()
+    }
+}
