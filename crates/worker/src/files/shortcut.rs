@@ -4,7 +4,7 @@ use crate::files::plain::{FileIdentity, Reopened};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, ContentHash};
 use sluice_store::checked;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -24,11 +24,51 @@ impl Extent {
     }
 }
 
-/// The extent from which to read at `offset`. Every blob has the file's header, so this prefers the
-/// one that is `open`, which is known to be here.
-pub fn find(extents: &[Extent], offset: u64, open: Option<BlobId>) -> Option<&Extent> {
-    let holders = extents.iter().filter(|extent| extent.range.contains(&offset));
-    holders.max_by_key(|extent| (open == Some(extent.blob), extent.range.end))
+/// The blobs of one file that are open, the latest to be read last.
+///
+/// A map goes through its blobs one by one, and needs only one. A cohort store's batches are read side
+/// by side, which shows when a blob is wanted again after it was closed. More are then kept open.
+pub struct OpenBlobs<R> {
+    readers: VecDeque<(BlobId, R)>,
+    closed: BTreeSet<BlobId>,
+}
+
+impl<R> Default for OpenBlobs<R> {
+    fn default() -> Self {
+        OpenBlobs { readers: VecDeque::new(), closed: BTreeSet::new() }
+    }
+}
+
+impl<R> OpenBlobs<R> {
+    const MAX_OPEN: usize = 256;
+
+    /// The extent from which to read at `offset`. Every blob has the file's header, so this prefers the
+    /// one that was read last, which is known to be here.
+    pub fn find<'e>(&self, extents: &'e [Extent], offset: u64) -> Option<&'e Extent> {
+        let latest = self.readers.back().map(|(blob, _)| *blob);
+        let holders = extents.iter().filter(|extent| extent.range.contains(&offset));
+        holders.max_by_key(|extent| (latest == Some(extent.blob), extent.range.end))
+    }
+
+    /// The reader of a blob, which is opened if need be.
+    pub fn get<E>(
+        &mut self,
+        blob: BlobId,
+        open: impl FnOnce() -> Result<R, E>,
+    ) -> Result<&mut R, E> {
+        let place = self.readers.iter().rposition(|(open, _)| *open == blob);
+        let reader = match place.and_then(|place| self.readers.remove(place)) {
+            Some((_, reader)) => reader,
+            None => {
+                let reader = open()?;
+                if !self.closed.remove(&blob) || self.readers.len() == Self::MAX_OPEN {
+                    self.closed.extend(self.readers.pop_back().map(|(blob, _)| blob));
+                }
+                reader
+            }
+        };
+        Ok(&mut self.readers.push_back_mut((blob, reader)).1)
+    }
 }
 
 /// How an executor can read an input file by itself, which saves copying it through a socket.
@@ -46,7 +86,7 @@ pub enum ShortcutReader {
     Blobs {
         paths: BTreeMap<BlobId, PathBuf>,
         extents: Vec<Extent>,
-        open: Option<(BlobId, checked::Reader)>,
+        open: OpenBlobs<checked::Reader>,
     },
 }
 
@@ -55,7 +95,7 @@ impl ShortcutReader {
         match shortcut {
             Shortcut::File(identity) => identity.reopen().map(ShortcutReader::File),
             Shortcut::Blobs { paths, extents } => {
-                Some(ShortcutReader::Blobs { paths, extents, open: None })
+                Some(ShortcutReader::Blobs { paths, extents, open: OpenBlobs::default() })
             }
         }
     }
@@ -65,15 +105,13 @@ impl ShortcutReader {
         match self {
             ShortcutReader::File(file) => file.read_at(offset, buffer).ok(),
             ShortcutReader::Blobs { paths, extents, open } => {
-                let extent = find(extents, offset, open.as_ref().map(|(id, _)| *id))?;
-                let (_, reader) = match open {
-                    Some(open) if open.0 == extent.blob => open,
-                    other => {
-                        let file = File::open(paths.get(&extent.blob)?).ok()?;
-                        let reader = checked::Reader::open(file, extent.blob.0).ok();
-                        other.insert((extent.blob, reader.filter(|it| it.hash() == extent.hash)?))
-                    }
+                let extent = open.find(extents, offset)?;
+                let reopen = || {
+                    let file = File::open(paths.get(&extent.blob)?).ok()?;
+                    let reader = checked::Reader::open(file, extent.blob.0).ok();
+                    reader.filter(|reader| reader.hash() == extent.hash)
                 };
+                let reader = open.get(extent.blob, || reopen().ok_or(())).ok()?;
                 let buffer = clip(buffer, offset, extent.range.end);
                 reader.read_exact_at(extent.in_blob(offset), buffer).ok().map(|()| buffer.len())
             }

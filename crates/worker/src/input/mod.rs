@@ -9,7 +9,7 @@ pub(crate) mod unproved;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::files::plain::Plain;
-use crate::files::shortcut::{Extent, Shortcut, clip, find};
+use crate::files::shortcut::{Extent, OpenBlobs, Shortcut, clip};
 use crate::input::shared_input::SharedInput;
 use crate::lock;
 use crate::worker::Worker;
@@ -29,10 +29,9 @@ enum Backing {
     Blobs { store: Store, extents: Vec<Extent>, open: Mutex<Open> },
 }
 
-/// Reads are mostly in order, so it is enough to keep open what was read last.
 #[derive(Default)]
 struct Open {
-    blob: Option<Blob>,
+    blobs: OpenBlobs<Blob>,
     remote_range: Option<(Arc<RemoteRange>, checked::Reader)>,
 }
 
@@ -119,7 +118,7 @@ impl Input {
             Backing::Shared(shared) => shared.read_at(offset, buffer),
             Backing::Blobs { store, extents, open } => {
                 let mut open = lock(open);
-                let extent = find(extents, offset, open.blob.as_ref().map(Blob::id));
+                let extent = open.blobs.find(extents, offset);
                 match (extent, remote_ranges) {
                     (Some(extent), _) => open.read_blob(store, extent, offset, buffer),
                     (None, Some((remote_ranges, file))) => {
@@ -202,10 +201,7 @@ impl Open {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize> {
-        let blob = match &mut self.blob {
-            Some(blob) if blob.id() == extent.blob => blob,
-            other => other.insert(Blob::open(store, extent.blob, extent.hash)?),
-        };
+        let blob = self.blobs.get(extent.blob, || Blob::open(store, extent.blob, extent.hash))?;
         let buffer = clip(buffer, offset, extent.range.end);
         blob.read_exact_at(extent.in_blob(offset), buffer)?;
         Ok(buffer.len())
