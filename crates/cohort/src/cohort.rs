@@ -18,7 +18,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 pub(crate) const REFERENCE: &str = "reference.fa";
-const EXPECTED: &str = "expected.vcf";
+pub(crate) const EXPECTED: &str = "expected.vcf";
 const GENOTYPES: &str = "genotypes.tsv";
 const NEXT_NIGHT: &str = "next-night";
 const MEAN_COVERAGE: f64 = 30.0;
@@ -65,14 +65,9 @@ impl Cohort {
         let coverage = MEAN_COVERAGE * Genome::mean_depth(&shape);
         let bases = (reads * READ_BASES as f64 / coverage) as usize;
         ensure!(bases < 1 << 30, "that is over a billion bases a sample; ask for more samples");
-        let genome = Genome::new(bases, &shape, &mut stream(shape.seed, "genome"));
-        let reference = folder.join(REFERENCE);
-        std::fs::create_dir_all(folder)
-            .and_then(|()| genome.write(&reference))
-            .with_context(|| format!("writing {}", reference.display()))?;
+        let (study, reference) = (Study::begin(folder, bases, shape)?, folder.join(REFERENCE));
 
         let digits = (shape.samples + shape.replaced).to_string().len().max(3);
-        let study = Study { dictionary: Header::dictionary(&genome), genome, shape };
         let sequence = |folder: &Path, first: usize, lanes: Vec<Vec<Order>>| {
             let samples: Vec<_> = (first..).zip(lanes).filter(|it| wanted(it.0)).collect();
             let sequence = |(number, lanes): (usize, Vec<Order>)| {
@@ -141,7 +136,7 @@ pub struct NextNight {
 }
 
 /// One person, sequenced.
-struct Sample {
+pub(crate) struct Sample {
     name: String,
     files: Vec<PathBuf>,
     /// What the reads show.
@@ -151,14 +146,24 @@ struct Sample {
 }
 
 /// What all samples share.
-struct Study {
+pub(crate) struct Study {
     genome: Genome,
     dictionary: String,
     shape: Shape,
 }
 
 impl Study {
-    fn cohort<'a>(
+    /// Makes a genome of so many bases, and writes it into `folder`.
+    pub fn begin(folder: &Path, bases: usize, shape: Shape) -> Result<Study> {
+        let genome = Genome::new(bases, &shape, &mut stream(shape.seed, "genome"));
+        let reference = folder.join(REFERENCE);
+        std::fs::create_dir_all(folder)
+            .and_then(|()| genome.write(&reference))
+            .with_context(|| format!("writing {}", reference.display()))?;
+        Ok(Study { dictionary: Header::dictionary(&genome), genome, shape })
+    }
+
+    pub fn cohort<'a>(
         &self,
         reference: &Path,
         samples: impl Iterator<Item = &'a Sample> + Clone,
@@ -170,7 +175,7 @@ impl Study {
         Cohort { reference: reference.to_owned(), files, truth }
     }
 
-    fn sequence(&self, folder: &Path, name: String, lanes: &[Order]) -> Result<Sample> {
+    pub fn sequence(&self, folder: &Path, name: String, lanes: &[Order]) -> Result<Sample> {
         let sample = name.as_str();
         let rng = &mut stream(self.shape.seed, sample);
         let coverage = rng.sample(LogNormal::from_mean_cv(MEAN_COVERAGE, COVERAGE_SPREAD)?);

@@ -9,6 +9,7 @@ mod bam;
 mod cohort;
 mod genome;
 mod genotypes;
+mod growth;
 mod human;
 mod lanes;
 mod library;
@@ -22,6 +23,7 @@ mod text;
 mod truth;
 
 pub use cohort::{Cohort, NextNight};
+pub use growth::{Growth, GrowthShape};
 pub use human::{Assay, Human};
 pub use records::Records;
 pub use shape::{Platform, Population, Shape};

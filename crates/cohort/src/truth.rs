@@ -105,6 +105,11 @@ impl Truth {
         heading.unwrap_or_default().split('\t').skip(INFO_COLUMN + 2)
     }
 
+    /// Compares a VCF without samples with the table's [sites](Truth::sites).
+    pub fn check_sites(&self, vcf: &Path) -> Result<()> {
+        Truth { text: self.sites() }.check(vcf)
+    }
+
     /// Compares a `variants.vcf.gz` with the table.
     ///
     /// # Errors

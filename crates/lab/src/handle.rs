@@ -94,6 +94,14 @@ impl Lab {
         self.layout.log(node)
     }
 
+    /// Copies the nodes' logs into a folder.
+    pub fn save_logs(&self, folder: &Path) {
+        for node in self.shape().nodes() {
+            // A node that never started has no log.
+            let _ = std::fs::copy(self.log(node), folder.join(format!("{node}.log")));
+        }
+    }
+
     /// Puts a copy of a file, such as a reference, in the lab's folder on every box. Returns its
     /// path on this one.
     pub fn share(&self, file: &Path) -> Result<PathBuf> {

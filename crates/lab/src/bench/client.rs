@@ -1,7 +1,7 @@
 //! The engine's command line, run on one of the lab's clients.
 
 use super::status::{Catalog, ClusterStatus, JobList, JobReport, JobStatus};
-use crate::{Lab, Node};
+use crate::{Lab, Node, Shape};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use sluice_protocol::{JobId, JobState};
@@ -28,6 +28,13 @@ impl Committed {
         ensure!(base.is_none(), "job {job} built on the output of another");
         Ok(())
     }
+}
+
+/// Whether a command of the program that is measured has this flag. An older one may not.
+pub fn knows(shape: &Shape, command: &[&str], flag: &str) -> Result<bool> {
+    let Some(program) = &shape.sluice else { return Ok(true) };
+    let help = Command::new(program).args(command).arg("--help").output()?.stdout;
+    Ok(String::from_utf8_lossy(&help).contains(flag))
 }
 
 #[derive(Clone, Copy)]
@@ -110,10 +117,35 @@ impl Client<'_> {
     /// Makes a data set of all that the workers have in their input folders.
     pub fn adopt(self, name: &str, folder: &str, trusts_copies: bool) -> Result<()> {
         // An older program, which is run for comparison, never hashes and has no flag for it.
-        let help = self.lab.sluice()?.args(["data", "adopt", "--help"]).output()?.stdout;
-        let flag = Some("--trust-copies")
-            .filter(|it| trusts_copies && String::from_utf8_lossy(&help).contains(it));
+        let flag = "--trust-copies";
+        let flag =
+            (trusts_copies && knows(self.lab.shape(), &["data", "adopt"], flag)?).then_some(flag);
         self.output(self.lab.sluice()?.args(["data", "adopt", name, folder]).args(flag)).map(drop)
+    }
+
+    /// In one edit, adopts some files of the workers' folder and drops others. Only their names count.
+    pub fn edit(self, name: &str, folder: &str, add: &[PathBuf], drop: &[PathBuf]) -> Result<()> {
+        let mut command = self.lab.sluice()?;
+        command.args(["data", "add", name, "--adopt", folder]);
+        command.args(add.iter().filter_map(|file| file.file_name()));
+        for file in drop.iter().filter_map(|file| file.file_name()) {
+            command.arg("--remove").arg(file);
+        }
+        self.output(&mut command).map(|_| ())
+    }
+
+    /// Runs a job, and delivers only its changes. Without a folder it delivers nothing.
+    pub fn run_for_changes(self, job: &[String], output: Option<&Path>) -> Result<JobStatus> {
+        let mut command = self.lab.sluice()?;
+        command.arg("run").args(job);
+        if let Some(output) = output {
+            command.args(["--deliver", "changes", "-o"]).arg(output);
+        }
+        self.ask(&mut command)
+    }
+
+    pub fn remove_output(self, job: JobId) -> Result<()> {
+        self.output(self.lab.sluice()?.args(["data", "rm", &format!("job-{job}")])).map(drop)
     }
 
     /// Waits until all copies of a data set's files have been compared. Fails if any differ.

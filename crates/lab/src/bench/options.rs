@@ -47,6 +47,9 @@ pub enum Name {
     /// `congested`'s data on ports of 20 Mbit/s with all workers up, and then again with 2% of the
     /// samples replaced by new ones on shared storage.
     SecondNight,
+    /// The same night of 100 new samples, a top-up lane and a withdrawal, on cohorts of 1,000 and of
+    /// 30,000 samples of 40 kb: 16 workers in 4 racks, 4 slots of 100 Mbit/s.
+    GrowingCohort,
     /// `variants` on 25 GB: 1,000 workers 0.04 s apart, 120 slots of 2 Mbit/s.
     Thousand,
     /// `sort`: 400 × 400 transfers of 15 kB through 48 slots of 5 Mbit/s.
@@ -227,12 +230,15 @@ pub struct Options {
     /// The size of the input.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes)]
     pub(super) size: Option<u64>,
-    /// The length of the reference of `human`, such as 100MB for a hundred million bases.
+    /// The length of the reference of `human` or `growing-cohort`, such as 100MB for a hundred million bases.
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) genome_size: Option<u64>,
     /// How many people the cohort has.
     #[arg(long, help_heading = "Shape")]
     pub(super) samples: Option<usize>,
+    /// How many people the night of `growing-cohort` brings.
+    #[arg(long, help_heading = "Shape", default_value_t = 100)]
+    pub(super) new_samples: usize,
     /// Read speeds are set so that mapping can end no sooner than this.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration)]
     pub(super) map_time: Option<Duration>,

@@ -443,10 +443,8 @@ impl<'a> Trial<'a> {
 /// Saves the logs however the trial ended: they matter most when it failed.
 impl Drop for Trial<'_> {
     fn drop(&mut self) {
-        let Ok(Some(logs)) = self.logs() else { return };
-        for node in self.lab.shape().nodes() {
-            // A node that never started has no log.
-            let _ = fs::copy(self.lab.log(node), logs.join(format!("{node}.log")));
+        if let Ok(Some(logs)) = self.logs() {
+            self.lab.save_logs(&logs);
         }
     }
 }
