@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from ._errors import Busy, SluiceError, error_in
 from ._status import Status, show
@@ -266,21 +266,28 @@ class Job:
         allow_unguarded: bool = False,
         regions: Names = None,
         samples: Names = None,
+        deliver: Literal["all", "changes"] | None = None,
+        # Off by default: see --shard-size in crates/sluice/src/job_args.rs, and journal/delivery-without-one-port.md.
+        shard_size: int | str | None = None,
     ) -> Path | str:
         """Waits for the commit, and copies the output into a new folder, which appears whole or not at all.
 
         The folder may be `"s3://bucket/prefix"`, which is returned as a string. With `regions`, such as
         `"chr7:55000000-55300000"`, or `samples`, only that piece of a `variants` output is moved. With `overwrite`,
         an earlier output in the folder is kept as `FOLDER.previous` until the next time.
+
+        A job that was submitted with `deliver="changes"` gives its changes, unless `deliver` is `"all"` here. With
+        `shard_size`, such as `"1TB"`, a VCF is cut by region into files of at most that size.
         """
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
+        options |= {"deliver": deliver, "shard_size": shard_size}
         made = self._fetch(options, regions, samples)["folder"]
         return str(made) if made.startswith("s3://") else Path(made)
 
     def to_arrow(self, *, regions: Names = None, samples: Names = None) -> pyarrow.Table:
         """Waits for the commit, and returns the output or a piece as `read_output` does. It passes through `TMPDIR`."""
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
-            answer = self._fetch({"output": Path(scratch, "output")}, regions, samples)
+            answer = self._fetch({"output": Path(scratch, "output"), "deliver": "all"}, regions, samples)
             return read_output(answer["folder"], answer["kind"])
 
     def to_pandas(self, *, regions: Names = None, samples: Names = None) -> pandas.DataFrame:

@@ -314,7 +314,10 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             let by = format!("by a {:.50} job", spec.program.kind);
             let files = use_of_files(spec, Action::Submit);
             // A repeat may name a data set that has been removed. Any other job is refused for it.
-            let datasets = datasets_of(spec).filter(|it| facts.meta.owner(it).is_some());
+            // Its changes name the samples of the job that they count from.
+            let since = if let Some(Since::Job(job)) = spec.changes { Some(job) } else { None };
+            let datasets = datasets_of(spec).chain(since.map(Resource::Job));
+            let datasets = datasets.filter(|it| facts.meta.owner(it).is_some());
             let datasets = BTreeSet::from_iter(datasets).into_iter();
             datasets.map(|dataset| of(Action::Read, dataset, &by)).chain(files).collect()
         }
@@ -322,7 +325,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::Status { job, .. } | Request::Trace(job) => {
             vec![of(Action::Inspect, Resource::Job(*job), "")]
         }
-        Request::RenderAhead { job, .. } | Request::FinishedParts { job, .. } => {
+        Request::RenderAhead { job, .. }
+        | Request::FinishedParts { job, .. }
+        | Request::Delivered { job, .. } => {
             vec![of(Action::List, Resource::Job(*job), "")]
         }
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],

@@ -117,6 +117,8 @@ pub struct JobRecord {
     pub fingerprint: Fingerprint,
     pub plan: Option<Arc<JobPlan>>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
+    /// See [`MetaState::was_delivered`].
+    pub is_delivered: bool,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -142,7 +144,7 @@ impl Fingerprint {
 /// changes one wants to see the job run that way: `--reuse none` is a check of what was reused.
 /// A repeat that leaves the size of the pieces to the planner is content with any.
 fn runs_as(spec: &JobSpec, earlier: &JobSpec) -> bool {
-    let how = |it: &JobSpec| (it.reuse, it.priority, it.reducers, it.stages, it.waves);
+    let how = |it: &JobSpec| (it.reuse, it.priority, it.reducers, it.stages, it.waves, it.changes);
     how(spec) == how(earlier)
         && spec.split_bytes.or(earlier.split_bytes) == earlier.split_bytes
         && spec.partition_bytes.or(earlier.partition_bytes) == earlier.partition_bytes
@@ -273,6 +275,8 @@ pub enum Change {
     SeenDraining(Vec<(String, SeenWorker)>),
     /// Notes the rack that a worker has named, or that it names none.
     Rack((String, Option<Place>)),
+    /// Notes that a committed job's user has had it delivered.
+    Delivered(JobId),
     /// Changes the roster of workers.
     Roster(RosterChange),
     /// Changes a cohort store.
@@ -529,6 +533,11 @@ impl MetaState {
                     self.racks.remove(worker);
                 }
             }
+            Change::Delivered(job) => {
+                if let Some(record) = self.jobs.get_mut(job) {
+                    record.is_delivered = matches!(record.end, Some((JobState::Committed, ..)));
+                }
+            }
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
             Change::SeenDraining(workers) => {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
@@ -607,6 +616,12 @@ impl MetaState {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether a job's own user is known to have got its whole output, or its changes. Only such a job is
+    /// [`Since::LastDelivered`], so a delivery that fails, or that nobody begins, loses no sample.
+    pub fn was_delivered(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|record| record.is_delivered)
     }
 
     /// The job that an earlier submission of this spec became.
@@ -735,6 +750,13 @@ impl MetaState {
                 Input::File(file) => {
                     return Err(Refusal::invalid(format!("{} is not a shared file", file.name)));
                 }
+                // Its summaries tell more than its rows do.
+                Input::Dataset(name) if self.version_named(name).is_some() => {
+                    return Err(Refusal::invalid(format!(
+                        "data:{name} lies in a cohort store, where no job can read it; fetch it, and \
+                         give the job its files"
+                    )));
+                }
                 Input::Dataset(name) => (format!("data:{name}"), self.entry(name)?.files_for(job)),
             };
             if let Some(name) = seen.replace(name) {
@@ -777,6 +799,7 @@ impl MetaState {
             submitted_unix_ms,
             plan: None,
             end: None,
+            is_delivered: false,
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {

@@ -33,7 +33,7 @@ pub use error::{Error, Result};
 pub use input::s3::{cached_copy, copy_objects};
 pub use input::{check_as_listed, inputs, inputs_of_kind};
 pub use local_file::LocalFile;
-pub use output::destination::{Destination, StagingFolder};
+pub use output::destination::{Deliver, Destination, StagingFolder};
 pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};
 pub use output::folder::marks::delivered_among;
 pub use output::s3::early_upload::EarlyUpload;

@@ -67,6 +67,10 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     fn output_format(name: &str) -> Box<dyn OutputFormat> {
         Box::new(PlainParts(name.into()))
     }
+
+    /// The names of the formats that together tell what has [changed](crate::cohort::Changes) since an
+    /// earlier job.
+    const CHANGE_FORMATS: &'static [&'static str] = &[];
 }
 
 /// The name for a thread or process that only keeps looking at a task. Its time is not taken for progress.

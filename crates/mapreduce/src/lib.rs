@@ -24,6 +24,7 @@ mod division;
 pub mod folder;
 mod input;
 pub mod kept;
+mod layout;
 mod local;
 mod merge;
 mod output;
@@ -47,8 +48,11 @@ pub use cache::{Cache, Make};
 pub use division::{divide, sample};
 pub use input::{COMPACT_PART_END, Lines, Reader, hidden_content};
 pub use kept::Reusable;
+pub use layout::{Layout, Placement, Shards};
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
-pub use output::{Layout, OutputFormat, PartBytes, PartFile, Placement, PlainParts, assemble};
+pub use output::{
+    OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards, write_indexes,
+};
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{

@@ -8,8 +8,9 @@
 //! engine begins that while the job still runs, on the workers' own disks.
 
 use crate::temp_folder::create_folders;
-use crate::{Failure, Job, ReadAt, Result, Selection, disk};
+use crate::{Failure, Job, Layout, Placement, ReadAt, Result, Selection, Shards, disk};
 use rayon::prelude::*;
+use sluice_protocol::BatchesRead;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -17,63 +18,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 const BUFFER_BYTES: usize = 64 << 10;
-
-/// The files of an output.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Layout {
-    /// One file for each part: `part-00000.EXTENSION` and so on.
-    Separate {
-        /// The folder for them within the output, with a final slash, or else nothing.
-        folder: &'static str,
-        /// The end of their names.
-        extension: String,
-    },
-    /// One file of all parts in a row, and an index. A part's place is known only once those before
-    /// it have been rendered.
-    Joined {
-        /// The file's name.
-        name: &'static str,
-        /// What follows the last part.
-        trailer: &'static [u8],
-        /// The index's name.
-        index: &'static str,
-    },
-}
-
-/// Where one part goes.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Placement {
-    /// The file's path within the output.
-    pub name: String,
-    /// Where in that file the part begins.
-    pub offset: u64,
-    /// Whether no other part follows it there.
-    pub ends_file: bool,
-}
-
-impl Layout {
-    /// The places of parts that have these lengths once they are rendered.
-    pub fn place(&self, lengths: &[u64]) -> Vec<Placement> {
-        let mut end = 0u64;
-        let place = |(part, bytes): (usize, &u64)| match self {
-            Layout::Separate { folder, extension } => {
-                let name = format!("{folder}part-{part:05}.{extension}");
-                Placement { name, offset: 0, ends_file: true }
-            }
-            Layout::Joined { name, .. } => {
-                let offset = end;
-                end = end.saturating_add(*bytes);
-                Placement { name: name.to_string(), offset, ends_file: part + 1 == lengths.len() }
-            }
-        };
-        lengths.iter().enumerate().map(place).collect()
-    }
-
-    /// The bytes that end each file.
-    pub fn trailer(&self) -> &'static [u8] {
-        if let Layout::Joined { trailer, .. } = self { trailer } else { &[] }
-    }
-}
 
 /// Turns parts into files. Every method must give the same bytes whenever it is called with the
 /// same arguments, because two workers may write one part to one place at the same time.
@@ -93,6 +37,26 @@ pub trait OutputFormat: Send + Sync {
     /// Whether each part is one of the user's files as it is, and so can simply be moved.
     fn is_verbatim(&self) -> bool {
         false
+    }
+
+    /// Whether all parts but the first are rendered as nothing, and so need not be read.
+    fn has_only_first_part(&self) -> bool {
+        false
+    }
+
+    /// What it needs of a part that is a [`Version`](crate::cohort::Version). It may be given more.
+    fn batches_read(&self) -> BatchesRead {
+        BatchesRead::All
+    }
+
+    /// Whether it has a [`OutputFormat::prologue`], so that its one file can be cut into [`Shards`].
+    fn can_be_sharded(&self) -> bool {
+        false
+    }
+
+    /// A part without rows, which has all that must precede the rows in a file.
+    fn prologue(&self, _first: PartBytes<'_>) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
     }
 
     /// Whether [`OutputFormat::write_part`] needs [`OutputFormat::read_header`].
@@ -233,10 +197,27 @@ impl ReadAt for PartFile {
 /// Turns the parts, given in order, into the files that the user sees in `folder`. It may move
 /// them, and makes temporary files beside them.
 pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> Result<()> {
+    assemble_in_shards(format, parts, None, folder)
+}
+
+/// Like [`assemble`], but with `shard_bytes` a format that allows it is cut into [`Shards`].
+pub fn assemble_in_shards(
+    format: &dyn OutputFormat,
+    parts: &[PathBuf],
+    shard_bytes: Option<u64>,
+    folder: &Path,
+) -> Result<()> {
     let header = match parts.first().filter(|_| format.needs_header()) {
         Some(first) => format.read_header(PartFile::open(first)?.bytes()).map_err(disk(first))?,
         None => Vec::new(),
     };
+    let mut shards = None;
+    if let Some((first, max_bytes)) =
+        parts.first().zip(shard_bytes.filter(|_| format.can_be_sharded()))
+    {
+        let prologue = format.prologue(PartFile::open(first)?.bytes()).map_err(disk(first))?;
+        shards = Some(Shards::new(format, max_bytes, prologue, &header)?);
+    }
     let render = |part: &PathBuf| {
         if format.is_verbatim() {
             return Ok((part.clone(), Vec::new()));
@@ -248,19 +229,23 @@ pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> 
         let piece = piece.and_then(|piece| out.flush().map(|()| piece)).map_err(disk(&path))?;
         Ok((path, piece))
     };
-    let (rendered, pieces): (Vec<_>, _) = parts.par_iter().map(render).collect::<Result<_>>()?;
+    let (rendered, mut pieces): (Vec<_>, Vec<_>) =
+        parts.par_iter().map(render).collect::<Result<_>>()?;
 
     let length = |path: &PathBuf| Ok(path.metadata().map_err(disk(path))?.len());
     let layout = format.layout();
-    let places = layout.place(&rendered.iter().map(length).collect::<Result<Vec<_>>>()?);
-    let write = |(rendered, place): (&PathBuf, &Placement)| {
-        let path = folder.join(&place.name);
+    let lengths = rendered.iter().map(length).collect::<Result<Vec<_>>>()?;
+    let places = layout.place(&lengths, shards.as_ref());
+    let Shards { prologue, prologue_index, .. } = shards.unwrap_or_default();
+    let write = |place: &Placement| {
+        let (path, rendered) = (folder.join(&place.name), place.part.map(|part| &rendered[part]));
         let write = || {
             create_folders(&path.with_file_name(""))?;
-            if let Layout::Separate { .. } = layout {
+            if let (Layout::Separate { .. }, Some(rendered)) = (&layout, rendered) {
                 return fs::rename(rendered, &path);
             }
             let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            let Some(rendered) = rendered else { return file.write_all(&prologue) };
             file.seek(SeekFrom::Start(place.offset))?;
             io::copy(&mut File::open(rendered)?, &mut file)?;
             file.write_all(if place.ends_file { layout.trailer() } else { &[] })?;
@@ -268,11 +253,31 @@ pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> 
         };
         write().map_err(disk(&path))
     };
-    rendered.par_iter().zip(&places).try_for_each(write)?;
-    let Layout::Joined { index, .. } = layout else { return Ok(()) };
-    let path = folder.join(index);
-    let file = File::create(&path);
-    file.and_then(|mut file| format.write_index(pieces, &mut file)).map_err(disk(&path))
+    places.par_iter().try_for_each(write)?;
+    let with_piece = |place: Placement| {
+        let of_part = place.part.map(|part| std::mem::take(&mut pieces[part]));
+        (place, of_part.unwrap_or_else(|| prologue_index.clone()))
+    };
+    write_indexes(format, places.into_iter().map(with_piece), folder)
+}
+
+/// Writes the index of each file that has one, given all places in order, each with its piece of that.
+pub fn write_indexes(
+    format: &dyn OutputFormat,
+    places: impl IntoIterator<Item = (Placement, Vec<u8>)>,
+    folder: &Path,
+) -> Result<()> {
+    let mut pieces = Vec::new();
+    for (Placement { index, ends_file, .. }, piece) in places {
+        let Some(index) = index else { continue };
+        pieces.push(piece);
+        if ends_file {
+            let (path, pieces) = (folder.join(index), std::mem::take(&mut pieces));
+            let file = File::create(&path);
+            file.and_then(|mut file| format.write_index(pieces, &mut file)).map_err(disk(&path))?;
+        }
+    }
+    Ok(())
 }
 
 impl dyn Job + '_ {

@@ -27,6 +27,7 @@ struct Entry {
     prepare: fn(&ArgMatches, &[PathBuf]) -> Result<String>,
     open: fn(&str, &Host) -> Result<Box<dyn Job>>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
+    change_formats: &'static [&'static str],
 }
 
 impl Registry {
@@ -50,6 +51,7 @@ impl Registry {
                 serde_json::from_str::<R>(options).map_err(bad_options::<R>)?.open(host)
             },
             output_format: R::output_format,
+            change_formats: R::CHANGE_FORMATS,
         });
         self
     }
@@ -116,6 +118,11 @@ impl Registry {
     /// The output format that a kind of job has under this name.
     pub fn output_format(&self, kind: &str, name: &str) -> Result<Box<dyn OutputFormat>> {
         Ok((self.find(kind)?.output_format)(name))
+    }
+
+    /// A job's [`JobFactory::CHANGE_FORMATS`].
+    pub fn change_formats(&self, kind: &str) -> Result<Vec<Box<dyn OutputFormat>>> {
+        self.find(kind)?.change_formats.iter().map(|name| self.output_format(kind, name)).collect()
     }
 
     fn find(&self, kind: &str) -> Result<&Entry> {

@@ -6,7 +6,7 @@
 //! the same bytes to the same place. What one worker has written to a file, the leader has another
 //! read back before it tells the client. See `docs/guide/delivery.md`.
 
-use crate::{BlobId, ContentHash};
+use crate::{BasePart, BlobId, ContentHash};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::{Component, Path};
@@ -61,11 +61,25 @@ pub struct ExportSetup {
     pub revision: u32,
     /// The job's own name for its output format.
     pub format: String,
+    /// What that format reads of a version.
+    pub batches: BatchesRead,
     /// What an earlier task learned from the first part, such as the names of the columns.
     pub context: Vec<u8>,
     /// The prefixes on S3 that are shared with the user for writing, which the leader fills in.
     /// Workers write under no others. `None` is all of their roots.
     pub prefixes: Option<Vec<String>>,
+}
+
+/// Which batches of a [version](crate::CohortSpec) a format reads, besides the summary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum BatchesRead {
+    /// Every one.
+    #[default]
+    All,
+    /// Those that have a label which is new or has changed.
+    Fresh,
+    /// None.
+    None,
 }
 
 /// One step, on a worker that holds one part.
@@ -87,6 +101,8 @@ pub struct ExportTask {
 pub enum ExportStep {
     /// Read the context for [`ExportStep::Write`] from the first part.
     ReadHeader,
+    /// Take from the first part what begins each further shard of the output.
+    ReadPrologue,
     /// Check a selection against the first part, and make the context for [`ExportStep::Select`].
     PlanSelection(Selection),
     /// Make a smaller part of the selected rows and columns, which is then sent to the client.
@@ -126,6 +142,7 @@ impl ExportStep {
                 destination.is_some_and(|it| upload.prefix() == Some(it))
             }
             ExportStep::ReadHeader
+            | ExportStep::ReadPrologue
             | ExportStep::PlanSelection(_)
             | ExportStep::Select
             | ExportStep::Render => true,
@@ -237,6 +254,8 @@ pub struct ExportOrder {
     pub blob: BlobId,
     /// Its hash in the catalog.
     pub hash: ContentHash,
+    /// If it is the summary of a [version](crate::CohortSpec), the blobs that are read after it.
+    pub batches: Option<Vec<BasePart>>,
     /// Who waits for it. That is nobody, if a part is rendered ahead.
     pub user: String,
 }

@@ -319,6 +319,16 @@ pub struct JobStatus {
     /// What it calls its steps.
     #[serde(default)]
     pub names: crate::Names,
+    /// Whether its output is a version in a [cohort store](crate::CohortSpec).
+    #[serde(default)]
+    pub is_version: bool,
+    /// Whether it was submitted with [`JobSpec::changes`].
+    #[serde(default)]
+    pub tells_changes: bool,
+    /// Whether its user has had all of its output delivered, or its changes, so that later changes count
+    /// from it. This is recorded only for jobs whose options can use a cohort store.
+    #[serde(default)]
+    pub delivered: Option<bool>,
 }
 
 /// A worker that is given less work, because it is far slower than the others.

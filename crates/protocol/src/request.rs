@@ -104,6 +104,9 @@ pub enum Request {
         /// Its [id](crate::StoreStatus::id).
         store: String,
     },
+    /// Record that a `job`'s whole output, or its changes, have been published. That counts only if the
+    /// job is the caller's own. An operator speaks for this `user`. Answered by [`Reply::Done`].
+    Delivered { job: JobId, user: String },
 }
 
 /// See [`Request::Examine`].
@@ -137,6 +140,7 @@ impl Request {
             | Configure(_)
             | EditRoster(_)
             | Purge
+            | Delivered { .. }
             | Share(_)
             | Unshare(_)
             | Revoke(..) => true,

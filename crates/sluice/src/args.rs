@@ -1,10 +1,11 @@
 //! The commands, and what `--help` says of them.
 
 use crate::global::Global;
-use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, PieceArgs, RunArgs};
+use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, PieceArgs, RunArgs, deliver};
 use crate::{admin, data};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use sluice_client::Deliver;
 use sluice_mapreduce::Registry;
 use sluice_protocol::JobId;
 use std::path::PathBuf;
@@ -61,6 +62,9 @@ pub enum Command {
         job: JobId,
         #[command(flatten)]
         output: OutputArgs,
+        /// What -o gets [default: what the job was submitted for]
+        #[arg(long, value_name = "WHAT", value_parser = deliver(), requires = "output")]
+        deliver: Option<Deliver>,
     },
     /// Cancel a job. Fails if it was committed first
     #[command(after_help = "Example:\n  sluice cancel 7")]
@@ -84,6 +88,9 @@ pub enum Command {
         output: OutputArgs,
         #[command(flatten)]
         piece: PieceArgs,
+        /// What -o gets. Only a job that was submitted with --deliver changes has changes
+        #[arg(long, value_name = "WHAT", default_value = "all", value_parser = deliver())]
+        deliver: Deliver,
     },
     /// Say what limited a job, and what more slots or workers would have saved
     #[command(after_help = "Example:\n  sluice report 7 --html job-7.html")]
@@ -193,7 +200,7 @@ pub fn grammar(registry: &Registry) -> clap::Command {
         .mut_subcommand("plan", jobs_with(std::convert::identity))
 }
 
-fn job_id(text: &str) -> Result<JobId, String> {
+pub fn job_id(text: &str) -> Result<JobId, String> {
     let number = text.strip_prefix("job-").unwrap_or(text).parse();
     number.map(JobId).map_err(|_| "a job's id is a number; `sluice jobs` lists them".into())
 }

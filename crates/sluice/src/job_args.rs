@@ -1,15 +1,15 @@
 //! The options that all jobs share, and the submission that they describe.
 
 use crate::{data, input_args, progress};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, FromArgMatches, value_parser};
-use sluice_client::Destination;
+use sluice_client::{Deliver, Destination};
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, Copies, DataFile, FileKind, Input, JobSpec, Location, NewAdoption, OnDemand,
-    Program, Reuse, Subfolders,
+    AdoptOptions, Copies, DataFile, FileKind, Input, JobId, JobSpec, Location, NewAdoption,
+    OnDemand, Program, Reuse, Since, Subfolders,
 };
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -43,6 +43,17 @@ pub struct JobArgs {
     // journal/bugs/reuse-none-does-not-retire-bases.md.
     #[arg(long, value_name = "WHAT", default_value = "all", value_parser = reuse())]
     reuse: Reuse,
+    /// What -o gets. With changes, that is the cohort's sites, the columns of its new and changed
+    /// samples, and a list of the changes. The input must then be one data set
+    // With `changes` a night costs what its new samples do, and not what the cohort's whole VCF does.
+    // It is off since it leaves the old samples' columns out. Give it for a large cohort that grows.
+    // See journal/cohort-store.md.
+    #[arg(long, value_name = "WHAT", default_value = "all", value_parser = deliver())]
+    pub deliver: Deliver,
+    /// The job that changes are counted from [default: the last that you have had delivered, of those
+    /// with this data set and these options]
+    #[arg(long, value_name = "JOB", value_parser = crate::args::job_id)]
+    since: Option<JobId>,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
@@ -173,6 +184,13 @@ pub struct OutputArgs {
     // back to them by itself. See journal/delivery.md.
     #[arg(long, requires = "output")]
     download: bool,
+    /// Cut a VCF by region into files of at most this size, each with a header and an index. No file
+    /// is smaller than one of the output's parts
+    // Lets a VCF of over 5.4 TB go to S3; there is no measured gain. It is off since most tools want
+    // one file. Give it for such a VCF, or for tools that work on regions side by side. See
+    // journal/delivery-without-one-port.md.
+    #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, requires = "output")]
+    shard_size: Option<u64>,
 }
 
 impl OutputArgs {
@@ -190,6 +208,7 @@ impl OutputArgs {
         let mut destination = Destination::unread(path, self.overwrite)?;
         destination.through_client = self.download;
         destination.allows_unguarded = self.allow_unguarded;
+        self.shard_size.map(|bytes| destination.cut_into_shards(bytes)).transpose()?;
         check(&mut destination)?;
         Ok(Some(destination.read_old_output().await?))
     }
@@ -249,6 +268,14 @@ impl Submission {
         let (kind, matches) =
             all.subcommand().and_then(|(_, verb)| verb.subcommand()).context("name a job")?;
         let mut args = JobArgs::from_arg_matches(matches)?;
+        if args.deliver == Deliver::All {
+            ensure!(
+                args.since.is_none(),
+                "--since is for --deliver changes; give both, or neither"
+            );
+        } else if registry.change_formats(kind)?.is_empty() {
+            bail!("`{kind}` cannot tell what has changed; leave out --deliver");
+        }
         let (file_kind, inputs) = (registry.file_kind(kind)?, std::mem::take(&mut args.inputs));
         let [on_s3, on_disk] =
             [Subfolders::Read, Subfolders::Refuse].map(|usual| args.subfolders_or(usual));
@@ -333,7 +360,8 @@ impl Submission {
             }
             Ok(())
         };
-        let destination = run.output.destination_if(spare_inputs).await?;
+        let mut destination = run.output.destination_if(spare_inputs).await?;
+        destination.iter_mut().for_each(|destination| destination.deliver = self.args.deliver);
         Ok((run, destination))
     }
 
@@ -391,7 +419,8 @@ impl Submission {
                 Some(Err(reason)) => sluice_protocol::CohortUse::Unfit(reason),
                 Some(Ok(spec)) => sluice_protocol::CohortUse::Fit(spec.into()),
             },
-            changes: None,
+            changes: (self.args.deliver == Deliver::Changes)
+                .then_some(self.args.since.map_or(Since::LastDelivered, Since::Job)),
         };
         Ok((spec, job.output_format()))
     }
@@ -400,6 +429,12 @@ impl Submission {
 fn reuse() -> impl TypedValueParser<Value = Reuse> {
     let names = PossibleValuesParser::new(["all", "pileups", "none"]);
     names.try_map(|name| serde_json::from_value(name.into()))
+}
+
+/// Reads what is to be delivered.
+pub fn deliver() -> impl TypedValueParser<Value = Deliver> {
+    let names = PossibleValuesParser::new(["all", "changes"]);
+    names.map(|name| if name == "all" { Deliver::All } else { Deliver::Changes })
 }
 
 /// Reads a number of copies.

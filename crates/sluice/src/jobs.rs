@@ -8,7 +8,7 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use sluice_client::{Client, Command, Destination, EarlyUpload};
+use sluice_client::{Client, Command, Deliver, Destination, EarlyUpload};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso, Selection};
 use std::time::Duration;
@@ -30,7 +30,9 @@ pub async fn run(
     let (spec, format) = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption)?;
     let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
-    let by_workers = destination.as_ref().is_some_and(|it| !it.through_client);
+    let of_whole = destination.as_ref().filter(|destination| destination.deliver == Deliver::All);
+    of_whole.map(|destination| destination.check_shards([&*format])).transpose()?;
+    let by_workers = of_whole.is_some_and(|destination| !destination.through_client);
     let to_render = (by_workers && !format.is_verbatim()).then(|| format.name());
     let job = match interrupts.or(submit_and_note(&mut client, &command, &spec, adoption)).await {
         Ok(status) if status.state.is_final() => {
@@ -150,8 +152,9 @@ async fn deliver(
                 Ok(()) => delivered(status, &destination),
                 Err(error) => Outcome::new(status, "").failing(anyhow!(error).context(format!(
                     "job {job} is committed, but was not fetched to {} (`sluice fetch {job} -o \
-                     DIR` tries again)",
-                    destination.path().display()
+                     DIR{}` tries again)",
+                    destination.path().display(),
+                    if destination.deliver == Deliver::Changes { " --deliver changes" } else { "" }
                 ))),
             }
         }
@@ -221,13 +224,18 @@ pub async fn wait(
     global: &Global,
     job: JobId,
     output: OutputArgs,
+    what: Option<Deliver>,
     registry: &Registry,
 ) -> Result<Outcome> {
-    let (mut client, destination) = (global.client()?, output.destination().await?);
-    if let Some(destination) = &destination {
+    let (mut client, mut destination) = (global.client()?, output.destination().await?);
+    if let Some(destination) = &mut destination {
         // This is part of the wait, which outlasts any outage.
         let timeout = std::mem::replace(&mut client.timeout, Duration::MAX);
         client.spare_inputs(Some(job), destination).await?;
+        let status = client.status(job).await?;
+        let as_submitted = if status.tells_changes { Deliver::Changes } else { Deliver::All };
+        destination.deliver = what.unwrap_or(as_submitted);
+        destination.check_job(&status)?;
         client.timeout = timeout;
     }
     Ok(follow(&mut client, job, destination, None, registry).await?.with_cluster_of(&client))
@@ -250,10 +258,15 @@ pub async fn fetch(
     job: JobId,
     output: OutputArgs,
     PieceArgs { regions, samples }: PieceArgs,
+    what: Deliver,
     registry: &Registry,
 ) -> Result<Outcome> {
     let (destination, selection) = (output.destination().await?, Selection { regions, samples });
     ensure!(destination.is_some() || !global.json, "with --json, name a folder with -o DIR");
+    ensure!(
+        what == Deliver::All || destination.is_some() && selection == Selection::default(),
+        "changes are delivered whole, as several files; give -o DIR, and no --regions or --samples"
+    );
     let mut client = global.client()?;
     let status = client.status(job).await?;
     let Some(name) = &status.output else { return Ok(without_output(&status)) };
@@ -264,6 +277,7 @@ pub async fn fetch(
         client.print_piece(name, &selection, registry, std::io::stdout()).await?;
         return Ok(Outcome::default());
     };
+    destination.deliver = what;
     let may_be_file = |text: &&String| match std::fs::metadata(text) {
         Ok(found) => found.is_file(),
         Err(error) => error.kind() != std::io::ErrorKind::NotFound,

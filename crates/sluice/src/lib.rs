@@ -126,12 +126,12 @@ async fn run(
             interrupts.or(async { jobs::plan(&global, submission().await?, registry).await }).await
         }
         Command::Status { job } => interrupts.or(jobs::status(&global, job)).await,
-        Command::Wait { job, output } => {
-            interrupts.or(jobs::wait(&global, job, output, registry)).await
+        Command::Wait { job, output, deliver } => {
+            interrupts.or(jobs::wait(&global, job, output, deliver, registry)).await
         }
         Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,
-        Command::Fetch { job, output, piece } => {
-            interrupts.or(jobs::fetch(&global, job, output, piece, registry)).await
+        Command::Fetch { job, output, piece, deliver } => {
+            interrupts.or(jobs::fetch(&global, job, output, piece, deliver, registry)).await
         }
         Command::Report { job, html } => interrupts.or(dashboard::report(&global, job, html)).await,
         Command::Dashboard { port } => interrupts.or(dashboard::serve(&global, port)).await,

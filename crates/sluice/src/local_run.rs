@@ -6,8 +6,10 @@ use crate::progress::Progress;
 use crate::show;
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use sluice_client::{LocalFile, check_as_listed, copy_objects};
-use sluice_mapreduce::{Failure, LocalOptions, Registry, Workspace, run_locally_as};
+use sluice_client::{Deliver, LocalFile, check_as_listed, copy_objects};
+use sluice_mapreduce::{
+    Failure, LocalOptions, Registry, Workspace, assemble_in_shards, run_locally_as,
+};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{Input, JobReport, JobState};
 use std::num::NonZeroUsize;
@@ -16,6 +18,11 @@ use std::time::Instant;
 
 pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome> {
     let started = Instant::now();
+    if submission.args.deliver == Deliver::Changes {
+        bail!(
+            "--deliver changes needs a data set on a cluster: give --cluster or set SLUICE_CLUSTER"
+        );
+    }
     let (args, destination) = submission.run_args().await?;
     let destination = destination.context("say where the output goes, with -o DIR")?;
     let is_dataset = |input: &Input| matches!(input, Input::Dataset(_));
@@ -37,6 +44,8 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     let input_bytes = files.iter().map(|file| file.bytes).sum();
 
     let job = registry.open(&submission.program, &staging.host())?;
+    let (format, shard_bytes) = (job.output_format(), destination.shard_bytes());
+    destination.check_shards([&*format])?;
     let threads =
         args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let workspace = Workspace::new(staging.scratch(), usize::try_from(args.memory)?);
@@ -61,7 +70,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let pool =
             pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;
-        pool.install(|| job.assemble(&output.parts, folder))?;
+        pool.install(|| assemble_in_shards(&*format, &output.parts, shard_bytes, folder))?;
         let _ = sender.send(output);
         Ok(())
     });

@@ -493,6 +493,9 @@ mod tests {
             output: None,
             report,
             wanted: Vec::new(),
+            is_version: false,
+            tells_changes: false,
+            delivered: None,
             names: Names { preparation: "the reference".into(), ..Names::default() },
         }
     }

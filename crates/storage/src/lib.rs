@@ -19,7 +19,7 @@ pub use outage::wait_out_outages;
 pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};
-pub use sink::{UploadPlan, open_to_workers, upload};
+pub use sink::{UploadPlan, open_to_workers, upload, write_start};
 pub use step::{Exporter, check, failure_of, rendered_differently};
 
 use sluice_mapreduce::{Host, Result};

@@ -439,6 +439,25 @@ impl Object {
         Ok(!self.ask_for_listing(&[("uploadId", &upload.0)])?.part.is_empty())
     }
 
+    /// The ETags of the chunks that an upload has, by their numbers from 0. It fails if there is no such upload.
+    pub fn chunks(&self, upload: &Secret) -> Result<BTreeMap<u32, String>> {
+        // Some stores list an upload that is gone as an empty one.
+        if !self.unfinished_uploads()?.iter().any(|(_, id)| id == upload) {
+            return Err(Failure::Fatal(format!("{}: the upload is gone", self.url())));
+        }
+        let mut chunks = BTreeMap::new();
+        loop {
+            let (known, last) =
+                (chunks.len(), chunks.keys().next_back().map_or(0, |last| last + 1));
+            let query = [("part-number-marker", &*last.to_string()), ("uploadId", &upload.0)];
+            let page = self.ask_for_listing(&query)?.part.into_iter();
+            chunks.extend(page.map(|chunk| (chunk.part_number.saturating_sub(1), chunk.e_tag)));
+            if chunks.len() == known {
+                return Ok(chunks);
+            }
+        }
+    }
+
     /// Discards an upload and its chunks, unless it has been completed or discarded.
     pub fn abort_upload(&self, upload: &Secret) -> Result<()> {
         let id = upload.0.clone();
@@ -591,6 +610,8 @@ struct Listing {
     tag: Vec<Listing>,
     key: String,
     upload_id: String,
+    part_number: u32,
+    e_tag: String,
     value: String,
 }
 

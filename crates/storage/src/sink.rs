@@ -202,9 +202,19 @@ impl UploadPlan {
     /// For a file of this length. If that is only an estimate, the plan allows for twice as much.
     pub fn new(bytes: u64, is_estimate: bool) -> UploadPlan {
         let needed = bytes.div_ceil(MultipartUpload::MAX_CHUNKS / if is_estimate { 2 } else { 1 });
+        UploadPlan::with_chunks_of(needed)
+    }
+
+    /// With chunks of this length, or of the nearest that is allowed.
+    pub fn with_chunks_of(bytes: u64) -> UploadPlan {
         let chunk_bytes =
-            needed.clamp(MultipartUpload::MIN_CHUNK_BYTES, MultipartUpload::MAX_CHUNK_BYTES);
+            bytes.clamp(MultipartUpload::MIN_CHUNK_BYTES, MultipartUpload::MAX_CHUNK_BYTES);
         UploadPlan { chunk_bytes, offset: 0, waiting: Vec::new() }
+    }
+
+    /// The length of every chunk but the last.
+    pub fn chunk_bytes(&self) -> u64 {
+        self.chunk_bytes
     }
 
     /// Plans the next part.
@@ -247,9 +257,14 @@ impl UploadPlan {
 }
 
 /// Writes `content`, which has so many `bytes`, as the whole of an upload.
-pub fn upload(mut content: impl Read, bytes: u64, upload: MultipartUpload) -> Result<Written> {
+pub fn upload(content: impl Read, bytes: u64, upload: MultipartUpload) -> Result<Written> {
     let target = Target::Upload(upload, UploadPlan::new(bytes, false).cut(bytes, true)?);
-    let mut sink = Sink::open(Writer::CLIENT, &target, 0)?;
+    write_start(content, &target)
+}
+
+/// Writes `content` at the start of a file, with this user's own rights.
+pub fn write_start(mut content: impl Read, target: &Target) -> Result<Written> {
+    let mut sink = Sink::open(Writer::CLIENT, target, 0)?;
     io::copy(&mut content, &mut sink).map_err(crate::failure_of)?;
     sink.finish()
 }

@@ -30,6 +30,7 @@ impl Exporter<'_> {
         let Exporter { format, context, .. } = *self;
         match step {
             ExportStep::ReadHeader => format.read_header(self.part()?).map(Exported::Context),
+            ExportStep::ReadPrologue => format.prologue(self.part()?).map(Exported::Context),
             ExportStep::PlanSelection(selection) => {
                 format.plan_selection(self.part()?, selection).map(Exported::Context)
             }

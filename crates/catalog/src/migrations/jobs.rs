@@ -32,6 +32,7 @@ impl Migrate for JobRecord {
             fingerprint: self.fingerprint,
             plan: self.plan.migrate(),
             end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
+            is_delivered: false,
         }
     }
 }

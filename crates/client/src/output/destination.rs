@@ -17,11 +17,14 @@ use crate::error::{Error, Result, at};
 use crate::output::folder::marks::{self, not_ours};
 use crate::output::folder::previous::Replaced;
 use crate::output::read_back::{Piece, crc_if_intact};
-use crate::output::s3::S3Output;
+use crate::output::s3::{S3Output, object_size};
+use crate::output::takeover::{DeliveryLog, Intent};
 use crate::{Client, LocalFile, output::folder::adoption_notes};
 use rayon::prelude::*;
-use sluice_mapreduce::{Host, remove_tree};
-use sluice_protocol::{FileStamp, JobId, STAGING_PREFIX, Secret, Target, UploadAs};
+use sluice_mapreduce::{Host, OutputFormat, remove_tree};
+use sluice_protocol::{
+    Dataset, FileStamp, JobId, JobStatus, MultipartUpload, STAGING_PREFIX, Secret, Target, UploadAs,
+};
 use sluice_storage::{Object, is_s3};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -33,8 +36,21 @@ use std::time::Duration;
 /// Once its output is published, a command waits so long to hear whether an older one is input.
 const ASK_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The name of the folder that will be published, while it is staged.
+const OUTPUT: &str = "output";
+
 /// The error of an output whose files, as this machine sees them, differ from its parts.
 pub(crate) const LOST_WRITE: &str = "the output's files do not hold what was written to them";
+
+/// What is delivered of a job's output.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Deliver {
+    /// The whole of it.
+    #[default]
+    All,
+    /// What has changed since an earlier job. The job must have been [asked](sluice_protocol::JobSpec::changes) for that.
+    Changes,
+}
 
 /// Where output is to appear: a folder, or `s3://bucket/prefix`.
 #[derive(Clone, Debug)]
@@ -47,6 +63,9 @@ pub struct Destination {
     pub through_client: bool,
     /// Whether to overwrite on an S3 store that neither heeds conditions nor keeps versions.
     pub allows_unguarded: bool,
+    /// What is to appear there.
+    pub deliver: Deliver,
+    shard_bytes: Option<u64>,
     /// What this command has been told to [spare](Destination::spare).
     inputs: Vec<PathBuf>,
 }
@@ -65,9 +84,17 @@ impl Destination {
             true => Object::parse(crate::local_file::text(path)?)?.url().into(),
             false => resolve(path).map_err(at(path))?,
         };
-        let (through_client, allows_unguarded, inputs) = Default::default();
-        let destination =
-            Destination { path, given, overwrite, through_client, allows_unguarded, inputs };
+        let (through_client, allows_unguarded, deliver, shard_bytes, inputs) = Default::default();
+        let destination = Destination {
+            path,
+            given,
+            overwrite,
+            through_client,
+            allows_unguarded,
+            deliver,
+            shard_bytes,
+            inputs,
+        };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
         Ok(destination)
     }
@@ -87,6 +114,52 @@ impl Destination {
     /// The folder's absolute path, or the prefix's URL.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Has a file such as a VCF cut into [shards](sluice_mapreduce::Shards) of at most this length.
+    pub fn cut_into_shards(&mut self, max_bytes: u64) -> Result<()> {
+        if is_s3(&self.path) {
+            object_size::check("a shard", max_bytes)?;
+        }
+        self.shard_bytes = Some(max_bytes);
+        Ok(())
+    }
+
+    /// The length that [`Destination::cut_into_shards`] was given.
+    pub fn shard_bytes(&self) -> Option<u64> {
+        self.shard_bytes
+    }
+
+    /// Refuses shards, unless one of these formats can have them.
+    pub fn check_shards<'f>(
+        &self,
+        formats: impl IntoIterator<Item = &'f dyn OutputFormat>,
+    ) -> Result<()> {
+        if self.shard_bytes.is_none() || formats.into_iter().any(|format| format.can_be_sharded()) {
+            return Ok(());
+        }
+        let why = "--shard-size is for an output that is one file, such as a VCF; leave it out";
+        Err(Error::Local(why.into()))
+    }
+
+    /// Refuses changes, unless this job tells them.
+    pub fn check_job(&self, JobStatus { job, tells_changes, .. }: &JobStatus) -> Result<()> {
+        if self.deliver == Deliver::Changes && !tells_changes {
+            return Err(Error::Local(format!(
+                "job {job} was not submitted with --deliver changes; leave that out, or run a new job with it"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses what cannot be done with a data set that no job has made.
+    pub(crate) fn check_files(&self, Dataset { name, files, .. }: &Dataset) -> Result<()> {
+        if self.deliver == Deliver::Changes {
+            return Err(Error::Local(format!("no job made data:{name}; leave out --deliver")));
+        }
+        let mut objects = files.iter().filter(|_| is_s3(&self.path));
+        objects.try_for_each(|file| object_size::check(&file.name, file.bytes))?;
+        self.check_shards([])
     }
 
     /// Whether publishing may replace anything. A folder that cannot be read just now may be full.
@@ -274,6 +347,7 @@ impl Destination {
             opened: BTreeMap::new(),
             expected: BTreeMap::new(),
             s3,
+            log: None,
         };
         for folder in [staging.folder(), staging.scratch(), staging.host().folder] {
             fs::create_dir_all(&folder).map_err(at(&folder))?;
@@ -309,12 +383,14 @@ pub struct StagingFolder {
     /// What each file that was made for the workers must consist of.
     expected: BTreeMap<String, Vec<Piece>>,
     s3: Option<S3Output>,
+    /// Its lock keeps others from taking the folder over while it is being published.
+    log: Option<DeliveryLog>,
 }
 
 impl StagingFolder {
     /// The folder that will be published.
     pub fn folder(&self) -> PathBuf {
-        self.secret.join("output")
+        self.secret.join(OUTPUT)
     }
 
     /// A folder for temporary files, from which they can be renamed into the output.
@@ -332,11 +408,46 @@ impl StagingFolder {
         self.s3.as_ref().map_or(Ok(()), |s3| s3.check_name(name))
     }
 
-    /// Makes empty files for the workers to fill, given their names. What a part becomes in an
-    /// upload is left for the caller to set.
-    pub(crate) fn create(&mut self, files: Vec<String>) -> Result<BTreeMap<String, Target>> {
+    /// Where the files of a killed client wait until they are [created](StagingFolder::create) again.
+    fn inherited(&self) -> PathBuf {
+        self.secret.join("inherited")
+    }
+
+    /// Begins the log of a delivery, or takes over a killed client's, with its files.
+    pub(crate) fn open_log(&self, intent: &Intent) -> Result<DeliveryLog> {
+        let Some((log, secret)) = DeliveryLog::take_over(&self.secret, intent) else {
+            return DeliveryLog::create(&self.secret).map_err(at(&self.destination.path));
+        };
+        // Without its files, every check fails, and all is written again.
+        let _ = fs::rename(secret.join(OUTPUT), self.inherited());
+        let _ = remove_tree(&secret).and_then(|()| fs::remove_dir(secret.with_file_name("")));
+        Ok(log)
+    }
+
+    /// Keeps the log locked for as long as this folder exists.
+    pub(crate) fn hold(&mut self, log: DeliveryLog) {
+        self.log = Some(log);
+    }
+
+    /// Whether the store has listed these chunks, with these ETags, in an upload that was taken over.
+    pub(crate) fn has_chunks(&self, upload: &MultipartUpload, chunks: &[(u32, String)]) -> bool {
+        self.s3.as_ref().is_some_and(|s3| s3.has_chunks(upload, chunks))
+    }
+
+    /// Makes files for the workers to fill, given their names. They are empty, unless they are taken over
+    /// with the `log`. What a part becomes in an upload is left for the caller to set.
+    pub(crate) fn create(
+        &mut self,
+        mut files: Vec<String>,
+        log: &DeliveryLog,
+    ) -> Result<BTreeMap<String, Target>> {
         if let Some(s3) = &mut self.s3 {
-            let uploads = s3.begin(files)?;
+            let earlier = files
+                .iter()
+                .filter_map(|name| Some((name.clone(), log.uploads.get(name)?.0.clone())));
+            let mut uploads = s3.take_over(earlier.collect())?;
+            files.retain(|name| !s3.has(name));
+            uploads.extend(s3.begin(files)?);
             if !self.destination.through_client {
                 uploads.par_iter().try_for_each(|(_, it)| sluice_storage::open_to_workers(it))?;
             }
@@ -351,7 +462,11 @@ impl StagingFolder {
         for name in files {
             let path = crate::transfer::download::below(&self.folder(), &name)?;
             let made = fs::create_dir_all(path.with_file_name(""));
-            made.and_then(|()| File::create_new(&path)).map_err(at(&self.destination.path))?;
+            let made = made.and_then(|()| File::create_new(&path)?.metadata());
+            let permissions = made.map_err(at(&self.destination.path))?.permissions();
+            if fs::rename(self.inherited().join(&name), &path).is_ok() {
+                fs::set_permissions(&path, permissions).map_err(at(&self.destination.path))?;
+            }
             if !self.destination.through_client {
                 self.open_to_workers(&path);
             }
@@ -515,6 +630,8 @@ impl Drop for StagingFolder {
         // not know.
         let hidden = self.root.with_extension("gone");
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
+        // NFS removes no folder that has an open file.
+        self.log = None;
         let _ = remove_tree(doomed).or_else(|_| remove_tree(doomed));
     }
 }

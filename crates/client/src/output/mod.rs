@@ -3,6 +3,9 @@
 pub(crate) mod delivery;
 pub(crate) mod destination;
 pub(crate) mod export;
+pub(crate) mod fetch;
+pub(crate) mod files;
 pub(crate) mod folder;
 pub(crate) mod read_back;
 pub(crate) mod s3;
+pub(crate) mod takeover;

@@ -34,7 +34,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 pub enum Notice {
     /// The request is held up, for this reason.
     Waiting(String),
-    /// The work goes on by a slower way than usual, for this reason.
+    /// The work goes on by another way than usual, for this reason.
     Detour(String),
     /// The hashing of files, before an upload or for an adoption, has come this far.
     Hashed(HashProgress),

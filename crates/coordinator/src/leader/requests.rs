@@ -228,6 +228,14 @@ impl Leader {
                 self.render_ahead.begin(&self.cluster, job, format);
                 Reply::Done
             }
+            Request::Delivered { job, user: named } => {
+                let JobStatus { user: owner, state, delivered, .. } = self.status(job)?;
+                let is_own = owner == if caller.is_operator { named } else { user };
+                if is_own && state == JobState::Committed && delivered == Some(false) {
+                    return self.change(request_id, Change::Delivered(job));
+                }
+                Reply::Done
+            }
             Request::Examine(paths) => {
                 let folders = caller.folders(meta);
                 let sightings = crate::data::Sightings::new(&mut self.cluster, folders, paths);
@@ -491,6 +499,10 @@ impl Leader {
                 _ => Vec::new(),
             },
             names: record.spec.legend.names_for(record.plan.as_deref()),
+            is_version: meta.version_of(job).is_some(),
+            tells_changes: record.spec.changes.is_some(),
+            delivered: matches!(record.spec.cohort, CohortUse::Fit(_))
+                .then_some(record.is_delivered),
         })
     }
 

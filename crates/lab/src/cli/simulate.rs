@@ -130,6 +130,9 @@ fn view(name: String, timing: &NightlyResult) -> JobView {
         output: None,
         report: timing.report.clone(),
         wanted: Vec::new(),
+        is_version: false,
+        tells_changes: false,
+        delivered: None,
         names: Default::default(),
     };
     JobView::new(status, timing.trace.clone())

@@ -28,7 +28,7 @@ pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use review::review;
 pub use scan::merge_batches;
-pub use sluice_protocol::{Changes, CohortSpec, Members, Subset};
+pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Members, Subset};
 pub use version::{Update, Version, summarize};
 
 use crate::{ContentHash, Failure, Job, PartitionContext, Result};

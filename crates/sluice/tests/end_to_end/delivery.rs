@@ -152,7 +152,83 @@ fn other_machines_read_the_output_back_so_that_the_client_reads_next_to_nothing(
     sandbox.fails("fetch 1 -o out --overwrite", "not as Sluice delivered it");
 }
 
-/// Loaded into a client, this writes the length of each read of a VCF to descriptor 9.
+#[test]
+fn a_new_try_takes_over_what_a_killed_client_has_delivered_as_far_as_it_is_intact() {
+    if !has_tool("cc --version") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    committed(&sandbox, "--stages 1 -o right");
+    sandbox.write("log.c", LOG_READS);
+    sandbox.shell("cc -shared -fPIC -DDIES -o dies.so log.c");
+    let killed = "! LD_PRELOAD=$PWD/dies.so sluice fetch 1 -o out";
+    let vcf = "$(echo .sluice-*/*/output/variants.vcf.gz)";
+    let flip = format!("printf mine | dd of={vcf} bs=1 seek=5000 conv=notrunc");
+    let (grow, remove) = (format!("echo more >>{vcf}"), format!("rm {vcf}"));
+    for (harm, options, words) in [
+        (killed, "", "3 of 3 parts are taken over"),
+        (&flip, "", "2 of 3 parts are taken over"),
+        (&remove, "", "output is in"),
+        (&grow, "", "begins afresh"),
+        (&flip, "--download", "2 of 3 parts are taken over"),
+    ] {
+        assert_eq!(sandbox.moved(Purpose::Download), 0);
+        let fetch = format!("umask 077; sluice fetch 1 -o out {options} 2>&1");
+        let said =
+            sandbox.shell(&format!("rm -rf out; {killed}; {harm}; {fetch}; diff -r right out"));
+        assert!(said.contains(words) && hidden_names(&sandbox).is_empty(), "{harm}: {said}");
+        assert_eq!(sandbox.shell("stat -c %a out/*"), "600\n600\n");
+    }
+    // Other files have other bytes.
+    let said =
+        sandbox.shell(&format!("rm -r out; {killed}; sluice fetch 1 -o out --shard-size 1 2>&1"));
+    assert!(!said.contains("taken over") && hidden_names(&sandbox).len() == 1, "{said}");
+}
+
+#[test]
+fn shards_are_indexed_vcfs_that_together_have_every_row_once() {
+    let sandbox = Sandbox::new();
+    committed(&sandbox, "--stages 1 -o cut --shard-size 1kB");
+    assert_eq!(sandbox.names("cut").len(), 6);
+    let most_bytes = sandbox.path("expected/variants.vcf.gz").metadata().unwrap().len() * 9 / 10;
+    sandbox.ok(&format!("fetch 1 -o two --shard-size {most_bytes} --download"));
+    assert_eq!(
+        sandbox.shell(&format!("find two -name '*.gz' -size -{most_bytes}c | wc -l")),
+        "2\n"
+    );
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o alone --shard-size 1kB cohort/*.bam"));
+    sandbox.shell(
+        "all=$(tabix -l expected/*.gz | paste -sd,)
+        sluice fetch 1 -o piece --shard-size 1kB --regions $all
+        for folder in cut two alone piece; do
+            for shard in $folder/variants-0000?.vcf.gz; do
+                bgzip -t $shard; cmp <(zgrep '^#' $shard) <(zgrep '^#' expected/*.gz)
+                tabix $shard $(tabix -l $shard)
+            done >rows
+            zgrep -v '^#' expected/*.gz | cmp - rows
+        done",
+    );
+    sandbox.ok("fetch 1 -o cut --overwrite");
+    let parquet = format!("run {VARIANTS} --format parquet -o none --shard-size 1kB cohort/*.bam");
+    sandbox.fails(&parquet, "--shard-size is for");
+    sandbox.fails("status 2", "no job");
+}
+
+#[test]
+fn changes_are_refused_where_there_can_be_none() {
+    let sandbox = Sandbox::new();
+    committed(&sandbox, "");
+    let run = format!("run {VARIANTS} -o out cohort/*.bam");
+    sandbox.fails(&format!("{run} --since 1"), "give both");
+    sandbox.fails("run kmers -k 3 --deliver changes data:job-1", "cannot tell what has changed");
+    for verb in ["fetch", "wait"] {
+        sandbox.fails(&format!("{verb} 1 -o out --deliver changes"), "was not submitted with");
+    }
+    sandbox.fails("fetch 1 --deliver changes -o out --samples S001", "delivered whole");
+}
+
+/// Loaded into a client, this writes the length of each read of a VCF to descriptor 9. If it `DIES`, the
+/// first such read kills it.
 const LOG_READS: &str = r#"
 #define _GNU_SOURCE
 #include <stdio.h>
@@ -164,7 +240,11 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     char link[32], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".vcf.gz") && !strstr(path, ".csi"))
+#ifdef DIES
+        syscall(SYS_kill, getpid(), 9);
+#else
         dprintf(9, "%zu\n", count);
+#endif
     return syscall(SYS_pread64, file, bytes, count, offset);
 }"#;
 

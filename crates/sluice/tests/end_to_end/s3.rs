@@ -195,6 +195,48 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
 }
 
 #[test]
+fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    dense_cohort(&sandbox);
+    sandbox.up("--threads 2");
+    sandbox.ok("data put cohort cohort/*.sam");
+    let job = format!("{VARIANTS} {DENSE} --stages 1 --reducers 9 data:cohort");
+    drop(uploading_before_its_commit(&sandbox, &job, "variants.vcf.gz"));
+    let fetch = "fetch 1 -o s3://lab/out --overwrite";
+    let said = sandbox
+        .shell(&format!("sluice admin undrain worker-3; sluice wait 1; sluice {fetch} 2>&1"));
+    assert!(said.contains("parts are taken over") && !said.contains("afresh"), "{said}");
+    compare(&sandbox, "out");
+
+    let upload = r#"id=$(s3 '?uploads=' | grep -oP '(?<=gz</Key><UploadId>)[^<]*')
+        upload=/out/variants.vcf.gz"#;
+    let fragments = "s3 '?list-type=2&prefix=out' | grep -oP '(?<=<Key>)[^<]*/[0-9a-f]{64}'";
+    for (harm, words) in [
+        (r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py"#, "9 of 9 parts are taken over"),
+        (r#"s3 "$upload?uploadId=$id" -X DELETE"#, "output is in"),
+        (
+            &format!(
+                r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py
+                for key in $({fragments}); do s3 /$key -T noise.py; done"#
+            ),
+            "afresh",
+        ),
+    ] {
+        let _never_resumed = held_at(&mut sandbox, &server, fetch, ["PUT", ".csi"]).1;
+        let said = s3(&sandbox, &format!("{upload}; {harm}; sluice {fetch} 2>&1"));
+        assert!(said.contains(words) && said.contains("afresh") == (words == "afresh"), "{said}");
+        s3(&sandbox, "s3 /out/variants.vcf.gz | cmp - got.gz");
+        assert_eq!(keys(&sandbox, "out").len(), 3);
+    }
+
+    sandbox.fails("fetch 1 -o s3://lab/cut --shard-size 6TB", "5.37 TB at most");
+    sandbox.ok("fetch 1 -o s3://lab/cut --shard-size 7MB");
+    sandbox.ok("fetch 1 -o cut --shard-size 7MB");
+    s3(&sandbox, "cd cut; test -e *1.vcf.gz; for f in *; do s3 /cut/$f | cmp - $f; done");
+}
+
+#[test]
 fn equal_objects_are_refused_beside_each_other_and_beside_a_file() {
     if !has_tool(&format!("{WEED} version")) {
         return;

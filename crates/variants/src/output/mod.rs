@@ -10,6 +10,7 @@ mod grid;
 mod lines;
 mod parquet;
 mod part_writer;
+mod prologue;
 mod render;
 mod select;
 mod vcf;

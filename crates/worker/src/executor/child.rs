@@ -7,7 +7,7 @@ use super::{
 };
 use crate::budget::{Budget, tune_allocator};
 use crate::disk::compressed_part::Compressor;
-use crate::files::shortcut::ShortcutReader;
+use crate::files::shortcut::{Shortcut, ShortcutReader};
 use crate::lock;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use serde::Serialize;
@@ -56,14 +56,21 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
             }
             Order::Close { job } => _ = jobs.remove::<PathBuf>(&job),
             Order::Call { job, call } => jobs[&job].call(*call, &worker),
-            Order::Format { kind, format, call, part_bytes, threads } => worker.answer(|| {
-                let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-                pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
-                    Failure::Retryable(format!("cannot start the threads that render: {error}"))
-                })?;
-                run_format(&*registry.output_format(&kind, &format)?, call, part_bytes, &worker)
+            Order::Format { kind, format, call, part_bytes, shortcut, threads } => {
+                worker.answer(|| {
+                    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+                    pool.thread_name(|_| "render".into()).build_global().map_err(|error| {
+                        Failure::Retryable(format!("cannot start the threads that render: {error}"))
+                    })?;
+                    run_format(
+                        &*registry.output_format(&kind, &format)?,
+                        call,
+                        (part_bytes, shortcut),
+                        &worker,
+                    )
                     .map_err(sluice_storage::failure_of)
-            }),
+                })
+            }
         }
     }
 }
@@ -71,15 +78,15 @@ pub fn run_executor(registry: &Registry) -> io::Result<()> {
 fn run_format(
     format: &dyn OutputFormat,
     call: FormatCall,
-    bytes: u64,
+    (bytes, shortcut): (u64, Option<Shortcut>),
     worker: &Worker,
 ) -> io::Result<Vec<u8>> {
-    let file =
-        InputFile { name: String::new(), bytes, identity: None, stamp: None, shortcut: None };
+    let file = InputFile { name: String::new(), bytes, identity: None, stamp: None, shortcut };
     let part = PartBytes { file: &SplitFile::new(file, worker), bytes };
     let out = &mut io::BufWriter::with_capacity(MAX_READ_BYTES / 4, worker);
     let returned = match call {
         FormatCall::ReadHeader => format.read_header(part)?,
+        FormatCall::Prologue => format.prologue(part)?,
         FormatCall::WritePart(header) => format.write_part(part, &header, out)?,
         FormatCall::PlanSelection(selection) => format.plan_selection(part, &selection)?,
         FormatCall::Select(plan) => format.select(part, &plan, out).map(|()| Vec::new())?,

@@ -72,6 +72,7 @@ enum Order {
         format: String,
         call: FormatCall,
         part_bytes: u64,
+        shortcut: Option<Shortcut>,
         threads: usize,
     },
 }
@@ -80,6 +81,7 @@ enum Order {
 #[derive(Serialize, Deserialize)]
 pub enum FormatCall {
     ReadHeader,
+    Prologue,
     WritePart(Vec<u8>),
     PlanSelection(Selection),
     Select(Vec<u8>),

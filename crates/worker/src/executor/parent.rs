@@ -4,6 +4,7 @@ use super::channel::Channel;
 use super::{Call, FormatCall, Greeting, MAX_READ_BYTES, Order, Request};
 use crate::budget::Budget;
 use crate::disk::context::JobContext;
+use crate::files::shortcut::Shortcut;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use serde::de::DeserializeOwned;
 use sluice_mapreduce::{Host, MemoryLoan, MemoryPool, Result, TempFolder, disk};
@@ -132,12 +133,12 @@ impl Executor {
         &mut self,
         ExportSetup { kind, format, .. }: &ExportSetup,
         call: FormatCall,
-        part_bytes: u64,
+        (part_bytes, shortcut): (u64, Option<Shortcut>),
         threads: usize,
         services: Services<'_>,
     ) -> Result<Vec<u8>> {
         let (kind, format) = (kind.clone(), format.clone());
-        self.send(&Order::Format { kind, format, call, part_bytes, threads })?;
+        self.send(&Order::Format { kind, format, call, part_bytes, shortcut, threads })?;
         self.serve(services)
     }
 

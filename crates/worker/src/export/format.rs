@@ -3,6 +3,7 @@
 
 use crate::executor::{Executor, FormatCall, Services};
 use crate::export::cancel::CancelToken;
+use crate::input::Input;
 use crate::worker::Worker;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes};
 use sluice_protocol::{ExportSetup, Selection};
@@ -14,6 +15,8 @@ pub struct FormatInExecutor<'a> {
     /// The same format in this process, which is asked only what takes no work.
     pub local: &'a dyn OutputFormat,
     pub setup: &'a ExportSetup,
+    /// The part that every call is about. The executor reads it by its shortcut.
+    pub input: &'a Input,
     pub worker: &'a Worker,
     pub token: &'a CancelToken,
     /// How many threads the format may use.
@@ -36,7 +39,8 @@ impl FormatInExecutor<'_> {
         let run = |mut executor: Executor| {
             let pid = executor.pid();
             self.token.killing(pid, || {
-                executor.run_format(self.setup, call, part.bytes, self.threads, services)
+                let part = (part.bytes, self.input.shortcut());
+                executor.run_format(self.setup, call, part, self.threads, services)
             })
         };
         self.worker.pool.new_executor().and_then(run).map_err(io::Error::other)
@@ -54,6 +58,10 @@ impl OutputFormat for FormatInExecutor<'_> {
 
     fn read_header(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
         self.call(FormatCall::ReadHeader, first, &mut io::sink())
+    }
+
+    fn prologue(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
+        self.call(FormatCall::Prologue, first, &mut io::sink())
     }
 
     fn write_part(

@@ -14,7 +14,7 @@ use crate::input::shared_input::SharedInput;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, disk};
-use sluice_protocol::{BlobId, ContentHash, Failure, JobId, PlainFile, Source};
+use sluice_protocol::{BasePart, BlobId, ContentHash, Failure, JobId, PlainFile, Source};
 use sluice_store::{Blob, Store, checked};
 use std::sync::{Arc, Mutex};
 
@@ -98,6 +98,18 @@ impl Input {
             }
         };
         Ok(Input { bytes, backing })
+    }
+
+    /// Some of this worker's blobs, one after another.
+    pub fn of_blobs(store: &Store, blobs: &[BasePart]) -> Input {
+        let mut end = 0u64;
+        let extents = Vec::from_iter(blobs.iter().map(|&BasePart { blob, bytes, hash }| {
+            let start = end;
+            end = end.saturating_add(bytes);
+            Extent { range: start..end, blob, hash, offset_in_blob: 0 }
+        }));
+        let backing = Backing::Blobs { store: store.clone(), extents, open: Mutex::default() };
+        Input { bytes: end, backing }
     }
 
     /// Reads up to the end of one piece, which may be among the `remote_ranges` of the file with

@@ -205,6 +205,7 @@ async fn the_scrub_leaves_the_disk_to_a_delivery_and_then_finds_the_damage() {
         step,
         blob,
         hash,
+        batches: None,
         user: "ada".into(),
     })));
     // The delivery lasts for as long as it gets no slot.

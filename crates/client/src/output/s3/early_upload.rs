@@ -6,7 +6,7 @@
 
 use crate::error::Result;
 use crate::output::delivery::Delivery;
-use crate::{Client, Destination, is_s3};
+use crate::{Client, Deliver, Destination, is_s3};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{DataFile, JobStatus};
 
@@ -22,9 +22,12 @@ pub struct EarlyUpload<'a> {
 }
 
 impl<'a> EarlyUpload<'a> {
-    /// It does nothing unless the workers are to write to S3.
+    /// It does nothing unless the workers are to write to S3. Where a shard ends depends on the parts
+    /// that follow it, so shards wait for the commit.
     pub fn new(destination: Option<&Destination>, registry: &'a Registry) -> EarlyUpload<'a> {
         let destination = destination.filter(|it| is_s3(it.path()) && !it.through_client);
+        let destination = destination
+            .filter(|place| place.deliver == Deliver::All && place.shard_bytes().is_none());
         EarlyUpload { destination: destination.cloned(), registry, delivery: None }
     }
 
@@ -54,11 +57,11 @@ impl<'a> EarlyUpload<'a> {
                 delivery
             }
             (none, Some(program)) => none.insert(
-                Delivery::begin(client, finished, program, destination, self.registry).await?,
+                Delivery::begin(client, (finished, program), false, destination, self.registry)
+                    .await?,
             ),
             (None, None) => return Ok(()),
         };
-        delivery.output.is_committed = false;
         delivery.write(client, report.partitions.saturating_sub(done + new).max(1)).await
     }
 
@@ -67,6 +70,7 @@ impl<'a> EarlyUpload<'a> {
     pub async fn finish(self, client: &mut Client, name: &str) -> bool {
         let Some(mut delivery) = self.delivery else { return false };
         let Ok((committed, _)) = client.dataset(name).await else { return false };
+        let Ok(status) = client.status_of_output(name).await else { return false };
         let hashes = |files: &[DataFile]| Vec::from_iter(files.iter().map(|file| file.hash));
         let all_but_last = committed.files.split_last().map_or(&[][..], |(_, others)| others);
         if !hashes(all_but_last).starts_with(&hashes(&delivery.output.dataset.files)) {
@@ -76,7 +80,10 @@ impl<'a> EarlyUpload<'a> {
         (delivery.output.dataset, delivery.output.is_committed) = (committed, true);
         let finished = delivery.finish(client).await;
         match &finished {
-            Ok(()) => tracing::info!("{early} parts were uploaded before the commit"),
+            Ok(()) => {
+                tracing::info!("{early} parts were uploaded before the commit");
+                client.record_delivery(&status).await;
+            }
             Err(error) => tracing::info!("the output will be uploaded afresh: {error}"),
         }
         finished.is_ok()

@@ -22,6 +22,7 @@
 pub(crate) mod claim;
 pub(crate) mod deletion;
 pub(crate) mod early_upload;
+pub(crate) mod object_size;
 
 use crate::error::{Error, Result};
 use crate::output::folder::marks::not_ours;
@@ -63,6 +64,8 @@ pub(crate) struct S3Output {
     is_occupied: bool,
     /// By the file's name within the output.
     uploads: BTreeMap<String, Upload>,
+    /// The chunks that the store has listed in each upload that was taken over, by the upload's id.
+    inherited: BTreeMap<String, BTreeMap<u32, String>>,
     has_begun: bool,
     /// Whether there may be objects for which only the scratch folder vouches.
     keeps_vouchers: bool,
@@ -103,6 +106,7 @@ impl S3Output {
             allows_unguarded,
             is_occupied: false,
             uploads,
+            inherited: BTreeMap::new(),
             has_begun,
             keeps_vouchers,
             open_plans,
@@ -153,6 +157,38 @@ impl S3Output {
     pub fn begin(&mut self, files: Vec<String>) -> Result<Vec<(String, MultipartUpload)>> {
         files.iter().try_for_each(|name| self.check_name(name))?;
         self.begin_any(files)
+    }
+
+    /// Makes a killed client's uploads this delivery's own, and returns those that the store still has.
+    /// Their fragments stay in that client's scratch folder, which goes when this one wins the prefix.
+    pub fn take_over(
+        &mut self,
+        uploads: Vec<(String, MultipartUpload)>,
+    ) -> Result<Vec<(String, MultipartUpload)>> {
+        let list = |(name, upload): (String, MultipartUpload)| {
+            let object = self.prefix.join(&name).ok()?;
+            Some((object.chunks(&upload.id).ok()?, object, name, upload))
+        };
+        let found: Vec<_> = uploads.into_par_iter().filter_map(list).collect();
+        let (round, mut record, mut taken) = (self.uploads.len(), Record::new(), Vec::new());
+        for (chunks, object, name, upload) in found {
+            let id = upload.id.clone();
+            record.insert(name.clone(), id.0.clone());
+            self.inherited.insert(id.0.clone(), chunks);
+            self.uploads.insert(name.clone(), Upload { object, id, etags: BTreeMap::new() });
+            taken.push((name, upload));
+        }
+        self.write_record(&format!("{RECORD_PREFIX}{round}"), record).map(|()| taken)
+    }
+
+    /// Whether an upload that was taken over has these chunks.
+    pub fn has_chunks(&self, upload: &MultipartUpload, chunks: &[(u32, String)]) -> bool {
+        let Some(listed) = self.inherited.get(&upload.id.0) else { return false };
+        chunks.iter().all(|(number, etag)| {
+            listed
+                .get(number)
+                .is_some_and(|found| found.trim_matches('"') == etag.trim_matches('"'))
+        })
     }
 
     fn begin_any(&mut self, files: Vec<String>) -> Result<Vec<(String, MultipartUpload)>> {
@@ -417,7 +453,8 @@ impl S3Output {
         for url in urls.iter().filter(|url| url.starts_with(&records)) {
             let abort =
                 |(name, id): (String, _)| self.prefix.join(&name)?.abort_upload(&Secret(id));
-            read_record(url)?.into_par_iter().try_for_each(abort)?;
+            let uploads = read_record(url)?.into_par_iter();
+            uploads.filter(|(_, id)| !self.inherited.contains_key(id)).try_for_each(abort)?;
         }
         let lasting = deletion::wait_for(&self.scratch, urls)?;
         scratch.delete(urls.iter().filter(|url| !lasting.contains(url)).cloned())?;

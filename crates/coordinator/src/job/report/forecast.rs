@@ -23,6 +23,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         submitted_unix_ms: cluster.unix_ms(),
         plan: None,
         end: None,
+        is_delivered: false,
     };
     let job = RunningJob::new(cluster, JobId(0), &record, false)?;
     let (view, spec) = (job.view(cluster), &record.spec);

@@ -71,6 +71,14 @@ impl OutputFormat for Format {
         csi::write(&chunks, out)
     }
 
+    fn can_be_sharded(&self) -> bool {
+        self.layout().trailer() == END_MARKER
+    }
+
+    fn prologue(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
+        super::prologue::of(self, first)
+    }
+
     fn prepare_selection(&self, selection: &mut Selection) -> sluice_mapreduce::Result<()> {
         selection.regions = inline_bed_files(&selection.regions)?;
         Ok(())

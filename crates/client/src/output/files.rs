@@ -1,0 +1,289 @@
+//! Has the workers write an output's parts into the files of one format.
+//!
+//! Unless the parts are the user's files as they are, their holders first render them, so that each one's
+//! length and place are known. No step is repeated that a killed client has [logged](super::takeover), if
+//! what it wrote is still found on the storage.
+
+use crate::error::{Error, Result};
+use crate::output::export::{Output, Watcher};
+use crate::output::read_back::Piece;
+use crate::output::s3::object_size::{self, SizeForecast};
+use crate::output::takeover::{DeliveryLog, Entry, key_of};
+use crate::{Client, Notice, StagingFolder, blocking, is_s3};
+use rayon::prelude::*;
+use sluice_mapreduce::{Layout, OutputFormat, Placement, Shards};
+use sluice_protocol::{DataFile, ExportStep, ExportTask, Exported, Rendering, Target, Written};
+use sluice_storage::UploadPlan;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Some steps, each with its part.
+type Steps = Vec<(u32, ExportStep)>;
+
+/// The files of one format.
+pub(crate) struct Files {
+    pub format: Arc<dyn OutputFormat>,
+    /// All that has been written, in order, each with its piece of the index.
+    pub written: Vec<(Placement, Vec<u8>)>,
+    shard_bytes: Option<u64>,
+    /// What each part so far is like in this format.
+    renderings: Vec<Rendering>,
+    /// The target of each file that has been begun.
+    targets: BTreeMap<String, Target>,
+    /// On S3, how each file is cut into chunks.
+    plans: BTreeMap<String, UploadPlan>,
+}
+
+/// What the steps of one round have in common.
+struct Round<'a> {
+    client: &'a mut Client,
+    output: Output,
+    header: Vec<u8>,
+    staging: &'a mut StagingFolder,
+    log: &'a DeliveryLog,
+}
+
+impl Files {
+    pub fn new(format: Arc<dyn OutputFormat>, shard_bytes: Option<u64>) -> Files {
+        let shard_bytes = shard_bytes.filter(|_| format.can_be_sharded());
+        let (written, renderings, targets, plans) = Default::default();
+        Files { format, written, shard_bytes, renderings, targets, plans }
+    }
+
+    /// Writes the parts that have not been written. About `more_parts` will follow them.
+    pub async fn write(
+        &mut self,
+        client: &mut Client,
+        output: &Output,
+        (staging, log): (&mut StagingFolder, &DeliveryLog),
+        more_parts: u32,
+    ) -> Result<()> {
+        let output = output.in_format(self.format.clone());
+        let header = match self.format.needs_header() {
+            true => client.context(&output, ExportStep::ReadHeader).await?,
+            false => Vec::new(),
+        };
+        let mut shards = None;
+        if let Some(max_bytes) = self.shard_bytes {
+            let prologue = client.context(&output, ExportStep::ReadPrologue).await?;
+            shards = Some(Shards::new(&*self.format, max_bytes, prologue, &header)?);
+        }
+        let round = &mut Round { client, output, header, staging, log };
+        self.renderings.extend(round.render(self.renderings.len(), shards.is_some()).await?);
+        let places = self.place(shards.as_ref(), more_parts);
+        let steps = self.begin_files(round, &places)?;
+
+        let (mut of_parts, mut of_prologues) = (Vec::new(), Vec::new());
+        for (place, step) in places.iter().zip(steps) {
+            match (place.part, step) {
+                (Some(part), step) => of_parts.push((part as u32, step)),
+                (None, ExportStep::Write { target, .. }) => of_prologues.push(target),
+                (None, _) => {}
+            }
+        }
+        let mut of_parts = round.write(of_parts).await?.into_iter();
+        let shards = shards.unwrap_or_default();
+        let prologue = Rendering::of(&shards.prologue);
+        let mut of_prologues = write_prologues(shards, of_prologues).await?.into_iter();
+
+        // On S3 the chunks that lie across parts are made next, from the fragments of those.
+        let (mut names, mut gatherings) = (Vec::new(), Vec::new());
+        let trailer = Piece::from(Rendering::of(self.format.layout().trailer()));
+        for place in places {
+            let results = if place.part.is_some() { &mut of_parts } else { &mut of_prologues };
+            // The last place may be that of the parts which are yet to come.
+            let Some(written) = results.next() else { break };
+            if written.bytes != place.bytes {
+                return Err(Error::InvalidReply(format!(
+                    "a part of {} changed its length",
+                    place.name
+                )));
+            }
+            if let (Target::Upload(upload, _), Some(plan)) =
+                (&self.targets[&place.name], self.plans.get_mut(&place.name))
+                && let (Some(role), Some(part)) =
+                    (plan.gather(&written, place.ends_file), place.part)
+            {
+                let target = Target::Upload(upload.clone(), role);
+                let step =
+                    ExportStep::Write { target, offset: 0, ends_file: false, expected: None };
+                names.push(place.name.clone());
+                gatherings.push((part as u32, step));
+            }
+            let expected = place.part.map_or(prologue, |part| self.renderings[part]);
+            let piece = Piece { expected, read_back: written.read_back };
+            let pieces: &[_] = if place.ends_file { &[piece, trailer] } else { &[piece] };
+            round.staging.record(&place.name, pieces, written.chunks);
+            self.written.push((place, written.index));
+        }
+        round.header.clear();
+        for (name, gathered) in names.into_iter().zip(round.write(gatherings).await?) {
+            round.staging.record(&name, &[], gathered.chunks);
+        }
+        Ok(())
+    }
+
+    /// The places that have yet to be written. If `more_parts` will follow, the last stands for all of those.
+    fn place(&self, shards: Option<&Shards>, more_parts: u32) -> Vec<Placement> {
+        let mut lengths = Vec::from_iter(self.renderings.iter().map(|rendering| rendering.bytes));
+        let mean_bytes =
+            lengths.iter().copied().fold(0, u64::saturating_add) / lengths.len() as u64;
+        lengths.extend((more_parts > 0).then(|| mean_bytes.saturating_mul(more_parts.into())));
+        self.format.layout().place(&lengths, shards).split_off(self.written.len())
+    }
+
+    /// Begins the files that are new, and returns the step that fills each place whose content is known.
+    fn begin_files(&mut self, round: &mut Round, places: &[Placement]) -> Result<Vec<ExportStep>> {
+        let ends = places.iter().filter(|place| place.ends_file);
+        let mut lengths = BTreeMap::from_iter(ends.map(|end| (end.name.clone(), end.end())));
+        if round.is_to_s3() {
+            lengths.iter().try_for_each(|(name, bytes)| object_size::check(name, *bytes))?;
+        }
+        lengths.retain(|name, _| !self.targets.contains_key(name));
+        for (name, target) in round.staging.create(lengths.keys().cloned().collect(), round.log)? {
+            if let Target::Upload(upload, _) = &target {
+                let plan =
+                    match round.log.uploads.get(&name).filter(|(earlier, _)| earlier == upload) {
+                        Some((_, chunk_bytes)) => UploadPlan::with_chunks_of(*chunk_bytes),
+                        None => UploadPlan::new(lengths[&name], !round.output.is_committed),
+                    };
+                round.log.note(&Entry::Began(name.clone(), upload.clone(), plan.chunk_bytes()));
+                self.plans.insert(name.clone(), plan);
+            }
+            self.targets.insert(name, target);
+        }
+        let is_known = |place: &&Placement| place.part < Some(self.renderings.len());
+        let step = |&Placement { part, ref name, offset, bytes, ends_file, .. }: &Placement| {
+            let target = match (&self.targets[name], self.plans.get_mut(name)) {
+                (Target::Upload(upload, _), Some(plan)) => {
+                    Target::Upload(upload.clone(), plan.cut(bytes, ends_file)?)
+                }
+                (file, _) => file.clone(),
+            };
+            let expected =
+                part.filter(|_| !self.format.is_verbatim()).map(|part| self.renderings[part]);
+            Ok(ExportStep::Write { target, offset, ends_file, expected })
+        };
+        places.iter().filter(is_known).map(step).collect()
+    }
+}
+
+impl Round<'_> {
+    fn is_to_s3(&self) -> bool {
+        self.output.destination.as_ref().is_some_and(is_s3)
+    }
+
+    /// Learns what the parts from the `first` on are like. It gives up as soon as they are seen not to
+    /// fit one object.
+    async fn render(&mut self, first: usize, is_sharded: bool) -> Result<Vec<Rendering>> {
+        let parts = &self.output.dataset.files;
+        if self.output.format.is_verbatim() {
+            return parts[first..].iter().map(verbatim).collect();
+        }
+        let forecast = match self.output.format.layout() {
+            Layout::Joined { name, .. } if self.is_to_s3() && !is_sharded => {
+                Some(SizeForecast::new(name, parts.iter().map(|part| part.bytes).collect()))
+            }
+            _ => None,
+        };
+        let watch = |task: &ExportTask, result: &Exported| match (&forecast, result) {
+            (Some(forecast), Exported::Rendered(rendering)) => {
+                forecast.add(task.part, rendering.bytes)
+            }
+            _ => Ok(()),
+        };
+        let steps =
+            Vec::from_iter((first..parts.len()).map(|part| (part as u32, ExportStep::Render)));
+        let rendering = |result| match result {
+            Exported::Rendered(rendering) => Ok(rendering),
+            _ => Err(Error::InvalidReply("expected a part to have been rendered".into())),
+        };
+        self.run(self.recall(&steps), steps, &watch).await?.into_iter().map(rendering).collect()
+    }
+
+    /// Runs steps that write, except for those whose bytes are found where an earlier try has put them.
+    async fn write(&mut self, steps: Steps) -> Result<Vec<Written>> {
+        let mut results = self.recall(&steps);
+        let (mut unchecked, mut checks) = (Vec::new(), Vec::new());
+        for (result, (part, step)) in results.iter_mut().zip(&steps) {
+            let (
+                Some(Exported::Written(written)),
+                ExportStep::Write { target, offset, expected, .. },
+            ) = (result.take(), step.clone())
+            else {
+                continue;
+            };
+            match target {
+                Target::Upload(upload, _) if self.staging.has_chunks(&upload, &written.chunks) => {
+                    *result = Some(Exported::Written(written));
+                }
+                Target::Upload(..) => {}
+                Target::File(file) => {
+                    let as_it_is = || verbatim(&self.output.dataset.files[*part as usize]);
+                    let expected = expected.map_or_else(as_it_is, Ok)?;
+                    checks.push((*part, ExportStep::Check { file, offset, expected }));
+                    unchecked.push((result, written));
+                }
+            }
+        }
+        let findings = self.client.export(&self.output, Vec::new(), checks).await?;
+        for ((result, written), found) in unchecked.into_iter().zip(findings) {
+            if let Exported::Checked(read_back @ Some(_)) = found {
+                *result = Some(Exported::Written(Written { read_back, ..written }));
+            }
+        }
+        let (kept, all) = (results.iter().flatten().count(), steps.len());
+        if kept > 0 && !steps[0].1.only_gathers() {
+            let notice =
+                format!("{kept} of {all} parts are taken over from an interrupted delivery");
+            (self.client.observer)(Notice::Detour(notice));
+        }
+        let written = |result| match result {
+            Exported::Written(written) => Ok(written),
+            _ => Err(Error::InvalidReply("expected a part to have been written".into())),
+        };
+        self.run(results, steps, &|_, _| Ok(())).await?.into_iter().map(written).collect()
+    }
+
+    /// What an earlier try has logged for each step.
+    fn recall(&self, steps: &Steps) -> Vec<Option<Exported>> {
+        let format = self.output.format.name();
+        let keys = steps.iter().map(|(part, step)| key_of(&format, *part, step));
+        keys.map(|key| self.log.results.get(&key).cloned()).collect()
+    }
+
+    /// Runs and logs the steps whose results are not `known`, and returns the results of all.
+    async fn run(
+        &mut self,
+        known: Vec<Option<Exported>>,
+        steps: Steps,
+        watch: Watcher<'_>,
+    ) -> Result<Vec<Exported>> {
+        let (format, log) = (self.output.format.name(), self.log);
+        let note = |task: &ExportTask, result: &Exported| {
+            log.note(&Entry::Did(key_of(&format, task.part, &task.step), result.clone()));
+            watch(task, result)
+        };
+        let due = steps.into_iter().zip(&known).filter(|(_, result)| result.is_none());
+        let due = due.map(|(step, _)| step).collect();
+        let fresh = self.client.export_watched(&self.output, self.header.clone(), due, &note);
+        let mut fresh = fresh.await?.into_iter();
+        Ok(known.into_iter().filter_map(|result| result.or_else(|| fresh.next())).collect())
+    }
+}
+
+/// Begins each of these files with the prologue, from this machine.
+async fn write_prologues(shards: Shards, targets: Vec<Target>) -> Result<Vec<Written>> {
+    let write = move |target| {
+        let written = sluice_storage::write_start(&shards.prologue[..], &target)?;
+        Ok(Written { index: shards.prologue_index.clone(), ..written })
+    };
+    blocking(move || targets.into_par_iter().map(write).collect()).await
+}
+
+/// What the user gets of a part that is delivered as it is.
+fn verbatim(part: &DataFile) -> Result<Rendering> {
+    let hash =
+        part.hash.ok_or_else(|| Error::InvalidReply(format!("{} has no hash", part.name)))?;
+    Ok(Rendering { bytes: part.bytes, hash })
+}
