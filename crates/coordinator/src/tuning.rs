@@ -413,6 +413,8 @@ pub const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(3600);
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.
 pub const MOVE_MARGIN: f64 = 1.1;
+/// How often all ranges are looked at, for what no event reports, such as a disk that fills up.
+pub const REVIEW_HOMES_EVERY: Duration = Duration::from_secs(30);
 /// A worker to which a range was hurried keeps it for so long after it was last asked for.
 pub const KEEP_GUEST: Duration = Duration::from_secs(60);
 /// One transfer of a range's blobs has so many at most, and takes no more once it has so many bytes.

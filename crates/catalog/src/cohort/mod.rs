@@ -11,6 +11,8 @@
 mod changes;
 mod files;
 mod lifetime;
+#[cfg(test)]
+mod tests;
 mod traces;
 
 pub use changes::{NewVersion, StoreChange};

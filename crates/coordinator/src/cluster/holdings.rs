@@ -19,7 +19,7 @@ pub(super) struct RangeId {
 #[derive(Default)]
 pub(super) struct Holdings {
     counts: FxHashMap<RangeId, Vec<(NodeId, usize)>>,
-    ranges: FxHashMap<NodeId, BTreeSet<RangeId>>,
+    ranges: FxHashMap<(NodeId, StoreId), BTreeSet<Partition>>,
     bytes: FxHashMap<NodeId, u64>,
     /// The ranges that must be looked at again.
     pub changed: BTreeSet<RangeId>,
@@ -40,8 +40,13 @@ impl Holdings {
     }
 
     /// The ranges of which a worker has any blobs.
-    pub fn ranges_on(&self, worker: NodeId) -> impl Iterator<Item = RangeId> {
-        self.ranges.get(&worker).into_iter().flatten().copied()
+    pub fn ranges_on(
+        &self,
+        worker: NodeId,
+        store: StoreId,
+    ) -> impl ExactSizeIterator<Item = RangeId> {
+        let ranges = self.ranges.get(&(worker, store)).map(BTreeSet::iter).unwrap_or_default();
+        ranges.map(move |&range| RangeId { store, range })
     }
 
     /// The bytes of all stores on a worker.
@@ -55,7 +60,7 @@ impl Holdings {
             Some((_, count)) => *count += 1,
             None => {
                 counts.push((worker, 1));
-                self.ranges.entry(worker).or_default().insert(range);
+                self.ranges.entry((worker, range.store)).or_default().insert(range.range);
             }
         }
         self.bytes.insert(worker, self.bytes_on(worker).wrapping_add(bytes));
@@ -72,7 +77,7 @@ impl Holdings {
             self.counts.remove(&range);
         }
         if self.count(range, worker) == 0 {
-            self.ranges.entry(worker).or_default().remove(&range);
+            self.ranges.entry((worker, range.store)).or_default().remove(&range.range);
         }
         self.bytes.insert(worker, self.bytes_on(worker).wrapping_sub(bytes));
         self.changed.insert(range);

@@ -22,6 +22,8 @@ pub(super) struct Scales(Vec<Scale>);
 
 struct Scale {
     weight: f64,
+    /// How many ranges it has any blobs of.
+    held: usize,
     /// Whether it can be made a home at all, and whether any other is better.
     is_available: bool,
     is_shunned: bool,
@@ -38,6 +40,7 @@ impl Cluster {
             let must_shed = worker.refuses(program) || self.is_overfull(id);
             Scale {
                 weight: if must_shed { 0.0 } else { share }.max(f64::EPSILON),
+                held: self.replicas.holdings.ranges_on(id, store).len(),
                 is_available: worker.is_schedulable(self.now),
                 is_shunned: !worker.can_run(program) || worker.is_sick() || !self.is_roomy(id),
             }
@@ -94,11 +97,21 @@ impl Cluster {
         let load = |worker, more| self.load(id.store, scales, worker, more);
         let mut by_load = homes.clone();
         by_load.sort_by(|one, other| load(*other, 0).total_cmp(&load(*one, 0)));
+        // One that gave ranges away although it has less than its share would have to be sent others.
+        let available = scales.0.iter().filter(|scale| scale.is_available);
+        let all = self.homes.stores[&id.store].ranges.len() * homes.len();
+        let mean = all as f64 / available.map(|scale| scale.weight).sum::<f64>();
+        by_load.retain(|home| load(*home, 0) > mean);
         let moving = by_load.into_iter().find_map(|from| {
             let limit = load(from, 0) / MOVE_MARGIN;
             let suits = |to| self.suits_move(id, &homes, Move { from, to }, scales);
             let mut holders = self.replicas.holdings.holders(id);
             let holder = holders.find(|holder| load(*holder, 1) < limit && suits(*holder));
+            // One that has returned first takes back the ranges that it still has.
+            let suits = |to: NodeId| {
+                let Scale { held, weight, .. } = scales.0[to.0 as usize];
+                (held + 1) as f64 / weight < limit && suits(to)
+            };
             let to =
                 holder.or_else(|| self.lightest(id.store, scales, start, Some(limit), suits))?;
             Some(Move { from, to })

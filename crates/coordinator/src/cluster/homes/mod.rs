@@ -25,6 +25,8 @@ mod review;
 mod room;
 mod shipments;
 mod status;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use status::StoreSurvey;
 
@@ -49,8 +51,8 @@ pub(super) struct Homes {
     next_round: Time,
     /// The ranges that may not be where the catalog says.
     unrecorded: BTreeSet<RangeId>,
-    /// Whether every range must be looked at, since the workers have changed.
-    is_stale: bool,
+    /// When every range is next looked at.
+    next_review: Time,
     /// Whether the stores do without third copies, for lack of room.
     is_cramped: bool,
 }
@@ -103,7 +105,7 @@ impl RangeState {
 impl Homes {
     /// Has every range looked at.
     pub fn review_all(&mut self) {
-        self.is_stale = true;
+        self.next_review = Time(0);
     }
 
     fn get(&self, id: RangeId) -> Option<&RangeState> {
@@ -190,7 +192,8 @@ impl Cluster {
 
     /// All blobs that a worker holds, of stores or not.
     pub(super) fn held_by(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
-        let ranges = self.replicas.holdings.ranges_on(worker);
+        let stores = self.homes.stores.keys();
+        let ranges = stores.flat_map(move |store| self.replicas.holdings.ranges_on(worker, *store));
         let of_stores = ranges.flat_map(|id| self.blobs_of(id)).map(|part| part.blob);
         let of_stores = of_stores.filter(move |blob| self.replicas.is_held_by(*blob, worker));
         self.replicas.plain_on(worker).map(|(blob, _)| blob).chain(of_stores)

@@ -1,15 +1,15 @@
 //! What a range needs next: other homes, more copies, a move, or fewer copies.
 //!
-//! A range is looked at when its copies have changed, and when the workers have. A blob that no worker
-//! is known to have any more is *lost*. The store then forgets that it had those files, so that the
-//! next night takes them in again.
+//! A range is looked at when its copies have changed, when the workers have, and now and then. A blob
+//! that no worker is known to have any more is *lost*. The store then forgets that it had those files, so
+//! that the next night takes them in again.
 
 use super::Move;
 use super::choice::Scales;
 use super::layers::Layer;
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
-use crate::tuning::{RECORD_HOLDERS_EVERY, STORE_STEP_BLOBS};
+use crate::tuning::{RECORD_HOLDERS_EVERY, REVIEW_HOMES_EVERY, STORE_STEP_BLOBS};
 use sluice_catalog::Change;
 use sluice_catalog::cohort::{Placement, StoreChange, StoreId};
 use sluice_protocol::{BlobId, Members};
@@ -17,7 +17,7 @@ use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 
 /// A look at a range costs about as much as one at so many blobs.
-const BLOBS_PER_RANGE: usize = 16;
+pub(super) const BLOBS_PER_RANGE: usize = 16;
 
 impl Cluster {
     pub(in crate::cluster) fn advance_homes(&mut self) {
@@ -28,7 +28,8 @@ impl Cluster {
             self.review_room();
             self.record_placements();
         }
-        if std::mem::take(&mut self.homes.is_stale) {
+        if self.now >= self.homes.next_review {
+            self.homes.next_review = self.now + REVIEW_HOMES_EVERY;
             for (&store, known) in &self.meta.stores {
                 let ranges = (0..known.range_count()).map(|range| RangeId { store, range });
                 self.replicas.holdings.changed.extend(ranges);

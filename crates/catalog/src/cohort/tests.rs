@@ -1,0 +1,200 @@
+//! Random edits and jobs, whose changes are made long before they are applied, and often twice.
+
+use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
+use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sluice_protocol::{
+    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, Input,
+    JobId, JobSpec, JobState, Location, Members, Program,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const NAME: &str = "cohort";
+
+struct World {
+    meta: MetaState,
+    random: StdRng,
+    /// Changes that were right when they were made.
+    proposed: Vec<Change>,
+    /// The first blob of all that was committed, with its store and members.
+    committed: BTreeMap<BlobId, (StoreId, Members)>,
+    counter: u32,
+}
+
+fn spec(token: u32) -> Arc<JobSpec> {
+    let (key, summary_key) = Default::default();
+    let cohort = CohortSpec { key, summary_key, grid: Vec::new(), is_worth_filling: true };
+    let spec =
+        JobSpec::new(token.to_string(), Program::new("job", ""), vec![Input::Dataset(NAME.into())]);
+    Arc::new(JobSpec { cohort: CohortUse::Fit(cohort.into()), ..spec })
+}
+
+fn end(job: JobId, ending: Ending) -> Change {
+    Change::End { job, ending, report: Box::default(), unix_ms: 0, provenance: None, profile: None }
+}
+
+fn layers(store: &Store) -> impl Iterator<Item = (BlobId, &Members)> {
+    let batches = store.batches().iter().map(|batch| (batch.id().0, &batch.members));
+    batches
+        .chain(store.kept_versions().map(|version| (version.summaries[0].blob, &version.members)))
+}
+
+impl World {
+    fn number(&mut self) -> u32 {
+        self.counter += 10;
+        self.counter
+    }
+
+    fn blobs(&mut self) -> Vec<BasePart> {
+        let part =
+            |id: u32| BasePart { blob: BlobId(id.into()), bytes: 1, hash: ContentHash::default() };
+        vec![part(self.number()), part(self.number())]
+    }
+
+    fn files(&mut self) -> Dataset {
+        let count = self.random.random_range(1..4);
+        let names = (0..8).choose_multiple(&mut self.random, count);
+        let files = names.into_iter().map(|name: u64| {
+            let content = u8::from(self.random.random_bool(0.2));
+            let (hash, location) = (ContentHash::of(&[content]), Location::Adopted(Vec::new()));
+            DataFile::new(name.to_string(), 1 << name, Some(hash), location)
+        });
+        Dataset { name: NAME.into(), files: files.collect(), copies: Copies::Default }
+    }
+
+    fn propose(&mut self) -> Option<Change> {
+        let (meta, number) = (self.meta.clone(), self.number());
+        let running = meta.jobs.iter().filter(|(_, record)| record.end.is_none());
+        let job = running.map(|(job, _)| *job).choose(&mut self.random);
+        let (store, token) = (meta.store_for(&spec(0)), number.to_string());
+        let (owner, request, absences) = Default::default();
+        let version = |world: &mut World, job| {
+            let (members, summaries) = (meta.coverage(store?, job).members, world.blobs());
+            let (summary_key, names_withdrawn) = Default::default();
+            Some(Arc::new(Version { job, members, summary_key, summaries, names_withdrawn }))
+        };
+        Some(match self.random.random_range(0..40) {
+            0 => Change::Remove(NAME.into()),
+            1..4 => Change::Add { dataset: self.files().into(), owner, token, absences },
+            4..7 => StoreChange::Open(spec(0)).of(StoreId(number.into())),
+            7..13 => {
+                let remove =
+                    Vec::from_iter((0..12).choose(&mut self.random).filter(|name| *name < 8));
+                let edit =
+                    Edit { remove: remove.iter().map(u8::to_string).collect(), replace: true };
+                Change::Edit(
+                    DatasetEdit { added: self.files(), owner, edit, token, request, absences }
+                        .into(),
+                )
+            }
+            13..16 => Change::Submit { spec: spec(number), unix_ms: 0 },
+            16..22 => {
+                let lacking = meta.coverage(store?, job).lacking.into_iter().take(3);
+                let files = lacking.filter_map(MemberKey::of).collect();
+                let (blank, blobs) = (Members::default(), self.blobs());
+                StoreChange::Append { first: number, files, blank, blobs }.of(store?.id)
+            }
+            22..27 => {
+                let (version, moves_head) = (version(self, Some(job?))?, self.random.random());
+                end(
+                    job?,
+                    Ending::Version(NewVersion { store: store?.id, version, moves_head }.into()),
+                )
+            }
+            27..33 => {
+                let old = Vec::from_iter(store?.batches().choose_multiple(&mut self.random, 2));
+                let had = old.iter().fold(Members::default(), |had, old| had.union(&old.members));
+                let (members, blobs) = (had.difference(&store?.unneeded()), self.blobs());
+                let replaced = old.iter().map(|old| old.id()).collect();
+                StoreChange::Merge { replaced, members, blobs }.of(store?.id)
+            }
+            33..36 => Change::Remove(output_name(meta.outputs().choose(&mut self.random)?.0)),
+            36 => StoreChange::Head(version(self, None)?).of(store?.id),
+            37 => StoreChange::Retire(store?.current().iter().take(2).collect()).of(store?.id),
+            38 => StoreChange::Remove.of(store?.id),
+            _ => end(job?, Ending::Cancelled),
+        })
+    }
+
+    fn check(&mut self) {
+        let meta = &self.meta;
+        let has_failed =
+            meta.jobs.values().any(|job| matches!(job.end, Some((JobState::Failed, ..))));
+        assert!(!has_failed, "a job has lost a member that it had seen");
+        for store in meta.stores.values() {
+            let members =
+                Vec::from_iter(store.batches().iter().flat_map(|batch| batch.members.iter()));
+            assert_eq!(
+                (&members.iter().copied().collect(), members.len()),
+                (store.held(), store.held().len())
+            );
+            for (blob, members) in layers(store) {
+                assert!(members.difference(store.held()).is_empty());
+                assert!(!meta.was_removed(blob) && !meta.has_expired(blob));
+                self.committed.insert(blob, (store.id, members.clone()));
+            }
+            assert!(store.is_attached() || !store.versions().is_empty() && store.head().is_none());
+        }
+        for store in meta.stores_of(NAME) {
+            let of_batches =
+                store.batches().iter().flat_map(|batch| batch.members.iter().zip(&batch.files));
+            let keys = BTreeMap::from_iter(of_batches);
+            let running = meta.jobs.iter().filter(|(_, record)| record.end.is_none());
+            for job in running.map(|(job, _)| Some(*job)).chain([None]) {
+                let (files, coverage) =
+                    (meta.datasets[NAME].files_for(job), meta.coverage(store, job));
+                let mut found =
+                    Vec::from_iter(coverage.members.iter().map(|member| Some(*keys[&member])));
+                found.extend(coverage.lacking.iter().copied().map(MemberKey::of));
+                found.sort();
+                let wanted = BTreeSet::from_iter(files.iter().copied().map(MemberKey::of));
+                assert_eq!(found, Vec::from_iter(wanted));
+                assert!(coverage.lacking.iter().all(|file| store.member_of(file).is_none()));
+                let bytes = files.iter().map(|file| file.bytes).sum();
+                assert_eq!((coverage.files, coverage.input_bytes), (files.len(), bytes));
+            }
+        }
+        for (blob, (store, members)) in &self.committed {
+            let store = meta.stores.get(store);
+            if store.is_none_or(|store| !members.difference(store.held()).is_empty()) {
+                assert!(meta.was_removed(*blob), "an erased member may be in a trash");
+            } else if store.into_iter().flat_map(layers).all(|(kept, _)| kept != *blob) {
+                assert!(meta.was_removed(*blob) || meta.has_expired(*blob));
+            }
+        }
+    }
+}
+
+#[test]
+fn no_order_of_changes_takes_a_member_from_whoever_needs_her_or_leaves_one_who_is_erased() {
+    let (mut erasures, mut refused_merges, mut versions) = (0, 0, 0);
+    for seed in 0..100 {
+        let (meta, proposed, committed) = Default::default();
+        let mut world =
+            World { meta, random: StdRng::seed_from_u64(seed), proposed, committed, counter: 0 };
+        for _ in 0..600 {
+            let change = world.propose();
+            world.proposed.extend(change);
+            while world.proposed.len() > seed as usize % 8 {
+                let place = world.random.random_range(0..world.proposed.len());
+                let change = match world.random.random_bool(0.2) {
+                    true => world.proposed[place].clone(),
+                    false => world.proposed.remove(place),
+                };
+                let refusal = world.meta.check(&change).err();
+                refused_merges +=
+                    u32::from(refusal.is_some_and(|why| why.reason.contains("leaves out")));
+                world.meta.apply_if_allowed(&change);
+                world.check();
+            }
+        }
+        erasures += world.meta.stores.values().filter(|store| store.has_erased()).count();
+        versions += world.meta.outputs().count();
+    }
+    assert!(
+        erasures > 25 && refused_merges > 10 && versions > 25,
+        "{erasures} {refused_merges} {versions}"
+    );
+}
