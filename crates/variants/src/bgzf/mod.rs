@@ -1,9 +1,11 @@
 //! BGZF, the container of BAM and of our VCF: a row of small gzip members, each of which states its
 //! size.
 
+mod batch;
 mod field_deflater;
 mod unzipped;
 
+pub use batch::BlockBatch;
 pub use unzipped::{Unzipped, is_named_as_gzip, lacks_end_marker};
 
 use field_deflater::FieldDeflater;
@@ -64,8 +66,12 @@ pub fn inflate(inflater: &mut Decompressor, block: &[u8], out: &mut [u8]) -> Opt
     let (deflated, trailer) =
         block.get(header_bytes(block)?..)?.split_last_chunk::<TRAILER_BYTES>()?;
     let length = inflater.deflate_decompress(deflated, &mut out[..BLOCK_BYTES]).ok()?;
-    (u64::from_le_bytes(*trailer) == (length as u64) << 32 | u64::from(crc32(&out[..length])))
-        .then_some(length)
+    (*trailer == trailer_of(&out[..length])).then_some(length)
+}
+
+/// How the block of this text ends: with its checksum and its length.
+fn trailer_of(text: &[u8]) -> [u8; TRAILER_BYTES] {
+    ((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes()
 }
 
 /// Calls `visit` with the offset in the file and the text of each block, and returns the file's
@@ -176,7 +182,7 @@ impl<W: Write> Writer<W> {
             block.clear();
             block.extend(&END_MARKER[..HEADER_BYTES]);
             self.deflater.compress(text, block)?;
-            block.extend(((text.len() as u64) << 32 | u64::from(crc32(text))).to_le_bytes());
+            block.extend(trailer_of(text));
             let last_byte = (block.len() - 1) as u16;
             block[16..HEADER_BYTES].copy_from_slice(&last_byte.to_le_bytes());
             self.out.write_all(block)?;
