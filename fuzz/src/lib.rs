@@ -90,3 +90,12 @@ fn map_range(
     let split = InputSplit { name: "fuzz", file: &file, file_bytes, range, first, workspace };
     map(job, &split, Some(&PartitionBounds::default()))
 }
+
+/// A BGZF block whose trailer says that it holds `text`.
+pub fn block(deflated: &[u8], text: &[u8]) -> Vec<u8> {
+    const BLOCK_START: &[u8] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0";
+    let last_offset = (BLOCK_START.len() + 2 + deflated.len() + 8 - 1) as u16;
+    let (crc, length) = (crc32fast::hash(text), text.len() as u32);
+    [BLOCK_START, &last_offset.to_le_bytes(), deflated, &crc.to_le_bytes(), &length.to_le_bytes()]
+        .concat()
+}

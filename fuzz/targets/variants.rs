@@ -3,25 +3,17 @@
 
 #![no_main]
 
-use sluice_fuzz::{FOLDER, check_reader, program};
+use sluice_fuzz::{FOLDER, block, check_reader, program};
 use sluice_mapreduce::Program;
 use std::sync::LazyLock;
 
 const BLOCK_BYTES: usize = 97;
-const BLOCK_START: &[u8] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0";
 
 static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
     let reference = FOLDER.join("reference.fa");
     std::fs::write(&reference, format!(">a\n{}\n>b\nACGTNNacgt\n", "ACGGT".repeat(4000))).unwrap();
     program(&["variants", "--min-alt-reads", "1", "--reference", reference.to_str().unwrap()])
 });
-
-fn block(deflated: &[u8], text: &[u8]) -> Vec<u8> {
-    let last_offset = (BLOCK_START.len() + 2 + deflated.len() + 8 - 1) as u16;
-    let (crc, length) = (crc32fast::hash(text), text.len() as u32);
-    [BLOCK_START, &last_offset.to_le_bytes(), deflated, &crc.to_le_bytes(), &length.to_le_bytes()]
-        .concat()
-}
 
 fn bgzf(text: &[u8]) -> Vec<u8> {
     let stored = |text: &[u8]| {

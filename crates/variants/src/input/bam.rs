@@ -26,7 +26,9 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     let after_header = (start <= header.end).then_some(header.end);
     let after_gap = Some(chunks.skip(start)).filter(|next| *next > start);
     let known = split.first.or(after_header).or(after_gap);
-    let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
+    let workspace = &reader.spare_workspace();
+    let counted = InputSplit { workspace, range: split.range.clone(), ..*split };
+    let mut counter = Counter::new(&job.options, job.reference()?, &header, &counted, out);
     if split.range.start == 0 && !chunks.is_everything() && job.options.proved.0.lacks(split) {
         check_chunks(split, &header, &chunks, &counter)?;
     }
@@ -63,7 +65,6 @@ fn check_chunks(
     let whole = InputSplit::whole(split.name, split.file, split.file_bytes, split.workspace);
     let wanted_reads = |chunks: &FileChunks<'_>| {
         let (mut reader, mut places) = (BgzfReader::new(SplitReader::new(&whole)), 0);
-        reader.file.reads_ahead = chunks.is_everything();
         for_each_read(&mut reader, header.end, chunks, header.contigs.len(), |read, place| {
             if read.span().is_ok_and(|span| counter.is_in_regions(read, span)) {
                 places = checksum(&(places, place.0));
@@ -86,10 +87,10 @@ fn check_chunks(
 }
 
 /// Reads from the record at `first` to the split's end, and returns where the next record begins.
-fn for_each_read(
-    reader: &mut BgzfReader<'_>,
+fn for_each_read<'a>(
+    reader: &mut BgzfReader<'a>,
     first: u64,
-    chunks: &FileChunks<'_>,
+    chunks: &FileChunks<'a>,
     contigs: usize,
     mut visit: impl FnMut(&Read<'_>, &VirtualOffset) -> Result<()>,
 ) -> Result<u64> {
@@ -98,6 +99,7 @@ fn for_each_read(
     if first >> 16 >= end {
         return Ok(first);
     }
+    reader.read_through(*chunks);
     reader.seek(first)?;
     loop {
         let place = VirtualOffset(chunks.skip(reader.position()));

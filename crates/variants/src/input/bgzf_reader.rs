@@ -1,14 +1,26 @@
-//! Reads the inflated bytes of a BGZF file. A block is read only when it is needed, and its
-//! checksum is checked.
+//! Reads the inflated bytes of a BGZF file. Each block's checksum is checked, and a damaged one is
+//! reported only once it is needed. Where all of a stretch will be read, its blocks are inflated in
+//! batches. That never reads outside the split or the chunk.
 
+use super::index_chunks::FileChunks;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use crate::bgzf::{self, BLOCK_BYTES, HEADER_BYTES, virtual_offset};
+use crate::bgzf::{self, BLOCK_BYTES, BlockBatch, HEADER_BYTES, virtual_offset};
 use libdeflater::Decompressor;
-use sluice_mapreduce::{Failure, Result};
+use sluice_mapreduce::{Failure, Result, Workspace};
+use std::cell::Cell;
 use std::fmt;
+use std::ops::Range;
 
 /// Padding after the data, so that vector loads of the last read stay inside the buffer.
 const SLACK_BYTES: usize = 64;
+
+/// A batch's room, and before it the start of a record that the last batch left unfinished.
+const BATCH_DATA_BYTES: usize = BLOCK_BYTES + BlockBatch::ROOM_BYTES;
+
+thread_local! {
+    /// The last reader's buffer for batches. Fresh pages for each small split would cost much of the gain.
+    static SPARE_DATA: Cell<Option<Vec<u8>>> = const { Cell::new(None) };
+}
 
 /// A BGZF virtual offset, formatted for error messages.
 pub struct VirtualOffset(pub u64);
@@ -29,6 +41,19 @@ pub struct BgzfReader<'a> {
     /// The offset in the file and the inflated length of the last block read.
     last: (u64, usize),
     next_block: u64,
+    /// What will all be read, if it is to be inflated in batches.
+    batched: Option<FileChunks<'a>>,
+    batch: BlockBatch,
+    /// Where in `data` the batch's room begins.
+    room: usize,
+}
+
+impl Drop for BgzfReader<'_> {
+    fn drop(&mut self) {
+        if self.data.len() == BATCH_DATA_BYTES {
+            SPARE_DATA.set(Some(std::mem::take(&mut self.data)));
+        }
+    }
 }
 
 impl<'a> BgzfReader<'a> {
@@ -42,7 +67,24 @@ impl<'a> BgzfReader<'a> {
             end: 0,
             last: (0, 0),
             next_block: 0,
+            batched: None,
+            batch: BlockBatch::default(),
+            room: 0,
         }
+    }
+
+    /// Announces that from now on all that the split has of these chunks will be read, in order.
+    pub fn read_through(&mut self, chunks: FileChunks<'a>) {
+        self.file.reads_ahead = chunks.is_everything();
+        let memory_bytes = BlockBatch::share_of(self.file.split.workspace.memory_bytes);
+        self.batched = memory_bytes.map(|_| chunks);
+    }
+
+    /// The split's workspace, less the memory that batches may take.
+    pub fn spare_workspace(&self) -> Workspace {
+        let mut workspace = self.file.split.workspace.clone();
+        workspace.memory_bytes -= BlockBatch::share_of(workspace.memory_bytes).unwrap_or(0);
+        workspace
     }
 
     /// The virtual offset of the next byte. It is right only if the buffered bytes all come from
@@ -113,17 +155,73 @@ impl<'a> BgzfReader<'a> {
         let header = bgzf::header_bytes(self.file.read_exact(offset, HEADER_BYTES)?).unwrap_or(0);
         let length = bgzf::block_bytes(self.file.read_at_least(offset, header)?)
             .ok_or_else(|| self.corrupt(offset))?;
-        if self.begin > 0 {
-            self.data.copy_within(self.begin..self.end, 0);
-            (self.begin, self.end) = (0, self.end - self.begin);
+        self.begin_batch(offset, length)?;
+        let block = self.file.read_exact(offset, length)?;
+        let inflated = match self.batch.take(offset, block, &self.data[self.room..]) {
+            Some(text) => self.append(self.room + text.start..self.room + text.end),
+            None => self.inflate_alone(offset, length)?,
+        };
+        (self.last, self.next_block) = ((offset, inflated), offset + length as u64);
+        Ok(true)
+    }
+
+    /// Inflates a batch that begins with this block, if it is time for one.
+    fn begin_batch(&mut self, offset: u64, length: usize) -> Result<()> {
+        let Some(chunks) = self.batched else { return Ok(()) };
+        if !self.batch.should_begin(offset, self.file.read_exact(offset, length)?) {
+            return Ok(());
         }
+        let chunk_end = chunks.end_after(virtual_offset(offset, 0)) >> 16;
+        let limit = chunk_end.min(self.file.split.range.end).min(self.file.split.file_bytes);
+        while let Some(bytes) = BlockBatch::more_input(offset, self.file.last_read(offset), limit) {
+            self.file.read_exact(offset, bytes)?;
+        }
+        let bytes = self.file.last_read(offset).len().min(limit.saturating_sub(offset) as usize);
+        if !self.batch.plan(offset, &self.file.last_read(offset)[..bytes]) {
+            return Ok(());
+        }
+        self.move_to_front();
+        if self.data.len() < BATCH_DATA_BYTES {
+            let mut data = SPARE_DATA.take().unwrap_or_else(|| vec![0; BATCH_DATA_BYTES]);
+            data[..self.end].copy_from_slice(self.buffered());
+            self.data = data;
+        }
+        self.room = self.end.max(BLOCK_BYTES);
+        self.data.resize(self.data.len().max(self.room + BlockBatch::ROOM_BYTES), 0);
+        self.batch.inflate(self.file.last_read(offset), &mut self.data[self.room..]);
+        Ok(())
+    }
+
+    /// Joins the buffered bytes and a text that lies further on in `data`, by moving the shorter of
+    /// the two. Returns the text's length.
+    fn append(&mut self, text: Range<usize>) -> usize {
+        let (buffered, length) = (self.begin..self.end, text.len());
+        if buffered.len() <= length {
+            (self.begin, self.end) = (text.start - buffered.len(), text.end);
+            self.data.copy_within(buffered, self.begin);
+        } else {
+            self.data.copy_within(text, self.end);
+            self.end += length;
+        }
+        length
+    }
+
+    /// Appends a block's text with libdeflate, and returns its length.
+    fn inflate_alone(&mut self, offset: u64, length: usize) -> Result<usize> {
+        self.move_to_front();
         self.data.resize(self.data.len().max(self.end + BLOCK_BYTES + SLACK_BYTES), 0);
         let block = self.file.read_exact(offset, length)?;
         let inflated = bgzf::inflate(&mut self.inflater, block, &mut self.data[self.end..]);
         let inflated = inflated.ok_or_else(|| self.corrupt(offset))?;
         self.end += inflated;
-        (self.last, self.next_block) = ((offset, inflated), offset + length as u64);
-        Ok(true)
+        Ok(inflated)
+    }
+
+    fn move_to_front(&mut self) {
+        if self.begin > 0 {
+            self.data.copy_within(self.begin..self.end, 0);
+            (self.begin, self.end) = (0, self.end - self.begin);
+        }
     }
 
     fn corrupt(&self, offset: u64) -> Failure {

@@ -33,6 +33,8 @@ const MAX_QUERIES: usize = 4096;
 const MAX_CHUNKS: usize = 200_000;
 const MAX_INDEX_BYTES: u64 = 256 << 20;
 const MAX_RECORD_BYTES: usize = 32 << 20;
+/// Enough to inflate blocks in batches.
+const PROOF_MEMORY_BYTES: usize = 8 << 20;
 /// The most that a client reads to prove one job's indexes. The workers read the rest faster than it would.
 const MAX_PROVED_BYTES: u64 = 32 << 30;
 /// The proof for a smaller file takes less time than it does to remember one.
@@ -108,18 +110,24 @@ impl IndexChunks {
         let planned = self.0.get(split.name).filter(|(bytes, _)| *bytes == split.file_bytes);
         FileChunks {
             chunks: planned.map(|(_, chunks)| &chunks[..]),
-            end: virtual_offset(split.file_bytes, 0),
+            ..FileChunks::whole(split.file_bytes)
         }
     }
 }
 
 /// The chunks to read of one file. A file without a usable index has none listed and is read whole.
+#[derive(Clone, Copy)]
 pub struct FileChunks<'a> {
     chunks: Option<&'a [Range<u64>]>,
     end: u64,
 }
 
 impl FileChunks<'_> {
+    /// All of a file of this length.
+    pub fn whole(file_bytes: u64) -> FileChunks<'static> {
+        FileChunks { chunks: None, end: virtual_offset(file_bytes, 0) }
+    }
+
     /// All of the same file.
     pub fn everything(&self) -> FileChunks<'static> {
         FileChunks { chunks: None, end: self.end }
@@ -127,6 +135,13 @@ impl FileChunks<'_> {
 
     pub fn is_everything(&self) -> bool {
         self.chunks.is_none()
+    }
+
+    /// How far everything is read from the start of a block on: to the end of its chunk, if it has one.
+    pub fn end_after(&self, position: u64) -> u64 {
+        let Some(chunks) = self.chunks else { return self.end };
+        let next = chunks.get(chunks.partition_point(|chunk| chunk.end <= position));
+        next.filter(|chunk| chunk.start >> 16 <= position >> 16).map_or(position, |chunk| chunk.end)
     }
 
     /// Returns `position` if it lies in a chunk, or else the start of the next chunk or the file's
@@ -150,7 +165,7 @@ fn query_index(
     let file = LocalFile(File::open(path).ok()?);
     let metadata = file.0.metadata().ok()?;
     let index = read_index(&find_index(path, &metadata)?)?;
-    let workspace = &Workspace::new(PathBuf::new(), 0);
+    let workspace = &Workspace::new(PathBuf::new(), PROOF_MEMORY_BYTES);
     let split =
         InputSplit { range: 0..0, ..InputSplit::whole("", &file, metadata.len(), workspace) };
     let mut reader = BgzfReader::new(SplitReader::new(&split));
@@ -174,7 +189,7 @@ fn query_index(
 
     let whole = InputSplit::whole("", &file, metadata.len(), workspace);
     let mut reads = Reads { reader: BgzfReader::new(SplitReader::new(&whole)), ..reads };
-    reads.reader.file.reads_ahead = true;
+    reads.reader.read_through(FileChunks::whole(metadata.len()));
     let mut prove = || reads.prove(&index).is_some();
     let is_proved = match cache.filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
         Some(cache) => cache.prove_once(&claim, &file.0, prove),

@@ -9,6 +9,7 @@ pub const SYMBOL_BITS: u32 = 9;
 const DISTANCE_BITS: u32 = 7;
 /// The longest code of a code length.
 const LENGTH_CODE_BITS: u32 = 7;
+const LENGTHS_PER_WORD: usize = 57 / LENGTH_CODE_BITS as usize;
 const MAX_CODE_BITS: u32 = 15;
 
 /// Where the part for distances begins.
@@ -17,36 +18,41 @@ pub const DISTANCES: u32 = 1 << SYMBOL_BITS;
 pub const ENDED: u32 = DISTANCES + (1 << DISTANCE_BITS);
 /// The same, after a symbol that no stream may use.
 pub const INVALID: u32 = ENDED + 1;
-/// The parts for longer codes follow. By zlib's `enough`, two complete codes need less than this.
+/// The same, for a lane that has no stream.
+pub const IDLE: u32 = ENDED + 2;
+/// Where the parts for longer codes begin.
+const LONG_CODES: usize = IDLE as usize + 1;
+/// A block whose codes need more room is given up.
 pub const ENTRIES: usize = 1328;
 
 pub type Table = [u32; ENTRIES];
 
-/// The fields of an entry, by their lowest bits. The first five bits say how many bits it consumes.
+/// The layout of an entry. Its lowest five bits say how many bits it consumes. Its *value* is its
+/// base plus the number in the last few of those. Its highest two bits say what the value is.
 pub mod entry {
-    /// Four bits: how many of those are the code. The rest are a number to add to the base.
-    pub const CODE_BITS: u32 = 5;
-    /// Four bits: how many bits fewer than `SYMBOL_BITS` index the next part.
-    pub const NARROWING: u32 = 9;
-    /// The value is a match's length less one, and its distance comes next.
-    pub const IS_LENGTH: u32 = 14;
+    /// From this bit on, five say how many bits that number has.
+    pub const EXTRA_BITS: u32 = 5;
+    /// From this bit on, four say how many bits fewer than `SYMBOL_BITS` index the next part.
+    pub const NARROWING: u32 = 10;
+    /// From this bit on, fifteen are the base.
+    pub const BASE: u32 = 15;
+
     /// The value is where the next part begins.
-    pub const IS_LINK: u32 = 15;
-    /// Sixteen bits. Without either flag, the value is a literal, or a distance less one.
-    pub const BASE: u32 = 16;
+    pub const LINK: u32 = 0;
+    pub const LENGTH: u32 = 1 << 30;
+    pub const LITERAL: u32 = 2 << 30;
+    pub const DISTANCE: u32 = 3 << 30;
 }
 
-/// What each bit of a code adds to its entry.
-const PER_CODE_BIT: u32 = 1 | 1 << entry::CODE_BITS;
-
 const fn link(part: u32, index_bits: u32) -> u32 {
-    part << entry::BASE | 1 << entry::IS_LINK | (SYMBOL_BITS - index_bits) << entry::NARROWING
+    entry::LINK | part << entry::BASE | (SYMBOL_BITS - index_bits) << entry::NARROWING
 }
 
 /// Lengths and distances are coded like floats: a symbol has the exponent and `precision` bits.
-const fn number(symbol: u32, precision: u32) -> u32 {
+const fn number(symbol: u32, precision: u32, least: u32) -> u32 {
     let extra_bits = (symbol >> precision).saturating_sub(1);
-    (symbol - (extra_bits << precision)) << extra_bits << entry::BASE | extra_bits
+    let base = least + ((symbol - (extra_bits << precision)) << extra_bits);
+    base << entry::BASE | extra_bits << entry::EXTRA_BITS | extra_bits
 }
 
 /// An array that is computed as the program is compiled.
@@ -61,16 +67,19 @@ macro_rules! tabulate {
     }};
 }
 
-const LENGTH: u32 = 1 << entry::IS_LENGTH | (SYMBOL_BITS - DISTANCE_BITS) << entry::NARROWING;
+const LENGTH: u32 = entry::LENGTH | (SYMBOL_BITS - DISTANCE_BITS) << entry::NARROWING;
+/// Each symbol's entry, but for the bits of its code.
 static SYMBOL_MEANINGS: [u32; 288] = tabulate!(|symbol| match symbol {
-    0..256 => symbol << entry::BASE,
+    0..256 => entry::LITERAL | symbol << entry::BASE,
     256 => link(ENDED, 0),
-    257..285 => LENGTH + number(symbol - 257, 2) + (2 << entry::BASE),
-    285 => LENGTH + (257 << entry::BASE),
+    257..285 => LENGTH | number(symbol - 257, 2, 3),
+    285 => LENGTH | 258 << entry::BASE,
     _ => link(INVALID, 0),
 }; 288);
-static DISTANCE_MEANINGS: [u32; 32] =
-    tabulate!(|symbol| if symbol < 30 { number(symbol, 1) } else { link(INVALID, 0) }; 32);
+static DISTANCE_MEANINGS: [u32; 32] = tabulate!(|symbol| match symbol {
+    0..30 => entry::DISTANCE | number(symbol, 1, 1),
+    _ => link(INVALID, 0),
+}; 32);
 /// Codes are written with their first bit lowest.
 static REVERSED: [u16; 1 << SYMBOL_BITS] =
     tabulate!(|code| (code.reverse_bits() >> (32 - SYMBOL_BITS)) as u16; 1 << SYMBOL_BITS);
@@ -99,20 +108,26 @@ impl Bits<'_> {
 pub fn empty_table() -> Table {
     let mut table = [link(INVALID, 0); ENTRIES];
     table[ENDED as usize] = link(ENDED, 0);
+    table[IDLE as usize] = link(IDLE, 0);
     table
+}
+
+/// A canonical Huffman code.
+struct Code {
+    /// The symbols whose codes have each length, in order, and how many they are.
+    symbols: [[u16; 288]; 16],
+    counts: [usize; 16],
 }
 
 /// Fills in tables.
 pub struct TableBuilder {
-    /// The symbols that have codes of each length.
-    symbols: [[u16; 288]; 16],
-    /// The first entry that no part has taken.
-    free: usize,
+    symbols: Code,
+    distances: Code,
 }
 
 impl TableBuilder {
     pub fn new() -> TableBuilder {
-        TableBuilder { symbols: [[0; _]; _], free: 0 }
+        TableBuilder { symbols: Code::EMPTY, distances: Code::EMPTY }
     }
 
     /// Fills in the table of a block with the fixed codes.
@@ -120,7 +135,9 @@ impl TableBuilder {
         let mut lengths = [8; 288];
         lengths[144..256].fill(9);
         lengths[256..280].fill(7);
-        self.add_codes(table, &lengths, &[5; 32])
+        self.symbols.set(&lengths);
+        self.distances.set(&[5; 32]);
+        self.fill(table)
     }
 
     /// Reads the codes of a block that has its own, and fills in their table.
@@ -130,63 +147,89 @@ impl TableBuilder {
         if symbols > 286 || distances > 30 {
             return None;
         }
-        let mut length_code = [0; ORDER.len()];
+        // The lengths have a code of their own, which borrows the place of the symbols' code.
+        let mut lengths = [0; ORDER.len()];
         for &symbol in &ORDER[..4 + bits.take(4)] {
-            length_code[usize::from(symbol)] = bits.take(3) as u8;
+            lengths[usize::from(symbol)] = bits.take(3) as u8;
         }
-        self.add_code::<LENGTH_CODE_BITS>(table, 0, &length_code, &SYMBOL_MEANINGS)?;
+        self.symbols.set(&lengths);
+        self.symbols.fill::<LENGTH_CODE_BITS>(table, 0, LONG_CODES, &SYMBOL_MEANINGS)?;
+        self.symbols.set(&[]);
+        self.distances.set(&[]);
 
-        let (mut lengths, mut count, wanted) = ([0; 286 + 30 + 8], 0, symbols + distances);
+        let mut add = |number: usize, length| match number.checked_sub(symbols) {
+            None => self.symbols.add(number, length),
+            Some(distance) => self.distances.add(distance, length),
+        };
+        let (mut last, mut count, wanted) = (0, 0, symbols + distances);
         while count < wanted {
-            let (mut word, refill_at) = (bits.peek(), bits.position + 57 - LENGTH_CODE_BITS);
-            while count < wanted && bits.position <= refill_at {
+            let (mut word, refill_at) = (bits.peek(), wanted.min(count + LENGTHS_PER_WORD));
+            while count < refill_at {
                 let found = table[word as usize % (1 << LENGTH_CODE_BITS)];
                 word >>= found % 32;
                 bits.position += found % 32;
-                let (length, times) = match found >> entry::BASE {
+                let times;
+                (last, times) = match (found >> entry::BASE) as u8 {
                     length @ ..16 => {
-                        lengths[count] = length as u8;
-                        count += 1;
+                        add(count, length);
+                        (last, count) = (length, count + 1);
                         continue;
                     }
-                    16 => (lengths[count.checked_sub(1)?], 3 + bits.take(2)),
+                    16 if count == 0 => return None,
+                    16 => (last, 3 + bits.take(2)),
                     17 => (0, 3 + bits.take(3)),
                     _ => (0, 11 + bits.take(7)),
                 };
-                // Only zeros come in longer runs, and all that lies ahead is kept zero.
-                lengths[count..count + 8].fill(length);
+                if count + times > wanted {
+                    return None;
+                }
+                if last > 0 {
+                    (count..count + times).for_each(|number| add(number, last));
+                }
                 count += times;
-                lengths.get_mut(count..count + 8)?.fill(0);
                 break;
             }
         }
-        if count > wanted {
-            return None;
-        }
-        self.add_codes(table, &lengths[..symbols], &lengths[symbols..wanted])
+        self.fill(table)
     }
 
-    fn add_codes(&mut self, table: &mut Table, symbols: &[u8], distances: &[u8]) -> Option<()> {
-        self.free = INVALID as usize + 1;
-        self.add_code::<SYMBOL_BITS>(table, 0, symbols, &SYMBOL_MEANINGS)?;
-        self.add_code::<DISTANCE_BITS>(table, DISTANCES as usize, distances, &DISTANCE_MEANINGS)
+    fn fill(&self, table: &mut Table) -> Option<()> {
+        let free = self.symbols.fill::<SYMBOL_BITS>(table, 0, LONG_CODES, &SYMBOL_MEANINGS)?;
+        self.distances.fill::<DISTANCE_BITS>(
+            table,
+            DISTANCES as usize,
+            free,
+            &DISTANCE_MEANINGS,
+        )?;
+        Some(())
+    }
+}
+
+impl Code {
+    const EMPTY: Code = Code { symbols: [[0; _]; _], counts: [0; _] };
+
+    fn set(&mut self, lengths: &[u8]) {
+        self.counts = [0; _];
+        lengths.iter().enumerate().for_each(|(symbol, length)| self.add(symbol, *length));
     }
 
-    /// Fills in the part that begins at `first` and is indexed by `BITS` bits, and further parts for
-    /// the codes that are longer. Fails unless the code is complete.
-    fn add_code<const BITS: u32>(
-        &mut self,
+    #[inline]
+    fn add(&mut self, symbol: usize, length: u8) {
+        let count = &mut self.counts[usize::from(length)];
+        self.symbols[usize::from(length)][*count] = symbol as u16;
+        *count += 1;
+    }
+
+    /// Fills in the part that begins at `first` and is indexed by `BITS` bits, and parts from `free`
+    /// on for the codes that are longer. Returns where those end, if the code is complete.
+    fn fill<const BITS: u32>(
+        &self,
         table: &mut Table,
         first: usize,
-        lengths: &[u8],
+        free: usize,
         meanings: &[u32],
-    ) -> Option<()> {
-        let mut counts = [0; 16];
-        for (symbol, length) in lengths.iter().enumerate() {
-            let length = usize::from(length % 16);
-            self.symbols[length][counts[length]] = symbol as u16;
-            counts[length] += 1;
-        }
+    ) -> Option<usize> {
+        let counts = &self.counts;
         let with_length = |length: u32| &self.symbols[length as usize][..counts[length as usize]];
         // A code is a binary fraction, counted here in units of the longest code's share.
         let share = |length: u32| 1usize << (MAX_CODE_BITS - length);
@@ -203,29 +246,27 @@ impl TableBuilder {
                 part.copy_within(..1 << (length - 1), 1 << (length - 1));
             }
             for &symbol in with_length(length) {
-                part[index(code)] = meanings[usize::from(symbol)] + length * PER_CODE_BIT;
+                part[index(code)] = meanings[usize::from(symbol)] + length;
                 code += share(length);
             }
         }
 
         // From the last code down, so that the first one in each part is its longest.
-        let (mut code, mut part) = (share(0), self.free..self.free);
+        let (mut code, mut part) = (share(0), free..free);
         for rest in (1..MAX_CODE_BITS - BITS + 1).rev() {
             for &symbol in with_length(BITS + rest).iter().rev() {
                 if code % share(BITS) == 0 {
                     part = part.end..part.end + (1 << rest);
-                    table[first + index(code - share(BITS))] =
-                        link(part.start as u32, rest) + BITS * PER_CODE_BIT;
+                    table[first + index(code - share(BITS))] = link(part.start as u32, rest) + BITS;
                 }
                 code -= share(BITS + rest);
                 let mut place = part.start + index(code << BITS);
                 while place < part.end {
-                    *table.get_mut(place)? = meanings[usize::from(symbol)] + rest * PER_CODE_BIT;
+                    *table.get_mut(place)? = meanings[usize::from(symbol)] + rest;
                     place += 1 << rest;
                 }
             }
         }
-        self.free = part.end;
-        Some(())
+        Some(part.end)
     }
 }

@@ -1,96 +1,95 @@
-//! Runs the first phase over a batch: gives each DEFLATE stream a lane, and reads the headers of its
+//! Inflates a batch: gives each DEFLATE stream a lane as one comes free, and reads the headers of its
 //! blocks between rounds. A stream that is odd in any way is given up, and the others go on.
 
 use super::codes::{Bits, ENDED, INVALID, SYMBOL_BITS, TableBuilder};
+use super::copies::{LITERALS, Room};
 use super::kernel::Kernel;
-use super::lanes::{LANES, Lanes, ROUND_TOKENS};
-use super::tokens::Room;
+use super::lanes::{LANES, Lanes, Work};
 use std::ops::Range;
+
+/// About what libdeflate spends on any symbol, and besides on a match. See `journal/inflating-many-blocks.md`.
+const LIBRARY_SYMBOL_CYCLES: usize = 6;
+const LIBRARY_MATCH_CYCLES: usize = 28;
 
 /// The DEFLATE stream of one BGZF block.
 pub struct Stream {
     /// Where it lies in the input. At least eight bytes must follow it.
-    pub bytes: Range<usize>,
-    /// Where its tokens lie, once it has been decoded to its very end.
-    pub tokens: Option<Range<usize>>,
+    pub input: Range<usize>,
+    /// Where its text belongs in the room. A [gap](super::copies::GAP_BYTES) must follow it.
+    pub text: Range<usize>,
+    pub progress: Progress,
 }
 
-/// How far a lane has come in its stream.
 #[derive(Clone, Copy, PartialEq)]
-enum Progress {
+pub enum Progress {
     BeforeLastBlock,
     InLastBlock,
+    /// It has used up exactly its input, and filled exactly its text.
     Finished,
     GivenUp,
-}
-
-impl Progress {
-    fn is_busy(self) -> bool {
-        matches!(self, Progress::BeforeLastBlock | Progress::InLastBlock)
-    }
 }
 
 pub struct Decoder {
     kernel: Kernel,
     lanes: Box<Lanes>,
     builder: Box<TableBuilder>,
-    /// The streams have equal shares of it. Most of each is never touched, and takes no memory.
-    tokens: Vec<u32>,
 }
 
 impl Decoder {
-    /// What it holds besides tokens.
-    pub const FIXED_BYTES: usize = size_of::<Lanes>() + size_of::<TableBuilder>();
+    pub const HELD_BYTES: usize = size_of::<Lanes>() + size_of::<TableBuilder>();
 
-    pub fn new(kernel: Kernel, max_tokens: usize) -> Decoder {
-        assert!(max_tokens >= (2 * LANES + 1) * ROUND_TOKENS);
-        let builder = Box::new(TableBuilder::new());
-        Decoder { kernel, lanes: Lanes::new(), builder, tokens: vec![0; max_tokens] }
+    pub fn new(kernel: Kernel) -> Decoder {
+        Decoder { kernel, lanes: Lanes::new(), builder: Box::new(TableBuilder::new()) }
     }
 
-    pub fn max_tokens(&self) -> usize {
-        self.tokens.len()
-    }
-
-    /// Finds the tokens of at most [`LANES`] streams. It is fastest if the longest come first.
-    pub fn decode(&mut self, input: &[u8], streams: &mut [Stream]) {
-        // A lane without work writes its rubbish before the first share.
-        let share = (self.tokens.len() - ROUND_TOKENS) / streams.len();
-        let first_token = |lane: usize| ROUND_TOKENS + lane * share;
-        let mut progress = [Progress::BeforeLastBlock; LANES];
-        for (lane, stream) in streams.iter().enumerate() {
-            self.lanes.positions[lane] = 8 * stream.bytes.start as u32;
-            self.lanes.ends[lane] = first_token(lane);
-        }
-        let mut busy = streams.len();
+    /// Finishes or gives up each stream. It is fastest if the longest come first. Returns whether
+    /// that was less work than a library would have had.
+    pub fn inflate(&mut self, input: &[u8], streams: &mut [Stream], room: &mut Room) -> bool {
+        room[LITERALS..].iter_mut().zip(0..=u8::MAX).for_each(|(place, byte)| *place = byte);
+        let (mut cycles, mut library_cycles) = (0, 0);
+        let mut waiting = streams.iter_mut();
+        let mut running: [Option<&mut Stream>; LANES] =
+            std::array::from_fn(|lane| waiting.next().inspect(|stream| self.begin(lane, stream)));
         loop {
-            for (lane, progress) in progress[..busy].iter_mut().enumerate() {
-                let (entry, end) = (self.lanes.entries[lane], self.lanes.ends[lane]);
-                let max_end = first_token(lane + 1) - ROUND_TOKENS;
-                if !(matches!(entry, ENDED | INVALID) || end > max_end) || !progress.is_busy() {
-                    continue;
-                }
-                let stream = &mut streams[lane];
-                let next = (entry == ENDED && end <= max_end)
-                    .then(|| self.next_block(lane, *progress, input, stream, max_end));
-                *progress = next.flatten().unwrap_or(Progress::GivenUp);
-                if !progress.is_busy() {
-                    let tokens = first_token(lane)..self.lanes.ends[lane];
-                    stream.tokens = (*progress == Progress::Finished).then_some(tokens);
-                    (self.lanes.entries[lane], self.lanes.ends[lane]) = (ENDED, 0);
+            for (lane, running) in running.iter_mut().enumerate() {
+                while running
+                    .as_mut()
+                    .is_some_and(|stream| !self.goes_on(lane, stream, input, room))
+                {
+                    self.lanes.stop(lane);
+                    *running = waiting.next().inspect(|stream| self.begin(lane, stream));
                 }
             }
-            let Some(last) = progress[..busy].iter().rposition(|lane| lane.is_busy()) else {
-                return;
-            };
-            busy = last + 1;
-            (self.kernel.round)(&mut self.lanes, busy, input, &mut self.tokens);
+            let Some(last) = running.iter().rposition(Option::is_some) else { break };
+            let Work { steps, copies } = (self.kernel.run)(&mut self.lanes, last + 1, input, room);
+            // A match is one lookup more than it is copies.
+            let matches = steps * running.iter().flatten().count() - copies;
+            cycles += steps * self.kernel.step_cycles[2 * last / LANES];
+            library_cycles += copies * LIBRARY_SYMBOL_CYCLES + matches * LIBRARY_MATCH_CYCLES;
         }
+        self.lanes.flush(room);
+        cycles <= library_cycles
     }
 
-    /// Makes a stream's text, and returns its length.
-    pub fn expand(&self, stream: &Stream, room: &mut Room) -> Option<usize> {
-        (self.kernel.expand)(&self.tokens[stream.tokens.clone()?], room)
+    /// Puts a lane that waits before the first block of a stream.
+    fn begin(&mut self, lane: usize, stream: &Stream) {
+        let (lanes, start) = (&mut self.lanes, stream.text.start as u32);
+        (lanes.entries[lane], lanes.ends[lane]) = (ENDED, stream.text.end as u32);
+        lanes.positions[lane] = 8 * stream.input.start as u32;
+        (lanes.sources[lane], lanes.targets[lane], lanes.reaches[lane]) = (start, start, start);
+    }
+
+    /// Makes a lane ready for the next round, unless its stream is finished or given up.
+    #[inline]
+    fn goes_on(&mut self, lane: usize, stream: &mut Stream, input: &[u8], room: &mut Room) -> bool {
+        let is_within_text = self.lanes.targets[lane] as usize <= stream.text.end;
+        stream.progress = match self.lanes.entries[lane] {
+            _ if !is_within_text => Progress::GivenUp,
+            INVALID => Progress::GivenUp,
+            ENDED => self.next_block(lane, stream, input, room).unwrap_or(Progress::GivenUp),
+            _ => return true,
+        };
+        matches!(stream.progress, Progress::BeforeLastBlock | Progress::InLastBlock)
     }
 
     /// Takes a lane from between two blocks to the first symbol of a block, or to the stream's end.
@@ -98,45 +97,47 @@ impl Decoder {
     fn next_block(
         &mut self,
         lane: usize,
-        mut progress: Progress,
-        input: &[u8],
         stream: &Stream,
-        max_end: usize,
+        input: &[u8],
+        room: &mut Room,
     ) -> Option<Progress> {
-        let Decoder { lanes, builder, tokens, .. } = self;
+        let (lanes, mut progress) = (&mut self.lanes, stream.progress);
         let mut bits = Bits { bytes: input, position: lanes.positions[lane] };
         loop {
-            let left = stream.bytes.end.checked_sub(bits.position.div_ceil(8) as usize)?;
+            let unread = stream.input.end.checked_sub(bits.position.div_ceil(8) as usize)?;
+            let unwritten = lanes.targets[lane] as usize..stream.text.end;
             if progress == Progress::InLastBlock {
-                return (left == 0).then_some(Progress::Finished);
+                let is_plain = lanes.reaches[lane] as usize == stream.text.start
+                    && unread == 0
+                    && unwritten.is_empty();
+                return is_plain.then_some(Progress::Finished);
             }
             if bits.take(1) == 1 {
                 progress = Progress::InLastBlock;
             }
             match bits.take(2) {
                 0 => {
-                    let room = &mut tokens[lanes.ends[lane]..max_end];
-                    lanes.ends[lane] += read_stored(&mut bits, room)?;
+                    let text = read_stored(&mut bits)?;
+                    lanes.flush(room);
+                    room[unwritten].get_mut(..text.len())?.copy_from_slice(text);
+                    lanes.targets[lane] += text.len() as u32;
                 }
-                1 => break builder.fixed(&mut lanes.tables[lane])?,
-                2 => break builder.dynamic(&mut bits, &mut lanes.tables[lane])?,
+                1 => break self.builder.fixed(&mut lanes.tables[lane])?,
+                2 => break self.builder.dynamic(&mut bits, &mut lanes.tables[lane])?,
                 _ => return None,
             }
         }
         (lanes.positions[lane], lanes.bits[lane]) = (bits.position, bits.peek() as u32);
-        (lanes.entries[lane], lanes.lengths[lane]) = (lanes.bits[lane] % (1 << SYMBOL_BITS), 0);
+        lanes.entries[lane] = lanes.bits[lane] % (1 << SYMBOL_BITS);
         Some(progress)
     }
 }
 
-/// Makes a token of each byte of a block that is not compressed, and returns how many there are.
-fn read_stored(bits: &mut Bits<'_>, tokens: &mut [u32]) -> Option<usize> {
+/// The text of a block that is not compressed.
+fn read_stored<'a>(bits: &mut Bits<'a>) -> Option<&'a [u8]> {
     bits.position = bits.position.next_multiple_of(8);
     let (length, complement) = (bits.take(16), bits.take(16));
     let text = bits.bytes.get(bits.position as usize / 8..)?.get(..length)?;
-    for (token, byte) in tokens.get_mut(..length)?.iter_mut().zip(text) {
-        *token = u32::from(*byte);
-    }
     bits.position += 8 * length as u32;
-    (length ^ complement == 0xffff).then_some(length)
+    (length ^ complement == 0xffff).then_some(text)
 }

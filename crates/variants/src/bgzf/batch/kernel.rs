@@ -1,23 +1,25 @@
-//! Chooses among the forms in which the two phases are compiled.
+//! Chooses among the forms in which a round is compiled.
 //!
 //! A processor's flags do not say whether its gathers are fast: microcode makes them several times
 //! slower on some. So each process times a few rounds of each kernel, when it meets its first batch.
 
-use super::lanes::{LANES, Lanes, ROUND_TOKENS};
-use super::tokens::Room;
+use super::codes::ENDED;
+use super::copies::Room;
+use super::lanes::{LANES, Lanes, Work};
 use crate::simd::Simd;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// The kernels take turns so often, and the best turn of each counts.
 const TURNS: usize = 12;
 
-/// Both phases, compiled for instructions that this processor has.
+/// A round, compiled for instructions that this processor has.
 #[derive(Clone, Copy)]
 pub struct Kernel {
-    /// Runs a round in at least so many of the first lanes, from the input to the tokens.
-    pub round: fn(&mut Lanes, usize, &[u8], &mut [u32]),
-    pub expand: fn(&[u32], &mut Room) -> Option<usize>,
+    /// [Runs](Lanes::run) at least so many of the first lanes, from the input to the room.
+    pub run: fn(&mut Lanes, usize, &[u8], &mut Room) -> Work,
+    /// About what a step costs, for the first half of the lanes and for all.
+    pub step_cycles: [usize; 2],
 }
 
 impl Kernel {
@@ -30,21 +32,23 @@ impl Kernel {
         }
     }
 
-    pub fn fastest() -> Option<Kernel> {
-        static FASTEST: LazyLock<Option<Kernel>> = LazyLock::new(|| {
+    /// The fastest of those that this process may use. Nothing is written to `room`.
+    pub fn fastest(room: &mut Room) -> Option<Kernel> {
+        static FASTEST: OnceLock<Option<Kernel>> = OnceLock::new();
+        *FASTEST.get_or_init(|| {
             let kernels = Kernel::all(Simd::chosen()).into_iter();
             let mut timed = Vec::from_iter(kernels.map(|kernel| (Duration::MAX, kernel)));
-            // Lanes that wait run the same instructions as lanes that work.
-            let (mut lanes, mut tokens) = (Lanes::new(), [0; ROUND_TOKENS]);
+            // Lanes that wait run the same instructions as lanes that work, but for the copies.
+            let mut lanes = Lanes::new();
+            lanes.entries[0] = ENDED;
             for _ in 0..TURNS {
                 for (best, kernel) in &mut timed {
                     let began = Instant::now();
-                    (kernel.round)(&mut lanes, LANES, &[0; 8], &mut tokens);
+                    (kernel.run)(&mut lanes, LANES, &[0; 8], room);
                     *best = began.elapsed().min(*best);
                 }
             }
             timed.into_iter().min_by_key(|(best, _)| *best).map(|(_, kernel)| kernel)
-        });
-        *FASTEST
+        })
     }
 }

@@ -1,23 +1,23 @@
-//! The first phase: decodes the Huffman codes of many blocks at once, one in each lane of a vector.
+//! Decodes many DEFLATE blocks at once, one in each lane of a vector.
 //!
-//! In a *step*, every lane looks up one entry of its own [table](super::codes), and may give a
-//! [token](super::tokens). Nothing branches on the data. A lane that has reached the end of a DEFLATE
-//! block waits in an entry that leads to itself, until the *round* of steps is over.
-//!
-//! All of this is written once, for any [`Vector`], and is safe code.
+//! In a *step*, every lane looks up one entry of its own [table](super::codes), and may queue one
+//! [copy](super::copies). A match that is longer than a copy, or than its distance, holds up its lane
+//! and leaves in pieces. Nothing branches on the data. A lane that has reached the end of a block
+//! waits in an entry that leads to itself, until the *round* of steps is over. The copies of one
+//! round are made during the next, while its lookups wait for the cache.
 
-use super::codes::{DISTANCES, ENDED, ENTRIES, SYMBOL_BITS, Table, empty_table, entry};
+use super::codes::{
+    DISTANCES, ENDED, ENTRIES, IDLE, INVALID, SYMBOL_BITS, Table, empty_table, entry,
+};
+use super::copies::{COPY_BYTES, Copies, LITERALS, Room};
 use super::vector::Vector;
 
-/// A lookup takes long, so there are several vectors of lanes, which wait at the same time.
-pub const LANES: usize = 32;
-/// Three steps consume at most 21, 14 and 20 bits, and eight bytes hold at least 57.
+pub const LANES: usize = 16;
+pub const ROUND_STEPS: usize = 30;
+/// Three steps consume at most 21, 15 and 21 bits, and eight bytes hold at least 57.
 const STEPS_PER_REFILL: usize = 3;
-const ROUND_STEPS: usize = 48;
-/// A round may write so far past a lane's last token.
-pub const ROUND_TOKENS: usize = ROUND_STEPS;
 
-/// What each lane is doing.
+/// What each lane is doing between two rounds.
 #[repr(C, align(64))]
 pub struct Lanes {
     /// The place in the input, in bits.
@@ -26,13 +26,29 @@ pub struct Lanes {
     pub bits: [u32; LANES],
     /// The entry of its table to look up next.
     pub entries: [u32; LANES],
-    /// The length less one of a match whose distance is yet to come, or zero.
+    /// The length of a match whose distance is yet to come, or zero.
     pub lengths: [u32; LANES],
-    /// Where its next token goes.
-    pub ends: [usize; LANES],
-    /// What each step of a round gave: a token, or all ones.
-    steps: [[u32; LANES]; ROUND_STEPS],
+    /// How much of a match is yet to be queued.
+    pub rests: [u32; LANES],
+    /// Where in the room that comes from.
+    pub sources: [u32; LANES],
+    /// Where in the room its text goes on.
+    pub targets: [u32; LANES],
+    /// Where its text must end.
+    pub ends: [u32; LANES],
+    /// The lowest source so far, as a signed number.
+    pub reaches: [u32; LANES],
     pub tables: [Table; LANES],
+    /// The rounds fill these in turn.
+    queues: [Copies; 2],
+    /// Which of them the last round filled, and with how many copies.
+    queued: (usize, usize),
+}
+
+/// What some rounds did.
+pub struct Work {
+    pub steps: usize,
+    pub copies: usize,
 }
 
 /// One vector of lanes during a round.
@@ -45,6 +61,10 @@ struct Group<V> {
     reserve: [V; 2],
     entry: V,
     length: V,
+    rest: V,
+    source: V,
+    target: V,
+    reach: V,
 }
 
 impl Lanes {
@@ -53,52 +73,99 @@ impl Lanes {
         Box::new(Lanes {
             positions: [0; _],
             bits: [0; _],
-            entries: [ENDED; _],
+            entries: [IDLE; _],
             lengths: [0; _],
+            rests: [0; _],
+            sources: [0; _],
+            targets: [0; _],
             ends: [0; _],
-            steps: [[0; _]; _],
+            reaches: [0; _],
             tables: [empty_table(); _],
+            queues: [Copies::EMPTY; _],
+            queued: (0, 0),
         })
     }
 
-    /// Runs a round in the first `GROUPS` vectors of lanes.
-    ///
-    /// It has no closures, which would be compiled without the caller's instructions.
+    /// Makes a lane wait, whatever it was doing.
+    pub fn stop(&mut self, lane: usize) {
+        (self.entries[lane], self.lengths[lane], self.rests[lane]) = (IDLE, 0, 0);
+        self.ends[lane] = self.targets[lane];
+    }
+
+    /// Makes the copies that the last round has left.
+    pub fn flush(&mut self, room: &mut Room) {
+        let (queue, count) = std::mem::take(&mut self.queued);
+        self.queues[queue].make_rest(0, count, room);
+    }
+
+    /// Runs rounds until some lane has ended a block, or has gone wrong.
     #[inline(always)]
-    pub fn round<V: Vector, const GROUPS: usize>(&mut self, input: &[u8], tokens: &mut [u32]) {
+    pub fn run<V: Vector, const GROUPS: usize, const COPIES: usize>(
+        &mut self,
+        input: &[u8],
+        room: &mut Room,
+    ) -> Work {
+        let (mut work, mut stopped) = (Work { steps: 0, copies: 0 }, 0);
+        while stopped == 0 {
+            self.round::<V, GROUPS, COPIES>(input, room);
+            work.steps += ROUND_STEPS;
+            work.copies += self.queued.1;
+            for lane in 0..GROUPS * V::LANES {
+                let has_ended = matches!(self.entries[lane], ENDED | INVALID);
+                stopped += u32::from(has_ended | (self.targets[lane] > self.ends[lane]));
+            }
+        }
+        work
+    }
+
+    /// Runs a round in the first `GROUPS` vectors of lanes, with `COPIES` copies after each step of one.
+    ///
+    /// No vector is used in a closure, which would be compiled without the caller's instructions.
+    #[inline(always)]
+    fn round<V: Vector, const GROUPS: usize, const COPIES: usize>(
+        &mut self,
+        input: &[u8],
+        room: &mut Room,
+    ) {
         let mut groups = [self.group::<V>(0); GROUPS];
         for (number, group) in groups.iter_mut().enumerate() {
             *group = self.group(number * V::LANES);
         }
-        let tables = self.tables.as_flattened();
-        for [first, second, third] in self.steps.as_chunks_mut::<STEPS_PER_REFILL>().0 {
-            for (number, group) in groups.iter_mut().enumerate() {
-                group.refill(input);
-                group.step(tables).store(&mut first[number * V::LANES..]);
+        let ((last_queue, due), [even, odd]) = (self.queued, &mut self.queues);
+        let (old, new) = if last_queue == 0 { (even, odd) } else { (odd, even) };
+        let (tables, mut made, mut queued) = (self.tables.as_flattened(), 0, 0);
+        for _ in 0..ROUND_STEPS / STEPS_PER_REFILL {
+            // Written out, since the compiler would not unroll so long a loop.
+            macro_rules! steps {
+                ($($number:literal $refills:literal),+) => {$(
+                    if let Some(group) = groups.get_mut($number) {
+                        let found = group.entry.look_up(tables);
+                        if $refills {
+                            group.refill(input);
+                        }
+                        queued = group.step(found, new, queued);
+                        if made + COPIES <= due {
+                            old.make::<COPIES>(made, room);
+                            made += COPIES;
+                        }
+                    }
+                )+};
             }
-            for (number, group) in groups.iter_mut().enumerate() {
-                group.step(tables).store(&mut second[number * V::LANES..]);
-            }
-            for (number, group) in groups.iter_mut().enumerate() {
-                group.step(tables).store(&mut third[number * V::LANES..]);
-            }
+            const { assert!(GROUPS <= 2 && STEPS_PER_REFILL == 3) };
+            steps!(0 true, 1 true, 0 false, 1 false, 0 false, 1 false);
         }
+        old.make_rest(made, due, room);
+        self.queued = (1 - last_queue, queued);
         for (number, group) in groups.iter().enumerate() {
             let first = number * V::LANES;
             group.position.store(&mut self.positions[first..]);
             group.bits.store(&mut self.bits[first..]);
-            group.entry.store(&mut self.entries[first..]);
+            group.entry.subtract(group.table).store(&mut self.entries[first..]);
             group.length.store(&mut self.lengths[first..]);
-        }
-        for number in 0..GROUPS {
-            let first = number * V::LANES;
-            for rows in self.steps.chunks_exact(V::LANES) {
-                let (columns, ends) =
-                    (V::columns(rows, first), &mut self.ends[first..][..V::LANES]);
-                for (column, end) in columns.as_ref().iter().zip(ends) {
-                    *end += column.store_except(*column, &mut tokens[*end..]);
-                }
-            }
+            group.rest.store(&mut self.rests[first..]);
+            group.source.store(&mut self.sources[first..]);
+            group.target.store(&mut self.targets[first..]);
+            group.reach.store(&mut self.reaches[first..]);
         }
     }
 
@@ -110,8 +177,12 @@ impl Lanes {
             position: V::load(&self.positions[first..]),
             bits: V::load(&self.bits[first..]),
             reserve: [V::splat(0); 2],
-            entry: V::load(&self.entries[first..]),
+            entry: V::load(&self.entries[first..]).add(V::load(&tables[first..])),
             length: V::load(&self.lengths[first..]),
+            rest: V::load(&self.rests[first..]),
+            source: V::load(&self.sources[first..]),
+            target: V::load(&self.targets[first..]),
+            reach: V::load(&self.reaches[first..]),
         }
     }
 }
@@ -121,31 +192,45 @@ impl<V: Vector> Group<V> {
     fn refill(&mut self, input: &[u8]) {
         let [low, high] = self.position.shift_right(V::splat(3)).add(V::splat(4)).read_words(input);
         let within = self.position.and(V::splat(7));
-        self.reserve = [low.shift_in(high, within), high.shift_right(within)];
+        self.reserve = [low.shift_right_from(high, within), high.shift_right(within)];
     }
 
+    /// Adds this step's copies to the `queued` ones, and returns how many there are then.
     #[inline(always)]
-    fn step(&mut self, tables: &[u32]) -> V {
-        let found = self.table.add(self.entry).look_up(tables);
-        let used = found.and(V::splat(31));
-        let code_bits = found.shift_right(V::splat(entry::CODE_BITS)).and(V::splat(15));
+    fn step(&mut self, found: V, copies: &mut Copies, queued: usize) -> usize {
+        // An entry of zero consumes nothing, and leads back to where a lane is after a match.
+        let zero = V::splat(0);
+        let found = found.and_not(self.rest.exceeds(zero));
+        let is_length = found.exceeds(V::splat(entry::LENGTH - 1));
+        let is_literal = V::splat(entry::DISTANCE).exceeds(found);
+        let begins_copy = zero.exceeds(found);
+        let base = found.shift_right(V::splat(entry::BASE)).and(V::splat(0x7fff));
+        let consumed = zero.shift_right_from(self.bits, found);
+        let value = base.add(consumed.top_bits(found.shift_right(V::splat(entry::EXTRA_BITS))));
+
+        let (used, [low, high]) = (found.and(V::splat(31)), self.reserve);
+        let part = is_length.select(V::splat(DISTANCES), base.and_not(begins_copy));
         let narrowing = found.shift_right(V::splat(entry::NARROWING)).and(V::splat(15));
-        let is_length = found.shift_left(V::splat(31 - entry::IS_LENGTH)).spread_sign();
-        let is_link = found.shift_left(V::splat(31 - entry::IS_LINK)).spread_sign();
-        let base = found.shift_right(V::splat(entry::BASE));
-        let consumed = self.bits.and_not(V::splat(u32::MAX).shift_left(used));
-        let value = base.add(consumed.shift_right(code_bits));
-
-        let [low, high] = self.reserve;
+        // Enough bits are left for the next index, so it need not wait for a refill.
+        let ahead = self.bits.shift_right(used);
+        let index = ahead.and(V::splat((1 << SYMBOL_BITS) - 1).shift_right(narrowing));
+        self.entry = self.table.add(index).add(part);
         self.position = self.position.add(used);
-        self.bits = self.bits.shift_in(low, used);
-        self.reserve = [low.shift_in(high, used), high.shift_right(used)];
-        let part = base.and(is_link).or(V::splat(DISTANCES).and(is_length));
-        let index = self.bits.and(V::splat((1 << SYMBOL_BITS) - 1).shift_right(narrowing));
-        self.entry = part.add(index);
+        self.bits = self.bits.shift_right_from(low, found);
+        self.reserve = [low.shift_right_from(high, found), high.shift_right(used)];
 
-        let token = self.length.shift_left(V::splat(16)).or(value);
-        self.length = self.length.and(is_link).or(value.and(is_length));
-        token.or(is_length).or(is_link)
+        // A mask is minus one, and a literal's length is one.
+        let due = self.rest.or(self.length.and(begins_copy)).subtract(is_literal);
+        self.length = self.length.and_not(begins_copy).or(value.and(is_length));
+        let (target, literal) = (self.target, base.add(V::splat(LITERALS as u32)));
+        let source = is_literal.select(literal, target.subtract(value));
+        let source = begins_copy.select(source, self.source);
+        let distance = target.subtract(source);
+        let piece = due.min(V::splat(COPY_BYTES as u32)).min(distance);
+        // Once a whole period has been copied, twice as much can be taken from the same place.
+        self.source = source.add(piece.and(distance.exceeds(piece)));
+        (self.rest, self.target) = (due.subtract(piece), target.add(piece));
+        self.reach = self.reach.signed_min(source);
+        copies.push(queued, due.exceeds(zero), source, target)
     }
 }
