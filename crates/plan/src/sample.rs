@@ -12,12 +12,16 @@
 /// input may be of one contig.
 const CHANCE_DISPERSION: f64 = 3.0;
 const SHORT_GROUP_BYTES: usize = 128;
+/// Each time that the sample has grown by so many keys, it takes half as many of each further run.
+/// Choosing the bounds sorts them all, in one step of the leader.
+const KEYS_PER_HALVING: usize = 1 << 15;
 
 /// The keys sampled from the first runs.
 #[derive(Debug, Default)]
 pub struct Sample {
     points: Vec<Point>,
     size: usize,
+    runs: usize,
 }
 
 #[derive(Debug, Default)]
@@ -33,6 +37,10 @@ impl Sample {
     /// Takes in the groups that lie at equal steps through a run of so many bytes, and its first
     /// and last.
     pub fn add(&mut self, groups: Vec<Vec<u8>>, ends: Option<[Vec<u8>; 2]>, run_bytes: u64) {
+        let halvings = (self.points.len() / KEYS_PER_HALVING) as u32;
+        let step = 2usize.saturating_pow(halvings).min(groups.len().max(1));
+        let groups = Vec::from_iter(groups.into_iter().skip(self.runs % step).step_by(step));
+        self.runs += 1;
         let bytes = run_bytes as f64 / groups.len() as f64;
         let all = groups.iter().chain(ends.iter().flatten());
         self.size +=
@@ -44,6 +52,11 @@ impl Sample {
         }));
         let ends = ends.into_iter().flatten().zip([1.0, -1.0]);
         self.points.extend(ends.map(|(group, opens)| Point { group, opens, ..Point::default() }));
+    }
+
+    /// How many runs it has taken in.
+    pub fn runs(&self) -> usize {
+        self.runs
     }
 
     /// How many groups it has taken in. A long one counts as several, since it takes room in the plan.
