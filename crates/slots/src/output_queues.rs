@@ -2,11 +2,11 @@
 //! busy receiver never blocks the bytes for another. Senders and receivers are served round-robin.
 
 use super::ports::PortSet;
-use super::{Batch, Port, Route};
+use super::{Batch, NodeId, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{End, Item, MAX_BLOBS_PER_TRANSFER, TransferId};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 #[derive(Debug, Default)]
 pub(super) struct OutputQueues {
@@ -16,6 +16,8 @@ pub(super) struct OutputQueues {
     batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
     senders: Side,
     receivers: Side,
+    /// The ports at which each node has had a batch. A worker has one, but a borrower may have many.
+    ports_of: FxHashMap<NodeId, BTreeSet<Port>>,
 }
 
 /// The senders, or the receivers, that have a batch waiting.
@@ -42,8 +44,9 @@ impl Side {
         other: &Side,
         other_full: &PortSet,
     ) -> Option<(Port, Port)> {
-        let pair = |port| Some((port, self.partners[&port].after(other.last, other_full).next()?));
-        self.ports.after(self.last, full).find_map(pair)
+        let has_partner = |port: &Port| self.partners[port].has_any_but(other_full);
+        let port = self.ports.after(self.last, full).find(has_partner)?;
+        Some((port, self.partners[&port].after(other.last, other_full).next()?))
     }
 }
 
@@ -99,6 +102,9 @@ impl OutputQueues {
     /// The ports of that batch.
     pub fn next_pair(&self, full_out: &PortSet, full_in: &PortSet) -> Option<(Port, Port)> {
         let OutputQueues { senders, receivers, .. } = self;
+        if self.batches.is_empty() || !receivers.ports.has_any_but(full_in) {
+            return None;
+        }
         // When a thousand senders wait for a few busy receivers, only the receivers are worth
         // looking through. Otherwise the senders take turns, or one with much to send would be left
         // until last.
@@ -204,19 +210,34 @@ impl OutputQueues {
         }
     }
 
-    /// Lets `edit` take items out of every batch.
-    pub fn edit(&mut self, edit: &mut impl FnMut(Route, &mut Vec<Item>)) {
-        let mut emptied = Vec::new();
-        for (ports, queue) in &mut self.batches {
+    /// Lets `edit` take items out of every batch, or only out of those at one node's ports.
+    pub fn edit(&mut self, near: Option<NodeId>, edit: &mut impl FnMut(Route, &mut Vec<Item>)) {
+        let all = || Vec::from_iter(self.batches.keys().copied());
+        for ports in near.map_or_else(all, |node| self.pairs_of(node)) {
+            let Some(queue) = self.batches.get_mut(&ports) else { continue };
             queue.retain_mut(|batch| {
                 let withdrawn_bytes = batch.edit(edit);
-                self.waiting_bytes -= withdrawn_bytes;
-                *self.backlogs.entry(ports.1).or_default() -= withdrawn_bytes;
+                if withdrawn_bytes > 0 {
+                    self.waiting_bytes -= withdrawn_bytes;
+                    *self.backlogs.entry(ports.1).or_default() -= withdrawn_bytes;
+                }
                 !batch.items.is_empty()
             });
-            emptied.extend(queue.is_empty().then_some(*ports));
+            if queue.is_empty() {
+                self.remove_queue(ports);
+            }
         }
-        emptied.into_iter().for_each(|ports| self.remove_queue(ports));
+    }
+
+    /// The queues that begin or end at one of a node's ports.
+    fn pairs_of(&self, node: NodeId) -> Vec<(Port, Port)> {
+        let (mut pairs, none) = (Vec::new(), PortSet::default());
+        for &port in self.ports_of.get(&node).into_iter().flatten() {
+            let [receivers, senders] = [&self.senders, &self.receivers]
+                .map(|side| side.partners.get(&port).unwrap_or(&none).after(port, &none));
+            pairs.extend(receivers.map(|to| (port, to)).chain(senders.map(|from| (from, port))));
+        }
+        pairs
     }
 
     pub fn pairs(&self) -> usize {
@@ -228,9 +249,17 @@ impl OutputQueues {
         let (from, to) = (route.from.port, route.to.port);
         self.waiting_bytes += bytes;
         *self.backlogs.entry(to).or_default() += bytes;
-        self.senders.set(from, to, true);
-        self.receivers.set(to, from, true);
-        self.batches.entry((from, to)).or_insert_with(|| VecDeque::with_capacity(1))
+        let queue = self.batches.entry((from, to)).or_insert_with(|| {
+            self.senders.set(from, to, true);
+            self.receivers.set(to, from, true);
+            VecDeque::with_capacity(1)
+        });
+        if queue.back().is_none_or(|last| last.route != route) {
+            for end in [route.from, route.to] {
+                self.ports_of.entry(end.node).or_default().insert(end.port);
+            }
+        }
+        queue
     }
 
     fn remove_queue(&mut self, (from, to): (Port, Port)) {

@@ -38,6 +38,13 @@ impl PortSet {
         self.0.iter().all(|word| *word == 0)
     }
 
+    /// Whether it has a member that is not in `except`.
+    pub fn has_any_but(&self, except: &PortSet) -> bool {
+        let common =
+            self.0.iter().zip(&except.0).fold(0, |any, (word, except)| any | word & !except);
+        common != 0 || self.0.iter().skip(except.0.len()).any(|word| *word != 0)
+    }
+
     /// The members that are not in `except`, going round from the one after `last`.
     pub fn after<'a>(
         &'a self,
@@ -49,21 +56,25 @@ impl PortSet {
         let later = u64::MAX << (first % 64);
         // The first word is visited twice: its later bits at the start, and its earlier bits at the
         // end.
-        (0..words + usize::from(words > 0)).flat_map(move |step| {
-            let index = (first / 64 + step) % words;
-            let mask = if step == 0 {
-                later
-            } else if step == words {
-                !later
-            } else {
-                u64::MAX
-            };
-            let mut bits = self.0[index] & !except.0.get(index).unwrap_or(&0) & mask;
-            std::iter::from_fn(move || {
-                let bit = (bits != 0).then(|| bits.trailing_zeros())?;
-                bits &= bits - 1;
-                Some(Port(index as u32 * 64 + bit))
-            })
+        let (mut step, mut index, mut bits) = (0, 0, 0u64);
+        std::iter::from_fn(move || {
+            while bits == 0 {
+                if step > words || words == 0 {
+                    return None;
+                }
+                index = first / 64 + step;
+                index -= if index >= words { words } else { 0 };
+                let mask = match step {
+                    0 => later,
+                    _ if step == words => !later,
+                    _ => u64::MAX,
+                };
+                bits = self.0[index] & !except.0.get(index).unwrap_or(&0) & mask;
+                step += 1;
+            }
+            let bit = bits.trailing_zeros();
+            bits &= bits - 1;
+            Some(Port(index as u32 * 64 + bit))
         })
     }
 }

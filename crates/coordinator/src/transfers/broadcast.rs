@@ -17,11 +17,22 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Some items on their way to every worker that wants them.
+#[derive(Default)]
 pub(crate) struct Broadcast {
     items: Vec<Item>,
     peers: BTreeMap<NodeId, Peer>,
     /// The transfers that have been asked for and have not ended, by receiver.
     incoming: BTreeMap<NodeId, Incoming>,
+    /// The senders of those.
+    sending: BTreeSet<NodeId>,
+    /// The peers that hold every item.
+    complete: BTreeSet<NodeId>,
+    /// Those of them that are in no transfer, by their failures.
+    idle_senders: BTreeSet<(u32, NodeId)>,
+    /// The other peers that want the items and are in no transfer.
+    idle_receivers: BTreeSet<NodeId>,
+    /// The sum of what the peers are missing.
+    missing_bytes: u128,
 }
 
 /// A worker that holds or wants items.
@@ -31,6 +42,8 @@ struct Peer {
     wants: bool,
     /// How many transfers from it have failed.
     failures: u32,
+    /// The size of the items that it wants and lacks.
+    missing_bytes: u128,
 }
 
 struct Incoming {
@@ -45,23 +58,61 @@ type CanSend<'a> = &'a dyn Fn(NodeId, NodeId) -> bool;
 impl Broadcast {
     /// Nobody holds or wants the items yet. Other methods name an item by its index here.
     pub fn new(items: Vec<Item>) -> Broadcast {
-        Broadcast { items, peers: BTreeMap::new(), incoming: BTreeMap::new() }
+        Broadcast { items, ..Broadcast::default() }
+    }
+
+    /// Changes a peer, and keeps the indexes in step.
+    fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Peer)) {
+        let peer = self.peers.entry(id).or_default();
+        self.idle_senders.remove(&(peer.failures, id));
+        self.missing_bytes -= peer.missing_bytes;
+        change(peer);
+        let has_all = peer.held.len() == self.items.len();
+        let lacking = (0..self.items.len()).filter(|item| !peer.held.contains(*item));
+        let is_missing = peer.wants && !has_all;
+        peer.missing_bytes = match is_missing {
+            true => lacking.map(|item| u128::from(self.items[item].bytes())).sum(),
+            false => 0,
+        };
+        self.missing_bytes += peer.missing_bytes;
+        let is_idle = !self.incoming.contains_key(&id) && !self.sending.contains(&id);
+        set_member(&mut self.complete, id, has_all);
+        set_member(&mut self.idle_senders, (peer.failures, id), is_idle && has_all);
+        set_member(&mut self.idle_receivers, id, is_idle && is_missing);
+    }
+
+    /// A transfer between these workers has begun or ended.
+    fn update_ends(&mut self, ends: [NodeId; 2]) {
+        for id in ends {
+            if self.peers.contains_key(&id) {
+                self.update(id, |_| ());
+            }
+        }
     }
 
     /// Notes that a worker holds an item, or no longer does.
     pub fn set_holds(&mut self, worker: NodeId, item: usize, holds: bool) {
         assert!(item < self.items.len(), "the broadcast has no item {item}");
-        self.peers.entry(worker).or_default().held.set(item, holds);
+        if self.peers.get(&worker).is_none_or(|peer| peer.held.contains(item) != holds) {
+            self.update(worker, |peer| peer.held.set(item, holds));
+        }
     }
 
     /// Notes that a worker wants all of the items, or no longer does. No other is sent any.
     pub fn set_wants(&mut self, worker: NodeId, wants: bool) {
-        self.peers.entry(worker).or_default().wants = wants;
+        if self.peers.get(&worker).is_none_or(|peer| peer.wants != wants) {
+            self.update(worker, |peer| peer.wants = wants);
+        }
     }
 
     /// Forgets what a worker held and wanted. The slot table reports the end of its transfers.
     pub fn worker_left(&mut self, worker: NodeId) {
-        self.peers.remove(&worker);
+        if let Some(peer) = self.peers.remove(&worker) {
+            self.missing_bytes -= peer.missing_bytes;
+            self.complete.remove(&worker);
+            self.idle_senders.remove(&(peer.failures, worker));
+            self.idle_receivers.remove(&worker);
+        }
     }
 
     /// Whether a worker holds every item.
@@ -76,12 +127,7 @@ impl Broadcast {
 
     /// The bytes that have yet to arrive before every worker that wants the items has them all.
     pub fn missing_bytes(&self) -> u64 {
-        let lacking = |peer: &Peer| {
-            let items = self.items.iter().enumerate().filter(|(at, _)| !peer.held.contains(*at));
-            items.map(|(_, item)| item.bytes()).fold(0, u64::saturating_add)
-        };
-        let peers = self.peers.values().filter(|it| it.wants && it.held.len() < self.items.len());
-        peers.map(lacking).fold(0, u64::saturating_add)
+        self.missing_bytes.try_into().unwrap_or(u64::MAX)
     }
 
     /// Whether no transfer is waiting or under way.
@@ -92,10 +138,14 @@ impl Broadcast {
     /// The indexes of the items that no worker within reach holds. Until each has such a holder, no
     /// worker can get all.
     pub fn unavailable(&self, is_in_reach: impl Fn(NodeId) -> bool) -> impl Iterator<Item = usize> {
-        let is_held = move |item| {
-            self.peers.iter().any(|(id, it)| it.held.contains(item) && is_in_reach(*id))
-        };
-        (0..self.items.len()).filter(move |item| !is_held(*item))
+        let has_source = self.complete.iter().any(|id| is_in_reach(*id));
+        let mut held = ItemSet::default();
+        for (id, peer) in self.peers.iter().take_while(|_| !has_source) {
+            if peer.held.len() > 0 && is_in_reach(*id) {
+                held.absorb(&peer.held);
+            }
+        }
+        (0..self.items.len()).filter(move |item| !has_source && !held.contains(*item))
     }
 
     /// Takes in what the slot table reports of a transfer. Items of other owners are ignored.
@@ -110,24 +160,34 @@ impl Broadcast {
         let ended: Vec<usize> = items.iter().filter_map(take).collect();
         if incoming.items.is_empty() {
             self.incoming.remove(&to);
+            self.sending.remove(&from);
         }
-        let is_stored = *outcome == Outcome::Stored;
-        let Some(peer) = self.peers.get_mut(if is_stored { &to } else { &from }) else { return };
+        let concerned = if *outcome == Outcome::Stored { to } else { from };
         match outcome {
-            Outcome::Stored => ended.into_iter().for_each(|item| peer.held.set(item, true)),
-            Outcome::Failed(worker, failure) if *worker == from => {
-                peer.failures += 1;
-                let lost = ended.into_iter().filter(|item| is_lost(&self.items[*item], failure));
-                lost.for_each(|item| peer.held.set(item, false));
+            _ if !self.peers.contains_key(&concerned) => {}
+            Outcome::Stored => {
+                self.update(to, |peer| ended.into_iter().for_each(|item| peer.held.set(item, true)))
             }
-            Outcome::Unreachable => peer.failures += 1,
+            Outcome::Failed(worker, failure) if *worker == from => {
+                self.update(from, |peer| peer.failures += 1);
+                for item in ended {
+                    if is_lost(&self.items[item], failure) {
+                        self.set_holds(from, item, false);
+                    }
+                }
+            }
+            Outcome::Unreachable => self.update(from, |peer| peer.failures += 1),
             Outcome::Gone | Outcome::Failed(..) => {}
         }
+        self.update_ends([from, to]);
     }
 
     /// Asks the slot table for every transfer that can begin now, with [`Purpose::Broadcast`]. The
     /// flow must be open.
     pub fn advance(&mut self, cluster: &mut Cluster, flow: Flow) {
+        if self.idle_receivers.is_empty() {
+            return;
+        }
         let (workers, now) = (cluster.workers(), cluster.now());
         let can_send = |from, to| {
             workers[to].can_work(now)
@@ -136,8 +196,9 @@ impl Broadcast {
         };
         // A worker that sends slowly forwards only what no other could.
         let is_slow = |id: NodeId| workers[id].sends_slowly() || cluster.is_stalled(id);
-        let sources = self.peers.keys().copied().filter(|id| self.has_all(*id) && !is_slow(*id));
-        let sources = Vec::from_iter(sources);
+        let is_any_slow = self.idle_senders.iter().any(|(_, id)| is_slow(*id)) || self.is_idle();
+        let sources = self.complete.iter().copied().take_while(|_| is_any_slow);
+        let sources = Vec::from_iter(sources.filter(|id| !is_slow(*id)));
         let should_send = |from, to| {
             can_send(from, to) && !(is_slow(from) && sources.iter().any(|it| can_send(*it, to)))
         };
@@ -150,11 +211,9 @@ impl Broadcast {
 
     /// Chooses the next transfers, as sender, receiver and items, and notes them as under way.
     fn plan(&mut self, can_send: CanSend<'_>) -> Vec<(NodeId, NodeId, Vec<Item>)> {
-        let busy = BTreeSet::from_iter(self.incoming.iter().flat_map(|(to, it)| [*to, it.from]));
-        let idle = Vec::from_iter(self.peers.keys().copied().filter(|id| !busy.contains(id)));
-        let mut pairs = match self.peers.keys().any(|id| self.has_all(*id)) {
-            true => self.spread(&idle, can_send),
-            false => self.gather(&idle, can_send),
+        let mut pairs = match self.complete.is_empty() {
+            true => self.gather(can_send),
+            false => self.spread(can_send),
         };
         if pairs.is_empty() && self.incoming.is_empty() {
             pairs.extend(self.detour(can_send));
@@ -164,31 +223,32 @@ impl Broadcast {
                 VecDeque::from_iter(self.peers[&from].held.without(&self.peers[&to].held));
             let items = lacking.iter().map(|item| self.items[*item].clone()).collect();
             self.incoming.insert(to, Incoming { from, items: lacking });
+            self.sending.insert(from);
+            self.update_ends([from, to]);
             (from, to, items)
         };
         pairs.into_iter().map(begin).collect()
     }
 
     /// Pairs each idle worker that has everything with one that wants it.
-    fn spread(&self, idle: &[NodeId], can_send: CanSend<'_>) -> Vec<(NodeId, NodeId)> {
-        let (mut senders, others): (Vec<_>, Vec<_>) =
-            idle.iter().partition(|id| self.has_all(**id));
-        senders.sort_by_key(|id| self.peers[id].failures);
-        let pair = |to: NodeId| {
-            let at = senders.iter().position(|from| can_send(*from, to))?;
-            Some((senders.remove(at), to))
-        };
-        others.into_iter().filter(|id| self.peers[id].wants).filter_map(pair).collect()
+    fn spread(&self, can_send: CanSend<'_>) -> Vec<(NodeId, NodeId)> {
+        let mut senders = VecDeque::from_iter(self.idle_senders.iter().map(|(_, id)| *id));
+        let (mut receivers, mut pairs) = (self.idle_receivers.iter(), Vec::new());
+        while let Some(&to) = receivers.next().filter(|_| !senders.is_empty()) {
+            let at = senders.iter().position(|from| can_send(*from, to));
+            pairs.extend(at.and_then(|at| senders.remove(at)).map(|from| (from, to)));
+        }
+        pairs
     }
 
     /// Pairs the idle carriers, each with the next larger one that wants the items.
-    fn gather(&self, idle: &[NodeId], can_send: CanSend<'_>) -> Vec<(NodeId, NodeId)> {
+    fn gather(&self, can_send: CanSend<'_>) -> Vec<(NodeId, NodeId)> {
         let all_carriers = self.carriers();
-        let is_idle = |id: &NodeId| idle.binary_search(id).is_ok();
+        let is_idle = |id: &NodeId| !self.incoming.contains_key(id) && !self.sending.contains(id);
         let (mut wanting, others): (Vec<_>, Vec<_>) =
             all_carriers.iter().copied().filter(is_idle).partition(|id| self.peers[id].wants);
-        let is_spare = |id: &NodeId| self.peers[id].wants && !all_carriers.contains(id);
-        let mut spare = Vec::from_iter(idle.iter().copied().filter(is_spare));
+        let carrying = BTreeSet::from_iter(all_carriers);
+        let mut spare = Vec::from_iter(self.idle_receivers.difference(&carrying).copied());
         let take = |receivers: &mut Vec<NodeId>, from: NodeId| {
             let at =
                 receivers.iter().rposition(|to| can_send(from, *to) && self.adds(from, *to))?;
@@ -214,7 +274,9 @@ impl Broadcast {
             incoming.for_each(|item| held.set(*item, true));
             (Reverse(held.len()), !peer.wants, peer.failures, *id, held)
         };
-        let mut peers = Vec::from_iter(self.peers.iter().map(expected));
+        let has_any =
+            |(id, peer): &(&NodeId, &Peer)| peer.held.len() > 0 || self.incoming.contains_key(id);
+        let mut peers = Vec::from_iter(self.peers.iter().filter(has_any).map(expected));
         peers.sort_by_key(|(count, declines, failures, ..)| (*count, *declines, *failures));
         let mut covered = ItemSet::default();
         peers.into_iter().filter_map(|(.., id, held)| covered.absorb(&held).then_some(id)).collect()
@@ -239,6 +301,10 @@ impl Broadcast {
     fn adds(&self, from: NodeId, to: NodeId) -> bool {
         self.peers[&from].held.without(&self.peers[&to].held).next().is_some()
     }
+}
+
+fn set_member<T: Ord>(set: &mut BTreeSet<T>, member: T, is_member: bool) {
+    _ = if is_member { set.insert(member) } else { set.remove(&member) };
 }
 
 /// Whether a sender's failure says that it no longer has this item.

@@ -155,7 +155,7 @@ impl SlotTable {
 
     /// Hands back as [`Outcome::Gone`] all that has yet to cross on a route.
     pub fn recall_route(&mut self, now: Time, chosen: Route) {
-        self.queue.edit(|route, items| {
+        self.queue.edit(Some(chosen.from.node), |route, items| {
             if route == chosen {
                 self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
             }
@@ -168,7 +168,7 @@ impl SlotTable {
     /// Hands back as [`Outcome::Gone`] the chosen items that wait, and the transfers that a disk
     /// holds up if any of their items is chosen. `choose` is told whether work would be lost.
     pub fn recall(&mut self, now: Time, mut choose: impl FnMut(Route, &Item, bool) -> bool) {
-        self.queue.edit(|route, items| {
+        self.queue.edit(None, |route, items| {
             if route.nodes().any(|node| self.stalled.contains_key(&node)) {
                 let has_begun = self.suspended.values().any(|it| *it == route);
                 let chosen: Vec<_> =
