@@ -54,11 +54,23 @@ pub const TASK_TIMEOUT_FACTOR: u32 = 4;
 /// The rival of a straggler is replaced when it has run this many times as long as the straggler had.
 pub const RIVAL_TIMEOUT_FACTOR: u32 = 2;
 
+// The leader's own time (`journal/leader-under-load.md`).
+
+/// A review of the jobs goes over all workers, at about 2 µs each. This pause for each keeps it to a
+/// twentieth of the leader's time. Up to 1,250 workers there is one at every tick.
+pub const REVIEW_PAUSE_PER_WORKER: Duration = Duration::from_micros(40);
+/// One review starts about so many splits at most, and leaves the other idle workers to the next.
+pub const SPLITS_PER_REVIEW: u32 = 4096;
+/// A leader that has taken in no event for this long, not even a tick, has had a lapse.
+pub const MIN_LAPSE: Duration = Duration::from_millis(250);
+
 // Planning the shares (`journal/shares.md`).
 
 /// Unclaimed input is listed in about this many pieces, so that the first to be mapped are a fair
 /// sample of the keys.
 pub const PIECES_PER_JOB: u64 = 1024;
+/// A large job has more, of one split each, but no more than so many. Every plan goes over them.
+pub const MAX_PIECES_PER_JOB: u64 = 16_384;
 /// Smaller pieces would only force smaller splits.
 pub const MIN_PIECE_BYTES: u64 = 8 << 20;
 /// No slot is refilled while the leader plans, so one plan levels at most this many locality
@@ -159,6 +171,8 @@ pub const MIN_SCATTERED_STRATUM_BYTES: u64 = 4 << 20;
 pub const SLOW_STRATUM_S: u64 = 4;
 /// So many sampled keys are enough for any number of partitions.
 pub const MAX_SAMPLED_KEYS: usize = 1 << 20;
+/// So are the keys of so many runs, and the leader would stand still while it sorted more.
+pub const MAX_SAMPLED_RUNS: usize = 1 << 15;
 /// A reducer's thread compresses text at about this speed, so a faster port would wait for it.
 pub const MAX_COMPRESSED_PORT_RATE: u64 = 200_000_000;
 
@@ -364,7 +378,7 @@ pub const DEPARTURES_LAST: Duration = Duration::from_secs(24 * 3600);
 
 /// How long after an election the workers are given to come and say what they hold.
 pub const SETTLE: Duration = Duration::from_secs(2);
-/// At most so much of a node's silence is put down to the decoding of others' messages.
+/// At most so much of a node's silence is put down to the leader's own delays.
 pub const MAX_EXCUSED: Duration = Duration::from_secs(12);
 /// A worker that is running calls a leader again within this time, however long there has been none.
 pub const REJOIN_TIME: Duration = Duration::from_secs(4);

@@ -122,7 +122,8 @@ impl Driver {
         }
     }
 
-    pub fn tick(&mut self) {
+    /// `is_behind` says that sessions have gone unread, because too many messages were waiting.
+    pub fn tick(&mut self, is_behind: bool) {
         if now() >= self.next_explanation
             && let Some(why) = self.proposer.slow_commit()
         {
@@ -136,19 +137,25 @@ impl Driver {
         for (id, heard) in &mut self.decoding {
             if now() - *heard >= HEARTBEAT_INTERVAL {
                 *heard = now();
-                self.leader.handle(*heard, Event::Receiving(*id));
+                step(&mut self.leader, Event::Receiving(*id));
             }
         }
         let (last, now) = (self.last_tick, now());
         self.last_tick = now;
-        if self.pacing.has_held_up_a_thread() {
+        if is_behind {
+            self.leader.note_backlog(now, now - last);
+        } else if self.pacing.has_held_up_a_thread() {
             self.leader.excuse_silence(now, now - last);
         }
-        self.leader.handle(now, Event::Tick);
+        step(&mut self.leader, Event::Tick);
     }
 
     pub fn applied(&mut self, change: Change) {
         self.handle(Event::Applied(change));
+        if let Some(remains) = self.leader.take_remains() {
+            // If no thread can be had, they are dropped here.
+            _ = std::thread::Builder::new().name("remains".into()).spawn(|| drop(remains));
+        }
     }
 
     pub fn confirmed(&mut self, asked: Time) {
@@ -175,13 +182,13 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         let Event::Received(id, ref message) = event else {
-            return self.leader.handle(now(), event);
+            return step(&mut self.leader, event);
         };
         let Some(user) = self.sessions.get(&id).and_then(|it| it.analyst.as_ref()) else {
-            return self.leader.handle(now(), event);
+            return step(&mut self.leader, event);
         };
         let (is_request, began) = (message.is_request(), thread_time());
-        self.leader.handle(now(), event);
+        step(&mut self.leader, event);
         match thread_time() - began {
             took if is_request => self.leader.charge_measured(user, took),
             took => _ = self.pacing.charge(now(), user, took),
@@ -225,6 +232,12 @@ impl Driver {
             self.handle(Event::Closed(id));
         }
     }
+}
+
+fn step(leader: &mut Leader, event: Event) {
+    let now = now();
+    leader.notice_lapse(now);
+    leader.handle(now, event);
 }
 
 /// Adds a command to the one before it, if both abandon attempts of one worker. A job may give up

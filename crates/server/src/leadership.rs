@@ -131,10 +131,10 @@ impl Leadership {
                 },
                 _ = ticks.tick() => {
                     // If this thread was held up, the nodes must not be taken for silent.
-                    let waiting = inbox.len();
+                    let (waiting, is_behind) = (inbox.len(), inbox.capacity() == 0);
                     let waiting = std::iter::from_fn(|| inbox.try_recv().ok()).take(waiting);
                     waiting.for_each(|(id, arrival)| driver.arrived(id, arrival));
-                    driver.tick();
+                    driver.tick(is_behind);
                 }
                 Some(ended) = sessions.join_next() => ended?,
                 Some(NewSession { hello, role, caller }) = self.new_sessions.recv() => {

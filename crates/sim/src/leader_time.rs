@@ -55,6 +55,11 @@ pub(crate) enum Turn {
 }
 
 impl LeaderTime {
+    /// Whether so many messages wait that the server would have stopped reading.
+    pub fn is_behind(&self) -> bool {
+        self.waiting.len() >= MAX_WAITING_MESSAGES
+    }
+
     /// Lets the state machine take a step that begins at `now`.
     pub fn charge_step(&mut self, now: Time, step: impl FnOnce()) {
         let Some(cost) = &mut self.cost else { return step() };

@@ -14,6 +14,7 @@
 //! | [`workers`] | which workers are up, and how fast they are |
 //! | `places` | which machine and rack each is in |
 //! | `health`, `reachability`, `links` | which workers to avoid |
+//! | `lapses` | when the leader itself was held up, for which no worker is blamed |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
 //! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
 //! | `homes`, `holdings` | on which workers each range of a cohort store is kept together |
@@ -40,6 +41,7 @@ mod holdings;
 mod homes;
 mod joins;
 pub(crate) mod kept;
+mod lapses;
 mod links;
 mod missing_files;
 mod pending_uploads;
@@ -139,6 +141,7 @@ pub(crate) struct Cluster {
     sessions: SessionTable,
     reachability: ReachabilityChecks,
     links: links::Links,
+    lapses: lapses::Lapses,
     replicas: Replicas,
     trash: garbage::Trash,
     repair: Repair,
@@ -204,6 +207,7 @@ impl Cluster {
             sessions: SessionTable::default(),
             reachability: ReachabilityChecks::default(),
             links: Default::default(),
+            lapses: Default::default(),
             replicas,
             trash: Default::default(),
             repair: Repair::default(),

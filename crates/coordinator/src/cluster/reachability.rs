@@ -118,10 +118,12 @@ impl Cluster {
         }
     }
 
-    /// Whether a worker has had its session since then, and is neither paused nor dying.
+    /// Whether a worker has had its session since then, is neither paused nor dying, and has been
+    /// heard in time.
     pub(super) fn has_listened(&self, worker: NodeId, since: Time) -> bool {
         let session = self.sessions.get(worker);
         self.workers[worker].since <= Some(since)
+            && !self.has_lapsed_since(since)
             && session.is_some_and(|it| self.now - it.last_heard < 2 * HEARTBEAT_INTERVAL)
     }
 

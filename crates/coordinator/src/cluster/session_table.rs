@@ -147,6 +147,12 @@ impl SessionTable {
         self.by_node.values().filter(is_silent).map(|state| state.session).collect()
     }
 
+    /// The nodes that have been sent nothing lately.
+    pub fn owed_a_heartbeat(&self, now: Time) -> Vec<NodeId> {
+        let owed = self.by_node.iter().filter(|(_, state)| state.is_owed_a_heartbeat(now));
+        owed.map(|(node, _)| *node).collect()
+    }
+
     /// Does not count the last `span` as anybody's silence.
     pub fn excuse_silence(&mut self, now: Time, span: Duration) {
         for state in self.by_node.values_mut() {

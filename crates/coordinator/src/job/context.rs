@@ -48,7 +48,7 @@ pub(super) struct JobCore {
 }
 
 pub(super) enum Phase {
-    /// The job is inherited, and this leader has yet to hear what the workers have done.
+    /// This leader is new or has had a long lapse, and has yet to hear what the workers have done.
     Recovering,
     Running,
     /// Its end is decided, and will be proposed when the present event has been handled.

@@ -22,6 +22,7 @@ use crate::data::{LazyAdoptions, Operation, RenderAhead};
 use crate::job::Jobs;
 use crate::transfers::attachments::Attachments;
 use crate::transfers::loans::Loans;
+use crate::tuning::{MIN_LAPSE, REVIEW_PAUSE_PER_WORKER};
 use sluice_catalog::Change;
 use sluice_catalog::backup::Backups;
 use sluice_protocol::*;
@@ -71,6 +72,7 @@ pub struct Leader {
     render_ahead: RenderAhead,
     loans: Loans,
     backups: Backups,
+    next_review: Time,
     next_housekeeping: Time,
     /// Whether work may be going on for which a right has been withdrawn.
     must_review_rights: bool,
@@ -86,6 +88,7 @@ impl Leader {
             attachments: Attachments::default(),
             adoptions: LazyAdoptions::inherit(&cluster),
             jobs: Jobs::inherit(&mut cluster),
+            next_review: cluster.now(),
             next_housekeeping: cluster.now(),
             cluster,
             operations: BTreeMap::new(),
@@ -126,6 +129,27 @@ impl Leader {
     /// The next event must not be earlier than `now`.
     pub fn excuse_silence(&mut self, now: Time, span: Duration) {
         self.cluster.excuse_silence(now, span);
+    }
+
+    /// Call this before each event, if ticks come regularly. A long gap since the last then shows
+    /// that the leader has stood still, and no node is blamed for that time.
+    pub fn notice_lapse(&mut self, now: Time) {
+        let gap = now - self.cluster.now();
+        if gap >= MIN_LAPSE {
+            tracing::info!(?gap, "the leader was held up");
+            self.note_backlog(now, gap);
+        }
+    }
+
+    /// For this span until now the leader has been behind with its messages, which is no node's fault.
+    pub fn note_backlog(&mut self, now: Time, span: Duration) {
+        self.cluster.note_lapse(now, span);
+    }
+
+    /// The tables of a job that has just ended. A large one's take seconds to free, so a server drops
+    /// them on another thread. They are otherwise freed when the next job ends.
+    pub fn take_remains(&mut self) -> Option<Box<dyn Send>> {
+        self.jobs.remains.take()
     }
 
     /// The last event was a request of this analyst, and took so long. She is charged for whatever
@@ -169,8 +193,11 @@ impl Leader {
         }
         self.cluster.settle_rights();
         self.check_transfers();
-        self.jobs.tick(&mut self.cluster);
-        self.deliver_attachments();
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_PAUSE_PER_WORKER * self.cluster.workers().len() as u32;
+            self.jobs.tick(&mut self.cluster);
+            self.deliver_attachments();
+        }
         self.advance_operations();
         self.adoptions.advance(&mut self.cluster);
         self.render_ahead.advance(&mut self.cluster);

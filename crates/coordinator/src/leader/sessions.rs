@@ -52,7 +52,7 @@ impl Leader {
         let Some(node) = cluster.end_session(session) else { return };
         self.loans.borrower_left(cluster, node);
         if cluster.workers().is_worker(node) {
-            if self.jobs.depend_on(node) {
+            if self.jobs.depend_on(node) && !cluster.awaits_rejoins() {
                 cluster.note_departure(node);
             }
             self.jobs.worker_left(cluster, node);

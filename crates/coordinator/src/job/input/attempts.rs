@@ -1,11 +1,14 @@
 //! The attempts to map a split, from their assignment until their runs are in a map output.
 //!
 //! This table is the only place that counts a job's busy threads and its unflushed runs.
+//!
+//! A large job has tens of thousands of attempts, nearly all of which are going as expected. So those
+//! that hold a thread are in one queue by their deadlines, and a tick looks only at its head.
 
 use rustc_hash::FxHashMap;
 use sluice_protocol::{AttemptId, MapOutputId, Split, Time, Wave};
 use sluice_slots::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
 
 pub(in crate::job) struct Attempt {
@@ -23,6 +26,8 @@ pub(in crate::job) struct Attempt {
     pub raced_by: Vec<(NodeId, Time)>,
     /// Whether this leader has told its mapper where the first record is.
     pub was_told_start: bool,
+    /// Until then its map cannot be taken for overdue.
+    pub expected_by: Time,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +56,15 @@ impl Attempt {
             rival: None,
             raced_by: Vec::new(),
             was_told_start: false,
+            expected_by: Time(0),
+        }
+    }
+
+    /// From when it has to be watched: at once if it lacks input or has a rival.
+    fn deadline(&self) -> Time {
+        match (&self.state, self.rival) {
+            (AttemptState::Mapping(_), None) => self.expected_by,
+            _ => Time(0),
         }
     }
 
@@ -65,14 +79,17 @@ impl Attempt {
 
 #[derive(Default)]
 pub(in crate::job) struct AttemptTable {
-    attempts: BTreeMap<AttemptId, Attempt>,
+    attempts: FxHashMap<AttemptId, Attempt>,
     by_worker: FxHashMap<NodeId, WorkerAttempts>,
-    running: u32,
+    /// Those that hold a thread, by their ages and by their deadlines.
+    running: BTreeSet<AttemptId>,
+    deadlines: BTreeSet<(Time, AttemptId)>,
 }
 
 #[derive(Default)]
 struct WorkerAttempts {
     running: Vec<AttemptId>,
+    flushing: BTreeSet<AttemptId>,
     /// In the order in which they were mapped.
     unflushed: Vec<AttemptId>,
     unflushed_bytes: u64,
@@ -83,13 +100,17 @@ struct WorkerAttempts {
 impl AttemptTable {
     pub fn insert(&mut self, id: AttemptId, attempt: Attempt) {
         let worker = self.by_worker.entry(attempt.worker).or_default();
-        worker.running.extend(attempt.holds_thread().then_some(id));
-        self.running += u32::from(attempt.holds_thread());
-        if let AttemptState::Mapped(run_bytes) = attempt.state {
+        if attempt.holds_thread() {
+            worker.running.push(id);
+            self.running.insert(id);
+            self.deadlines.insert((attempt.deadline(), id));
+        } else if let AttemptState::Mapped(run_bytes) = attempt.state {
             worker.unflushed.push(id);
             *worker.unflushed_waves.entry(attempt.wave).or_default() += 1;
             // The size is a worker's word, and may be anything.
             worker.unflushed_bytes = worker.unflushed_bytes.wrapping_add(run_bytes);
+        } else {
+            worker.flushing.insert(id);
         }
         self.set_rival(attempt.rival, Some(id));
         let earlier = self.attempts.insert(id, attempt);
@@ -99,29 +120,37 @@ impl AttemptTable {
     pub fn remove(&mut self, id: AttemptId) -> Attempt {
         let attempt = self.attempts.remove(&id).expect("callers have looked it up");
         let worker = self.by_worker.entry(attempt.worker).or_default();
-        worker.running.retain(|running| *running != id);
-        self.running -= u32::from(attempt.holds_thread());
-        if let AttemptState::Mapped(run_bytes) = attempt.state {
+        if attempt.holds_thread() {
+            worker.running.retain(|running| *running != id);
+            self.running.remove(&id);
+            self.deadlines.remove(&(attempt.deadline(), id));
+        } else if let AttemptState::Mapped(run_bytes) = attempt.state {
             worker.unflushed.retain(|unflushed| *unflushed != id);
             worker.unflushed_waves.entry(attempt.wave).and_modify(|count| *count -= 1);
             worker.unflushed_waves.retain(|_, count| *count > 0);
             worker.unflushed_bytes = worker.unflushed_bytes.wrapping_sub(run_bytes);
+        } else {
+            worker.flushing.remove(&id);
         }
         self.set_rival(attempt.rival, None);
         attempt
     }
 
     fn set_rival(&mut self, of: Option<AttemptId>, rival: Option<AttemptId>) {
-        if let Some(attempt) = of.and_then(|id| self.attempts.get_mut(&id)) {
-            attempt.rival = rival;
+        if let Some(id) = of.filter(|id| self.attempts.contains_key(id)) {
+            self.update_running(id, |attempt| attempt.rival = rival);
         }
     }
 
     /// Changes an attempt that holds a thread, and goes on holding it.
     pub fn update_running(&mut self, id: AttemptId, change: impl FnOnce(&mut Attempt)) {
         let attempt = self.attempts.get_mut(&id).expect("callers have looked it up");
-        let held_thread = attempt.holds_thread();
+        let (held_thread, deadline) = (attempt.holds_thread(), attempt.deadline());
         change(attempt);
+        if attempt.deadline() != deadline {
+            self.deadlines.remove(&(deadline, id));
+            self.deadlines.insert((attempt.deadline(), id));
+        }
         assert!(held_thread && attempt.holds_thread(), "attempt {id} would be miscounted");
     }
 
@@ -133,18 +162,41 @@ impl AttemptTable {
         self.attempts.is_empty()
     }
 
-    /// All attempts, the oldest first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (AttemptId, &Attempt)> {
+    /// All attempts, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = (AttemptId, &Attempt)> {
         self.attempts.iter().map(|(id, attempt)| (*id, attempt))
     }
 
+    /// Those that hold a thread, the oldest first.
+    pub fn iter_running(&self) -> impl Iterator<Item = (AttemptId, &Attempt)> {
+        self.running.iter().map(|id| (*id, &self[*id]))
+    }
+
+    /// Those that lack input, have a rival or were expected by now.
+    pub fn watched(&self, now: Time) -> impl Iterator<Item = (AttemptId, &Attempt)> {
+        let due = self.deadlines.iter().take_while(move |(deadline, _)| *deadline <= now);
+        due.map(|(_, id)| (*id, &self[*id]))
+    }
+
+    /// Those that lack input, the oldest first.
+    pub fn fetching(&self) -> impl Iterator<Item = (AttemptId, &Attempt)> {
+        self.watched(Time(0)).filter(|(_, attempt)| attempt.mapping_since().is_none())
+    }
+
+    /// All of a worker's attempts, the oldest first.
+    pub fn ids_on(&self, worker: NodeId) -> Vec<AttemptId> {
+        let Some(own) = self.by_worker.get(&worker) else { return Vec::new() };
+        oldest_first(own.running.iter().chain(&own.unflushed).chain(&own.flushing).copied())
+    }
+
+    /// This goes over all attempts.
     pub fn ids_where(&self, chosen: impl Fn(&Attempt) -> bool) -> Vec<AttemptId> {
-        self.iter().filter(|(_, attempt)| chosen(attempt)).map(|(id, _)| id).collect()
+        oldest_first(self.iter().filter(|(_, attempt)| chosen(attempt)).map(|(id, _)| id))
     }
 
     /// How many attempts hold a thread.
     pub fn running(&self) -> u32 {
-        self.running
+        self.running.len() as u32
     }
 
     pub fn running_on(&self, worker: NodeId) -> u32 {
@@ -171,25 +223,39 @@ impl AttemptTable {
         self.by_worker.get(&worker).map_or(0, |it| it.unflushed_bytes)
     }
 
-    /// Panics unless the counts follow from the attempts, and rivals name each other.
+    /// Panics unless the indexes follow from the attempts, and rivals name each other.
     pub fn check(&self) {
-        for (&worker, counted) in &self.by_worker {
-            let here = || self.iter().filter(|(_, attempt)| attempt.worker == worker);
-            let running = here().filter(|(_, attempt)| attempt.holds_thread()).count();
-            let unflushed = here().filter(|(_, it)| matches!(it.state, AttemptState::Mapped(_)));
-            assert_eq!(counted.running.len(), running);
-            assert_eq!(counted.unflushed.len(), unflushed.count());
+        let (mut running, mut all) = (0, 0);
+        for (&worker, own) in &self.by_worker {
+            let state = |id| {
+                self.get(id)
+                    .filter(|attempt| attempt.worker == worker)
+                    .map(|attempt| &attempt.state)
+            };
+            use AttemptState::{Fetching, Flushing, Mapped, Mapping};
+            assert!(
+                own.running.iter().all(|id| matches!(state(*id), Some(Fetching(_) | Mapping(_))))
+            );
+            assert!(own.unflushed.iter().all(|id| matches!(state(*id), Some(Mapped(_)))));
+            assert!(own.flushing.iter().all(|id| matches!(state(*id), Some(Flushing(_)))));
+            running += own.running.len();
+            all += own.running.len() + own.unflushed.len() + own.flushing.len();
         }
-        assert_eq!(
-            self.running,
-            self.by_worker.values().map(|it| it.running.len() as u32).sum::<u32>()
-        );
+        assert_eq!([self.running.len(), self.deadlines.len()], [running; 2]);
+        assert_eq!(self.attempts.len(), all);
         for (id, attempt) in self.iter() {
+            assert!(!attempt.holds_thread() || self.deadlines.contains(&(attempt.deadline(), id)));
             let Some(rival) = attempt.rival.map(|rival| &self[rival]) else { continue };
             assert_eq!((rival.rival, &rival.split), (Some(id), &attempt.split));
             assert!(attempt.holds_thread(), "the first rival to finish must end the other");
         }
     }
+}
+
+fn oldest_first(ids: impl Iterator<Item = AttemptId>) -> Vec<AttemptId> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids
 }
 
 impl Index<AttemptId> for AttemptTable {
@@ -219,6 +285,23 @@ mod tests {
         assert_eq!((table.running(), table.unflushed_bytes_on(NodeId(7))), (0, 500));
         assert_eq!(table.unflushed_on(NodeId(7)), [id]);
         table.check();
+    }
+
+    #[test]
+    fn a_map_is_watched_only_once_it_is_late_or_raced() {
+        let (mut table, first, second) = (AttemptTable::default(), AttemptId(1), AttemptId(2));
+        let watched = |table: &AttemptTable| [9, 10].map(|now| table.watched(Time(now)).count());
+        table.insert(first, attempt(0));
+        assert_eq!((watched(&table), table.fetching().count()), ([1, 1], 1));
+        table.update_running(first, |attempt| {
+            (attempt.state, attempt.expected_by) = (AttemptState::Mapping(Time(1)), Time(10))
+        });
+        assert_eq!(watched(&table), [0, 1]);
+
+        table.insert(second, Attempt { rival: Some(first), ..attempt(1) });
+        assert_eq!((watched(&table), table.fetching().count()), ([2, 2], 1));
+        table.remove(second);
+        assert_eq!(watched(&table), [0, 1]);
     }
 
     #[test]

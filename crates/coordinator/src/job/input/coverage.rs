@@ -4,6 +4,7 @@
 //! where its first record begins, so a file is *verified* only when it is covered by mapped splits
 //! and each begins where its neighbour ended.
 
+use crate::tuning::MAX_SPLIT_BYTES;
 use sluice_plan::Tiling;
 use sluice_protocol::{MapOutputId, RecordBoundaries, Split};
 use std::collections::BTreeMap;
@@ -362,6 +363,14 @@ impl InputCoverage {
                     file.lost.get(&start).map(|(end, _)| *end),
                 ];
                 let bytes = cuts.into_iter().flatten().fold(end, u64::min) - start;
+                // A piece whose start is given becomes one split, and a lost split stays as it was.
+                let has_start = file.known_starts.contains_key(&start)
+                    || file.likely_starts.contains_key(&start);
+                let max_bytes = if has_start && !file.lost.contains_key(&start) {
+                    max_bytes.min(MAX_SPLIT_BYTES)
+                } else {
+                    max_bytes
+                };
                 let length = bytes.div_ceil(bytes.div_ceil(max_bytes));
                 pieces.push(Split { file: index, range: start..start + length });
                 start += length;

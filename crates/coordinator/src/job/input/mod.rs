@@ -38,6 +38,7 @@ pub(super) use outputs::MapEvent;
 use super::blame::Task;
 use super::context::{Context, JobCore};
 use super::policy::{self, MapView, Measured};
+use super::rechecked::Rechecked;
 use super::waits::Need;
 use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
@@ -66,9 +67,9 @@ use strata::Strata;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct MapStage {
-    input: InputCoverage,
+    input: Rechecked<InputCoverage>,
     locality: InputLocality,
-    order: InputOrder,
+    order: Rechecked<InputOrder>,
     checks: InputChecks,
     readers: Readers,
     comparison: Comparison,
@@ -77,11 +78,11 @@ pub(super) struct MapStage {
     pub absent: Absent,
     kept: KeptInput,
     shares: Shares,
-    attempts: AttemptTable,
+    attempts: Rechecked<AttemptTable>,
     /// What each map output in use was made from.
-    outputs: BTreeMap<MapOutputId, Lineage>,
+    outputs: Rechecked<BTreeMap<MapOutputId, Lineage>>,
     /// The same for those that are being recomputed, without the splits that already have been.
-    lost: BTreeMap<MapOutputId, Lineage>,
+    lost: Rechecked<BTreeMap<MapOutputId, Lineage>>,
     labels: Labels,
     /// Whether [`same_reads`] has seen all of the map outputs in use.
     are_reads_compared: bool,
@@ -96,8 +97,8 @@ pub(super) struct MapStage {
 impl MapStage {
     pub fn new(files: Vec<DataFile>, strata: Strata, cluster: &mut Cluster) -> MapStage {
         MapStage {
-            input: InputCoverage::new(files.iter().map(|file| file.bytes)),
-            order: InputOrder::new(files.iter().map(|file| file.bytes)),
+            input: Rechecked::new(InputCoverage::new(files.iter().map(|file| file.bytes))),
+            order: Rechecked::new(InputOrder::new(files.iter().map(|file| file.bytes))),
             labels: Labels::default(),
             are_reads_compared: false,
             checks: InputChecks::new(files.len()),
@@ -108,9 +109,9 @@ impl MapStage {
             absent: Absent::default(),
             kept: KeptInput::default(),
             shares: Shares::default(),
-            attempts: AttemptTable::default(),
-            outputs: BTreeMap::new(),
-            lost: BTreeMap::new(),
+            attempts: Rechecked::default(),
+            outputs: Rechecked::default(),
+            lost: Rechecked::default(),
             sample: Some(KeySample::default()),
             strata,
             measured: Measured::default(),
@@ -233,7 +234,7 @@ impl MapStage {
 
     pub fn worker_left(&mut self, cx: &mut Context, worker: NodeId) {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
-        self.abandon_where(cx, |attempt| attempt.worker == worker);
+        self.attempts.ids_on(worker).into_iter().for_each(|id| self.abandon(cx, id));
         self.stop_waiting_for(worker);
         self.readers.worker_left(worker);
     }
@@ -325,6 +326,14 @@ impl MapStage {
     /// Panics unless every claim on the input belongs to exactly one attempt, pair of rivals or
     /// map output.
     pub fn check(&self) {
+        if !(self.attempts.take_change()
+            | self.input.take_change()
+            | self.order.take_change()
+            | self.outputs.take_change()
+            | self.lost.take_change())
+        {
+            return;
+        }
         self.attempts.check();
         let (mut open, mut mapped) = (0, 0);
         for (id, attempt) in self.attempts.iter() {

@@ -31,6 +31,8 @@ struct File {
     splits: BTreeMap<u64, MappedSplit>,
     /// Some split of it gave no watermark, or a lower one than a split before it.
     is_unordered: bool,
+    /// The end of its flushed prefix, if it has one.
+    flushed_to: Option<u64>,
     front: Partition,
 }
 
@@ -50,15 +52,19 @@ impl File {
         earlier.find(|split| !split.watermark.is_empty())
     }
 
-    fn find_front(&self, bounds: &PartitionBounds) -> Partition {
-        let mut flushed_to = None;
-        for (start, split) in &self.splits {
+    /// The end of the flushed prefix, which is known to reach this far.
+    fn find_flushed_to(&self, mut flushed_to: Option<u64>) -> Option<u64> {
+        for (start, split) in self.splits.range(flushed_to.unwrap_or(0)..) {
             if *start != flushed_to.unwrap_or(0) || !split.is_flushed {
                 break;
             }
             flushed_to = Some(split.end);
         }
-        match flushed_to {
+        flushed_to
+    }
+
+    fn find_front(&self, bounds: &PartitionBounds) -> Partition {
+        match self.flushed_to {
             Some(end) if end == self.bytes => bounds.partitions(),
             Some(end) if !self.is_unordered => {
                 self.marked_before(end).map_or(0, |split| split.partition)
@@ -102,16 +108,19 @@ impl InputOrder {
         let partition = self.plan.as_ref().map_or(0, |it| it.bounds.partition_of(&watermark));
         let mapped = MappedSplit { end: split.range.end, watermark, partition, is_flushed };
         file.splits.insert(split.range.start, mapped);
-        self.update_front(split.file);
+        self.update_front(split);
     }
 
     pub fn release(&mut self, split: &Split) {
         self.files[split.file as usize].splits.remove(&split.range.start);
-        self.update_front(split.file);
+        self.update_front(split);
     }
 
-    fn update_front(&mut self, file: u32) {
-        let (file, Some(plan)) = (&mut self.files[file as usize], &self.plan) else { return };
+    fn update_front(&mut self, changed: &Split) {
+        let file = &mut self.files[changed.file as usize];
+        let unchanged = file.flushed_to.filter(|end| (1..=changed.range.start).contains(end));
+        file.flushed_to = file.find_flushed_to(unchanged);
+        let Some(plan) = &self.plan else { return };
         self.fronts[file.front as usize] -= 1;
         file.front = file.find_front(&plan.bounds);
         self.fronts[file.front as usize] += 1;
@@ -153,6 +162,7 @@ impl InputOrder {
     /// Panics unless the fronts follow from the splits. Returns the number of those.
     pub fn check(&self) -> usize {
         if let Some(plan) = &self.plan {
+            assert!(self.files.iter().all(|file| file.flushed_to == file.find_flushed_to(None)));
             let lowest = self.files.iter().map(|file| file.find_front(&plan.bounds)).min();
             assert_eq!(self.front(), lowest.unwrap_or(0));
         }

@@ -176,7 +176,7 @@ impl MapStage {
     /// that hangs is reported only when it has timed out.
     pub fn awaited_reader_of_s3(&self, now: Time) -> Option<NodeId> {
         let mut oldest = None;
-        for (_, attempt) in self.attempts.iter().filter(|(_, it)| it.holds_thread()) {
+        for (_, attempt) in self.attempts.iter_running() {
             attempt.mapping_since().filter(|since| now - *since > LONG_MAP_FROM_S3)?;
             match &self.locality.file(attempt.split.file).location {
                 Location::Shared(it) if it.path.starts_with("s3://") => {

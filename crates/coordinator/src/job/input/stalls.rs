@@ -31,9 +31,9 @@ impl MapStage {
         outputs: impl Iterator<Item = MapOutputId>,
         suspects: &[NodeId],
     ) -> Option<u64> {
-        let attempts = self.attempts.iter().filter(|(_, it)| it.worker == worker);
+        let attempts = self.attempts.ids_on(worker).into_iter();
         let flushed = outputs.filter_map(|id| self.outputs.get(&id)).flat_map(|it| &it.splits);
-        let splits = attempts.map(|(_, it)| &it.split).chain(flushed);
+        let splits = attempts.map(|id| &self.attempts[id].split).chain(flushed);
         splits.map(|it| self.has_sound_source(cluster, it, suspects).then(|| it.bytes())).sum()
     }
 
@@ -46,6 +46,6 @@ impl MapStage {
                 && ranges().iter().any(|(_, holders)| holders.contains(route.from.node))
                 && self.has_sound_source(cluster, split, &[])
         };
-        self.attempts.iter().any(|(_, attempt)| is_held_up(attempt))
+        self.attempts.fetching().any(|(_, attempt)| is_held_up(attempt))
     }
 }

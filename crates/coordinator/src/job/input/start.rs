@@ -122,7 +122,11 @@ impl MapStage {
 
     /// Moves the attempts that cannot get their input to workers that can.
     pub fn reroute(&mut self, cx: &mut Context) {
-        for id in self.attempts.ids_where(|it| it.state == AttemptState::Fetching(Vec::new())) {
+        let unsupplied = self
+            .attempts
+            .fetching()
+            .filter(|(_, attempt)| attempt.state == AttemptState::Fetching(Vec::new()));
+        for id in Vec::from_iter(unsupplied.map(|(id, _)| id)) {
             let (view, attempt) = (self.view(cx.job, cx.cluster), &self.attempts[id]);
             let fetchers = policy::fetching::fetchers(&view, attempt, &attempt.needs);
             let workers = cx.cluster.workers();
@@ -179,8 +183,11 @@ impl MapStage {
                 .update_running(id, |it| it.state = AttemptState::Fetching(ranges));
         }
         let first = self.input.known_start(&self.attempts[id].split);
-        self.attempts.update_running(id, |it| {
-            (it.state, it.was_told_start) = (AttemptState::Mapping(cx.now()), first.is_some())
+        let expected_by =
+            policy::speculation::expected_by(&self.view(cx.job, cx.cluster), &self.attempts[id]);
+        self.attempts.update_running(id, |attempt| {
+            attempt.state = AttemptState::Mapping(cx.now());
+            (attempt.was_told_start, attempt.expected_by) = (first.is_some(), expected_by);
         });
         let Attempt { worker, split, needs, .. } = &self.attempts[id];
         let file = self.locality.file(split.file);
@@ -218,7 +225,8 @@ impl MapStage {
         alone: bool,
     ) {
         let is_for = |it: &Attempt| it.worker == route.to.node && it.split.file == moved.file;
-        for id in self.attempts.ids_where(is_for) {
+        let fetching = self.attempts.fetching().filter(|(_, attempt)| is_for(attempt));
+        for id in Vec::from_iter(fetching.map(|(id, _)| id)) {
             match &self.attempts[id].state {
                 AttemptState::Fetching(ranges) if ranges.contains(&moved.range) => match outcome {
                     Outcome::Stored => {

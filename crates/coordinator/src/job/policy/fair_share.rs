@@ -123,10 +123,14 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
             here.clone().all(|it| it.job.spec.user != *user)
                 && here.clone().any(|it| threads_of(&it.job.spec.user) > threads_of(user))
         };
-        let starts = jobs.iter().flat_map(|it| it.attempts.starts_on(id));
-        let long_splits = starts.filter(|began| cluster.now() - *began > LONG_SPLIT).count();
-        let waiting = if long_splits >= worker.threads as usize { jobs } else { &[] };
-        waiting.iter().filter(is_shut_out).filter(offers).min_by_key(turn).or(preempting)
+        let has_only_long_splits = || {
+            let starts = jobs.iter().flat_map(|job| job.attempts.starts_on(id));
+            starts.filter(|began| cluster.now() - *began > LONG_SPLIT).count()
+                >= worker.threads as usize
+        };
+        let mut shut_out = jobs.iter().filter(is_shut_out).peekable();
+        let is_due = shut_out.peek().is_some() && has_only_long_splits();
+        shut_out.take_while(|_| is_due).filter(offers).min_by_key(turn).or(preempting)
     };
     chosen.map(|it| it.job.id)
 }

@@ -146,8 +146,19 @@ impl MapView<'_> {
 
     /// Whether a worker can read all of a split without a transfer.
     pub fn is_local(&self, split: &Split, worker: NodeId) -> bool {
+        self.holders_of(split).contains(worker)
+    }
+
+    /// The workers that can.
+    pub fn holders_of(&self, split: &Split) -> Holders {
         let ranges = self.locality.holders(self.cluster.replicas(), split.file, &split.range);
-        ranges.iter().all(|(_, holders)| holders.contains(worker))
+        ranges.into_iter().fold(Holders::Everyone, |of_all, (_, holders)| match holders {
+            Holders::Everyone => of_all,
+            Holders::Only(mut holders) => {
+                holders.retain(|holder| of_all.contains(*holder));
+                Holders::Only(holders)
+            }
+        })
     }
 
     /// A file of which some unclaimed input is on no worker that is up or expected.

@@ -16,10 +16,7 @@ const LARGE: f64 = 3.0;
 /// Reports are kept for long, so they have only the end of a longer name.
 const MAX_NAME_BYTES: usize = 200;
 
-pub(in crate::job) fn observe(job: &mut RunningJob, cluster: &Cluster) {
-    if !job.core.is_running() {
-        return;
-    }
+pub(super) fn observe(job: &mut RunningJob, cluster: &Cluster) {
     let (view, slots) = (job.view(cluster), slots(job, cluster));
     let waves = (0..).zip(&job.core.trace.waves).map(|(wave, it)| (step_of(job, wave, it), wave));
     let (step, shares) = match waves.min_by_key(|&(step, wave)| (step, Reverse(wave))) {
@@ -71,9 +68,13 @@ fn mapping_shares(job: &RunningJob, view: &MapView) -> Vec<(Blame, f64)> {
     let (workers, mut shares) = (view.cluster.workers(), Vec::new());
     let [mut mapping, mut fetching, mut elsewhere, mut idle, mut unused] = [0.0; 5];
     // A split that is raced has taken too long, so neither attempt at it counts as mapping.
-    let mut raced = BTreeMap::<NodeId, u32>::new();
-    for (_, attempt) in view.attempts.iter().filter(|(_, it)| it.rival.is_some()) {
-        *raced.entry(attempt.worker).or_default() += u32::from(attempt.mapping_since().is_some());
+    let mut hindered = BTreeMap::<NodeId, (u32, u32)>::new();
+    for (_, attempt) in view.attempts.watched(view.now()) {
+        let (lacking_input, raced) = hindered.entry(attempt.worker).or_default();
+        match attempt.mapping_since() {
+            Some(_) => *raced += u32::from(attempt.rival.is_some()),
+            None => *lacking_input += 1,
+        }
     }
     for (id, mapper) in (0..).map(NodeId).zip(&view.shares.schedule().mappers) {
         let on = |cause| (Blame { worker: Some(id.0), ..Blame::from(cause) }, mapper.speed);
@@ -91,8 +92,9 @@ fn mapping_shares(job: &RunningJob, view: &MapView) -> Vec<(Blame, f64)> {
             shares.push(on(Cause::Attachments));
         } else {
             let thread_speed = mapper.speed / f64::from(worker.threads.max(worker.mapping));
-            let (own, raced) = (view.attempts.running_on(id), raced.get(&id).map_or(0, |it| *it));
-            let at_work = view.attempts.starts_on(id).count() as u32;
+            let (lacking_input, raced) = hindered.get(&id).copied().unwrap_or_default();
+            let own = view.attempts.running_on(id);
+            let at_work = own - lacking_input;
             mapping += thread_speed * f64::from(at_work - raced);
             fetching += thread_speed * f64::from(own - at_work);
             elsewhere += thread_speed * f64::from(worker.mapping - own);
@@ -129,7 +131,7 @@ fn holdout_of_maps(job: &RunningJob, view: &MapView) -> Blame {
         let allotted = holders.iter().copied().filter(|it| view.shares.share(index, *it) > 0.0);
         Some((allotted.max_by(|a, b| end_s(Some(*a)).total_cmp(&end_s(Some(*b)))), &piece.split))
     });
-    let oldest = view.attempts.iter().map(|(_, it)| it).find(|attempt| attempt.holds_thread());
+    let oldest = view.attempts.iter_running().next().map(|(_, attempt)| attempt);
     let oldest = oldest.map(|it| holdout(view, &it.split, Some(it.worker), Cause::Straggler));
     let blame = match (oldest, waiting.max_by(|a, b| end_s(a.0).total_cmp(&end_s(b.0)))) {
         (Some(oldest), _) if oldest.cause == Cause::UnsplittableFile => oldest,
@@ -197,7 +199,9 @@ fn holdout_after_maps(job: &RunningJob, view: &MapView, step: Step, wave: Wave) 
     let (partition, is_large) = largest_unfinished(job, cluster, step, wave).unzip();
     let mut stage_maps = job.stages.list.iter().flat_map(|stage| stage.running_maps());
     let worker = match step {
-        Step::Flush => view.attempts.iter().next().map(|(_, attempt)| attempt.worker),
+        Step::Flush => {
+            view.attempts.iter().min_by_key(|(id, _)| *id).map(|(_, attempt)| attempt.worker)
+        }
         Step::EarlyStages | Step::StageMap => stage_maps.next().map(|(_, worker, _)| worker),
         _ => partition.and_then(|it| job.stages.last()?.partitions()[it].reducer),
     };

@@ -6,7 +6,6 @@ mod account;
 mod forecast;
 pub(super) mod trace;
 
-pub(super) use account::observe;
 pub(crate) use forecast::forecast;
 pub(super) use forecast::{options, profile};
 
@@ -24,6 +23,10 @@ use sluice_slots::{NodeId, Route};
 const PLAN_STEPS: u32 = 48;
 /// The most sick workers that a report names.
 const MAX_SICK_WORKERS: usize = 8;
+/// Observing a job goes over its workers and partitions. So the pause between two looks is this
+/// part of its age, up to so many seconds.
+const LOOK_PAUSE_PART: f64 = 0.01;
+const MAX_LOOK_PAUSE_S: f64 = 0.25;
 
 /// What holds a job up, if anything plain does.
 pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String> {
@@ -94,13 +97,24 @@ fn cut_in_the_way(job: &RunningJob, cluster: &Cluster) -> Option<String> {
     Some(format!("{} is needed, and reaches no other worker", worker.name))
 }
 
-pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
-    let (view, stages, trace) = (job.view(cluster), &job.stages, &job.core.trace);
+/// How far a job has come, and what it has left.
+struct Progress {
+    /// Its sizes, as far as its finished waves and parts tell them.
+    load: Load,
+    /// The parts that are made, and how many of them are copied.
+    parts: Vec<Part>,
+    copied: u32,
+    /// How long the shuffle is expected to outlast the maps.
+    backlog_s: f64,
+    remaining_s: Option<f64>,
+}
+
+fn progress(job: &RunningJob, cluster: &Cluster, waves: &[WaveReport]) -> Progress {
+    let (view, stages) = (job.view(cluster), &job.stages);
     let last = stages.last();
     let partitions = last.map_or(Vec::new(), |stage| stage.plan().parts());
     let parts = Vec::from_iter(partitions.iter().filter_map(|it| last?.current_part(cluster, *it)));
-    let output_bytes = parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
-    let (flushed_bytes, delivered_bytes) = (stages.shuffle_bytes(), stages.delivered_bytes());
+    let delivered_bytes = stages.delivered_bytes();
 
     let (mut load, switch) = (view.load(), cluster.topology().switch());
     load.shuffle_bytes = shuffle_by_complete_waves(job).unwrap_or(load.shuffle_bytes);
@@ -108,24 +122,33 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     let copy_bytes = parts.iter().map(|part| part.copy_bytes() as f64).sum();
     load.output_bytes = extrapolate(job, copy_bytes, made).unwrap_or(load.output_bytes);
     let copied =
-        Vec::from_iter(partitions.iter().filter_map(|it| last?.durable_part(cluster, *it)));
+        Vec::from_iter(parts.iter().filter_map(|part| last?.durable_part(cluster, part.partition)));
     let copied_bytes: f64 = copied.iter().map(|part| part.copy_bytes() as f64).sum();
-    let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now()));
-    let sent = |purpose| trace.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
+    let elapsed_s = job.core.elapsed_s(cluster.now());
     let mapping_s =
         if stages.map.is_complete() { 0.0 } else { view.shares.schedule().left_s(cluster.now()) };
     let shuffling_s = (load.shuffle_bytes - delivered_bytes as f64).max(0.0) / switch.capacity();
     let copying_s = (load.output_bytes - copied_bytes).max(0.0) / switch.capacity();
-    let is_measured = view.measured.input_bytes > 0;
-    let remaining_s = is_measured.then(|| match waves.len() {
+    let remaining_s = (view.measured.input_bytes > 0).then(|| match waves.len() {
         0 | 1 => mapping_s.max(shuffling_s) + copying_s,
         _ => {
             let all_crossing_s = (load.shuffle_bytes + load.output_bytes) / switch.capacity();
-            (mapping_s + last_wave_s(&waves, all_crossing_s, elapsed_s))
-                .max(shuffling_s + copying_s)
+            (mapping_s + last_wave_s(waves, all_crossing_s, elapsed_s)).max(shuffling_s + copying_s)
         }
     });
+    let backlog_s = if stages.map.is_complete() { 0.0 } else { (shuffling_s - mapping_s).max(0.0) };
+    Progress { load, copied: copied.len() as u32, parts, backlog_s, remaining_s }
+}
 
+pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
+    let (view, stages, trace) = (job.view(cluster), &job.stages, &job.core.trace);
+    let (waves, elapsed_s) = (waves(job, cluster), job.core.elapsed_s(cluster.now()));
+    let Progress { mut load, parts, copied, backlog_s, remaining_s } =
+        progress(job, cluster, &waves);
+    let (last, is_measured) = (stages.last(), view.measured.input_bytes > 0);
+    let output_bytes = parts.iter().map(|part| part.bytes).fold(0, u64::saturating_add);
+    let (flushed_bytes, delivered_bytes) = (stages.shuffle_bytes(), stages.delivered_bytes());
+    let sent = |purpose| trace.bytes.get(&purpose).map_or(0.0, |bytes| *bytes as f64);
     let shuffle_bytes = load.shuffle_bytes as u64;
     // Segments that their own mapper reduces never cross the switch.
     if delivered_bytes > 0 && !job.core.is_inherited {
@@ -138,7 +161,6 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     load.input_bytes = (load.input_bytes - stages.map.kept().reused_bytes() as f64).max(1.0);
     let (bound_s, bounds) =
         (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
-    let backlog_s = if stages.map.is_complete() { 0.0 } else { (shuffling_s - mapping_s).max(0.0) };
     JobReport {
         elapsed_s,
         remaining_s,
@@ -152,13 +174,13 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         flushed_bytes,
         delivered_bytes,
         output_bytes,
-        partitions: partitions.len() as u32,
+        partitions: last.map_or(0, |stage| stage.plan().parts().len() as u32),
         divisions: last.map_or(0, |it| it.plan().divisions.len() as u32),
         stages: stages.list.iter().map(|stage| stage_report(stage, cluster)).collect(),
         direct_waves: last.map_or(0, |it| it.direct_waves()),
         waves,
         reduced: parts.len() as u32,
-        copied: copied.len() as u32,
+        copied,
         mappers: last.map_or(0, |it| it.view(&job.core, cluster).outputs.holder_count() as u32),
         reducers: last.map_or(0, |stage| stage.partitions().reducer_count() as u32),
         map_outputs: stages.map.output_count() as u64,
@@ -236,10 +258,12 @@ fn shuffle_by_complete_waves(job: &RunningJob) -> Option<f64> {
     let complete = (0..plan.waves).filter(|wave| last.is_complete(*wave));
     let partitions =
         Vec::from_iter(complete.flat_map(|wave| plan.parts_among(plan.partitions_of(wave))));
-    let entries = job.stages.list.iter().flat_map(|stage| {
-        partitions.iter().flat_map(|partition| &stage.partitions()[*partition].segments)
-    });
-    let bytes: f64 = entries.map(|segment| segment.bytes as f64).sum();
+    let entries = job
+        .stages
+        .list
+        .iter()
+        .flat_map(|stage| partitions.iter().map(|partition| &stage.partitions()[*partition]));
+    let bytes: f64 = entries.map(|entry| entry.bytes as f64).sum();
     Some(extrapolate(job, bytes, partitions.into_iter())?.max(job.stages.shuffle_bytes() as f64))
 }
 
@@ -327,9 +351,19 @@ pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
     cx.job.trace.transferred(route, bytes, began_s.max(cx.job.queued_for.as_secs_f64())..now_s);
 }
 
-/// Adds the job's progress to its trace, unless that was done a short while ago.
-pub(super) fn record_progress(job: &mut RunningJob, cluster: &Cluster) {
+/// Brings a running job's trace and account up to date, if that is due.
+pub(super) fn observe(job: &mut RunningJob, cluster: &Cluster) {
     let now_s = job.core.elapsed_s(cluster.now());
+    if job.core.is_running() && now_s >= job.core.trace.next_look_s {
+        let pause_s = job.view(cluster).running_s() * LOOK_PAUSE_PART;
+        job.core.trace.next_look_s = now_s + pause_s.min(MAX_LOOK_PAUSE_S);
+        record_progress(job, cluster, now_s);
+        account::observe(job, cluster);
+    }
+}
+
+/// Adds the job's progress to its trace, unless that was done a short while ago.
+fn record_progress(job: &mut RunningJob, cluster: &Cluster, now_s: f64) {
     job.core.trace.waves = waves(job, cluster);
     if !job.core.trace.tick(now_s, cluster.table().counts().busy) {
         return;
@@ -350,13 +384,12 @@ pub(super) fn record_progress(job: &mut RunningJob, cluster: &Cluster) {
 }
 
 fn progress_sample(job: &RunningJob, cluster: &Cluster) -> ProgressSample {
-    let JobReport { elapsed_s, mapped_bytes, delivered_bytes, copied, remaining_s, .. } =
-        report(job, cluster);
+    let Progress { copied, remaining_s, .. } = progress(job, cluster, &job.core.trace.waves);
     let busy_slots = job.core.trace.busy_slots().unwrap_or(cluster.table().counts().busy as f64);
     ProgressSample {
-        at_s: elapsed_s,
-        mapped_bytes,
-        delivered_bytes,
+        at_s: job.core.elapsed_s(cluster.now()),
+        mapped_bytes: job.view(cluster).input.mapped_bytes(),
+        delivered_bytes: job.stages.delivered_bytes(),
         copied,
         busy_slots,
         remaining_s,

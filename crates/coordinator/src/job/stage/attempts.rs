@@ -82,9 +82,9 @@ impl ReduceAttempts {
     }
 
     /// The first broadcast part that was made from this digest.
-    pub fn broadcast_part(&self, digest: u64) -> Option<BroadcastPart> {
+    pub fn broadcast_part(&self, digest: impl Fn() -> u64) -> Option<BroadcastPart> {
         self.list.iter().find_map(|attempt| match attempt.state {
-            ReduceState::Broadcast(part) if attempt.digest == digest => Some(part),
+            ReduceState::Broadcast(part) if attempt.digest == digest() => Some(part),
             _ => None,
         })
     }

@@ -10,6 +10,7 @@ use super::attempts::BroadcastPart;
 use super::{Stage, digest_of};
 use crate::job::base::Base;
 use crate::job::context::Context;
+use crate::job::input::MapStage;
 use crate::job::policy::direct;
 use crate::transfers::broadcast::Broadcast;
 use sluice_protocol::*;
@@ -135,6 +136,30 @@ impl Stage {
         }
         let lost = spread.unavailable(|holder| !cx.is_out_of_reach(holder));
         self.changes.lost_broadcasts.extend(lost.map(|index| parts[index].1));
+    }
+
+    /// A worker has been sent some of a wave's broadcast. If it is one mapper among many, this starts
+    /// its map and has the broadcast passed on, without going over the others. Says whether that was
+    /// all there is to do.
+    pub fn pass_broadcast_on(
+        &mut self,
+        cx: &mut Context,
+        input: &MapStage,
+        wave: Wave,
+        worker: NodeId,
+    ) -> bool {
+        let reduces = |partition| self.partitions[partition].reducer == Some(worker);
+        let is_reducer =
+            self.partitions.placed_on(worker) > 0 && self.plan.partitions_of(wave).any(reduces);
+        let Some(WaveBroadcast { spread, .. }) = &mut self.waves[wave as usize].broadcast else {
+            return false;
+        };
+        if is_reducer || spread.is_idle() || !spread.has_all(worker) || !cx.job.is_running() {
+            return false;
+        }
+        spread.advance(cx.cluster, cx.job.flow());
+        self.start_maps(cx, input, wave, worker..=worker, |_, _, _| true);
+        true
     }
 
     pub fn broadcast_moved(&mut self, route: Route, items: &[Item], outcome: &Outcome) {

@@ -5,7 +5,11 @@ use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-pub(in crate::job) struct MapOutputTracker(BTreeMap<MapOutputId, Tracked>);
+pub(in crate::job) struct MapOutputTracker {
+    outputs: BTreeMap<MapOutputId, Tracked>,
+    /// Those that each worker holds. No entry is empty.
+    held: BTreeMap<NodeId, BTreeSet<MapOutputId>>,
+}
 
 struct Tracked {
     maker: NodeId,
@@ -18,57 +22,79 @@ struct Tracked {
 impl MapOutputTracker {
     pub fn add(&mut self, id: MapOutputId, holder: NodeId, partitions: Vec<Partition>) {
         let earlier =
-            self.0.insert(id, Tracked { maker: holder, holder: Some(holder), partitions });
+            self.outputs.insert(id, Tracked { maker: holder, holder: Some(holder), partitions });
         assert!(earlier.is_none(), "map output {id} would be counted twice");
+        self.held.entry(holder).or_default().insert(id);
     }
 
     /// Forgets a map output, and returns its partitions.
     pub fn remove(&mut self, id: MapOutputId) -> Vec<Partition> {
-        self.0.remove(&id).map_or_else(Vec::new, |tracked| tracked.partitions)
+        self.set_holder(id, None);
+        self.outputs.remove(&id).map_or_else(Vec::new, |tracked| tracked.partitions)
     }
 
     pub fn contains(&self, id: MapOutputId) -> bool {
-        self.0.contains_key(&id)
+        self.outputs.contains_key(&id)
     }
 
     /// Its partitions, or its waves.
     pub fn places(&self, id: MapOutputId) -> &[Partition] {
-        self.0.get(&id).map_or(&[], |tracked| &tracked.partitions)
+        self.outputs.get(&id).map_or(&[], |tracked| &tracked.partitions)
     }
 
     /// Adds a partition, or a wave, after those that it has.
     pub fn add_place(&mut self, id: MapOutputId, place: Partition) {
-        self.0.entry(id).and_modify(|tracked| tracked.partitions.push(place));
+        self.outputs.entry(id).and_modify(|tracked| tracked.partitions.push(place));
     }
 
     pub fn maker(&self, id: MapOutputId) -> NodeId {
-        self.0[&id].maker
+        self.outputs[&id].maker
     }
 
     pub fn holder(&self, id: MapOutputId) -> Option<NodeId> {
-        self.0.get(&id)?.holder
+        self.outputs.get(&id)?.holder
     }
 
     pub fn holder_returned(&mut self, id: MapOutputId, holder: NodeId) {
-        self.0.entry(id).and_modify(|tracked| tracked.holder = Some(holder));
+        self.set_holder(id, Some(holder));
+    }
+
+    fn set_holder(&mut self, id: MapOutputId, holder: Option<NodeId>) {
+        let Some(tracked) = self.outputs.get_mut(&id) else { return };
+        if let Some(earlier) = std::mem::replace(&mut tracked.holder, holder)
+            && self.held.get_mut(&earlier).is_some_and(|held| held.remove(&id) && held.is_empty())
+        {
+            self.held.remove(&earlier);
+        }
+        if let Some(holder) = holder {
+            self.held.entry(holder).or_default().insert(id);
+        }
+    }
+
+    pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = MapOutputId> {
+        self.held.get(&worker).into_iter().flatten().copied()
     }
 
     /// The worker's map outputs stay in use, since the reducers may have all that they need of
     /// them.
     pub fn holder_left(&mut self, worker: NodeId) {
-        for tracked in self.0.values_mut() {
-            tracked.holder.take_if(|holder| *holder == worker);
+        for id in self.held.remove(&worker).unwrap_or_default() {
+            self.set_holder(id, None);
         }
     }
 
     /// How many workers hold some map output.
     pub fn holder_count(&self) -> usize {
-        BTreeSet::from_iter(self.0.values().filter_map(|tracked| tracked.holder)).len()
+        self.held.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.outputs.len()
     }
 
     /// Each map output, its holder and its partitions.
     pub fn iter(&self) -> impl Iterator<Item = (MapOutputId, Option<NodeId>, &[Partition])> {
-        self.0.iter().map(|(id, tracked)| (*id, tracked.holder, &tracked.partitions[..]))
+        self.outputs.iter().map(|(id, tracked)| (*id, tracked.holder, &tracked.partitions[..]))
     }
 }
 

@@ -8,9 +8,9 @@
 //! its wave get other segments, which stand for the same input. So a part that has passed every check
 //! is *sealed*, and counts for as long as its wave has the same sources, or replacements of them.
 
+use super::Stage;
 use super::attempts::{BroadcastPart, ReduceAttempt, ReduceState, Seal};
 use super::wave::WaveState;
-use super::{Stage, digest_of};
 use crate::cluster::Cluster;
 use crate::job::blame::Task;
 use crate::job::context::Context;
@@ -19,6 +19,7 @@ use crate::tuning::{MAX_COMPRESSED_PORT_RATE, MAX_TRIES, RETRY_DELAY};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome};
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 impl Stage {
     pub(super) fn wave(&self, partition: Partition) -> &WaveState {
@@ -26,11 +27,13 @@ impl Stage {
     }
 
     fn digest(&self, partition: Partition) -> u64 {
-        digest_of([self.partitions[partition].digest, self.wave(partition).digest])
+        // Adding them would not do: both may be sums of the same hashes.
+        let digests = [self.partitions[partition].digest, self.wave(partition).digest];
+        xxh3_64(digests.map(u64::to_le_bytes).as_flattened())
     }
 
     pub(super) fn current_broadcast_part(&self, partition: Partition) -> Option<BroadcastPart> {
-        self.partitions[partition].attempts.broadcast_part(self.digest(partition))
+        self.partitions[partition].attempts.broadcast_part(|| self.digest(partition))
     }
 
     /// Whether this stage needs no result of a partition, which is divided or has gone direct.

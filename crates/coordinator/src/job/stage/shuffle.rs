@@ -65,8 +65,9 @@ impl Stage {
 
     fn reopen_wave_of(&mut self, partition: Partition) {
         let wave = self.plan.wave_of(partition);
-        self.waves[wave as usize].is_complete = false;
-        self.changes.waves.push(wave);
+        if std::mem::take(&mut self.waves[wave as usize].is_complete) {
+            self.changes.waves.push(wave);
+        }
     }
 
     /// Asks for a segment's transfer, if it is at its mapper and both ends are known.
@@ -87,8 +88,11 @@ impl Stage {
     }
 
     fn send_all(&mut self, cx: &mut Context, partition: Partition) {
-        for at in 0..self.partitions[partition].segments.len() {
-            self.send(cx, self.partitions[partition].segments[at].map_output, partition);
+        let entry = &self.partitions[partition];
+        let unsent =
+            entry.segments.iter().filter(|segment| segment.state == SegmentState::AtMapper);
+        for id in Vec::from_iter(unsent.take(entry.undelivered).map(|segment| segment.map_output)) {
+            self.send(cx, id, partition);
         }
     }
 

@@ -13,8 +13,10 @@
 
 use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
 use super::preview::Preview;
+use crate::job::rechecked::Rechecked;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
 use sluice_slots::NodeId;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -26,16 +28,18 @@ pub(super) struct WaveState {
     /// Whether the wave has left the stages, which is for good. All but the last then leave it alone.
     pub is_direct: bool,
     pub preview: Preview,
-    sources: BTreeMap<MapOutputId, Source>,
+    sources: Rechecked<BTreeMap<MapOutputId, Source>>,
     /// The wrapping sum of their sizes.
     source_bytes: u64,
     /// Grows whenever the records in the sources may have changed, which a replacement does not do.
     pub version: u64,
     /// No entry is empty.
-    pending: BTreeMap<NodeId, Pending>,
-    missing: BTreeSet<MapOutputId>,
-    tasks: BTreeMap<MapOutputId, StageMapTask>,
+    pending: Rechecked<BTreeMap<NodeId, Pending>>,
+    missing: Rechecked<BTreeSet<MapOutputId>>,
+    tasks: Rechecked<BTreeMap<MapOutputId, StageMapTask>>,
     running: usize,
+    /// The broadcast's digest, `source_bytes` and `running` at the last check.
+    checked_with: Cell<(Option<u64>, u64, usize)>,
     /// Set while the wave's partitions are believed to have all of their segments.
     pub is_complete: bool,
     /// The reducers that the broadcast had reached, and a digest of what the wave's results depend
@@ -183,6 +187,14 @@ impl WaveState {
         &self.tasks
     }
 
+    /// The tasks that are running, their workers, and when they began.
+    pub fn running_tasks(&self) -> impl Iterator<Item = (MapOutputId, NodeId, Time)> {
+        let tasks = self.tasks.iter();
+        tasks
+            .filter_map(|(id, task)| Some((*id, task.worker, task.running_since?)))
+            .take(self.running)
+    }
+
     /// The task that has read a source.
     pub fn task_of(&self, source: MapOutputId) -> Option<MapOutputId> {
         self.sources.get(&source)?.task
@@ -218,13 +230,13 @@ impl WaveState {
     /// its broadcast. Returns the numbers of sources and of finished tasks.
     pub fn check(&self) -> (usize, usize) {
         let mut counted = self.missing.len();
-        for (&worker, Pending { sources, bytes }) in &self.pending {
+        for (&worker, Pending { sources, bytes }) in self.pending.iter() {
             let sources = sources.iter().map(|id| &self.sources[id]);
             assert!(sources.clone().all(|it| (it.worker, it.task) == (worker, None)));
             assert_eq!(*bytes, sources.clone().map(|it| it.bytes).fold(0, u64::wrapping_add));
             counted += sources.len();
         }
-        for (&id, task) in &self.tasks {
+        for (&id, task) in self.tasks.iter() {
             assert!(task.sources.iter().all(|source| self.task_of(*source) == Some(id)));
             assert!(self.broadcast_digest().is_none_or(|it| it == task.digest), "{id} is stale");
             counted += task.sources.len();
@@ -234,6 +246,25 @@ impl WaveState {
         assert_eq!(self.source_bytes, sizes.fold(0, u64::wrapping_add));
         let running = self.tasks.values().filter(|task| task.running_since.is_some());
         assert_eq!(self.running, running.count());
+        self.counts()
+    }
+
+    /// The same, unless all that it reads is as at the last check. Says whether it has changed.
+    pub fn check_if_changed(&self) -> bool {
+        let given = (self.broadcast_digest(), self.source_bytes, self.running);
+        let has_changed = (self.checked_with.replace(given) != given)
+            | self.sources.take_change()
+            | self.pending.take_change()
+            | self.missing.take_change()
+            | self.tasks.take_change();
+        if has_changed {
+            self.check();
+        }
+        has_changed
+    }
+
+    /// The numbers of sources and of finished tasks.
+    pub fn counts(&self) -> (usize, usize) {
         (self.sources.len(), self.tasks.len() - self.running)
     }
 }

@@ -48,6 +48,8 @@ pub(in crate::job) struct Trace {
     pub mapped_s: Option<f64>,
     pub shuffled_s: Option<f64>,
     pub waves: Vec<WaveReport>,
+    /// When the job is next observed.
+    pub next_look_s: f64,
 }
 
 #[derive(Clone, Default)]
