@@ -331,7 +331,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             vec![of(Action::List, Resource::Job(*job), "")]
         }
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
-        Request::Dataset(name) => vec![of(Action::List, Resource::in_catalog(name), "")],
+        Request::Dataset(name) | Request::NamedFiles((name, _)) => {
+            vec![of(Action::List, Resource::in_catalog(name), "")]
+        }
         Request::Put { name, files, edit: Some(Edit { remove, .. }), .. } => {
             let files = files.iter().map(|file| &file.name);
             vec![of_edit(name, format!("upload of {}", some_of(files)), remove)]

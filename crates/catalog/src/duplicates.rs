@@ -99,9 +99,12 @@ pub fn compare(files: &[Named], refuses_equal: bool) -> Result<Doubts, Refusal> 
     }
     let (mut doubts, file) = (Doubts::default(), |at: &usize| files[*at].1);
     let mut order = Vec::from_iter(0..files.len());
-    order.sort_by_key(|at| (file(at).bytes, file(at).hash));
+    order.sort_by_cached_key(|at| (file(at).bytes, file(at).hash));
     for alike in order.chunk_by(|a, b| file(a).bytes == file(b).bytes) {
-        if alike.len() == 1 {
+        let differ = |[one, other]: &[usize; 2]| {
+            file(one).hash.is_some_and(|hash| file(other).hash != Some(hash))
+        };
+        if alike.array_windows().all(differ) {
             continue;
         }
         check_places(alike.iter().map(|at| files[*at]).collect())?;

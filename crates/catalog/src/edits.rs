@@ -10,6 +10,7 @@
 
 use super::limits::{MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -82,6 +83,27 @@ impl Entry {
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
         let retired = self.history.undo.iter_mut().flat_map(|undo| &mut undo.removed);
         Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
+    }
+
+    /// Those of its files that have these names. An edit concerns few files, so it looks at no others.
+    pub fn files_named<'n>(
+        &self,
+        names: impl IntoIterator<Item = &'n String>,
+    ) -> BTreeMap<&String, &DataFile> {
+        let names = FxHashSet::from_iter(names);
+        let named = self.dataset.files.iter().filter(|file| names.contains(&file.name));
+        named.map(|file| (&file.name, file)).collect()
+    }
+
+    /// The same entry with only the files of these names, and the retired ones.
+    pub fn excerpt(&self, names: &[String]) -> Entry {
+        let (Dataset { name, files, copies }, names) =
+            (&*self.dataset, FxHashSet::from_iter(names));
+        let files = files.iter().filter(|file| names.contains(&file.name)).cloned().collect();
+        Entry {
+            dataset: Arc::new(Dataset { name: name.clone(), files, copies: *copies }),
+            ..self.clone()
+        }
     }
 
     /// How many of its edits are remembered.
@@ -169,8 +191,8 @@ impl Entry {
         edit: &'a Edit,
         added: impl Iterator<Item = (&'a String, ContentHash)>,
     ) -> Result<BTreeSet<&'a String>, Refusal> {
-        let Dataset { name, files, .. } = &*self.dataset;
-        let present = BTreeMap::from_iter(files.iter().map(|file| (&file.name, file)));
+        let (name, added) = (&self.dataset.name, Vec::from_iter(added));
+        let present = self.files_named(added.iter().map(|(file, _)| *file).chain(&edit.remove));
         let mut displaced = BTreeSet::from_iter(&edit.remove);
         if let Some(file) = displaced.iter().find(|file| !present.contains_key(*file)) {
             let reason = format!("{name} has no file {file}; `sluice data ls {name}` lists them");
@@ -188,6 +210,12 @@ impl Entry {
         }
         Ok(displaced)
     }
+}
+
+/// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
+fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
+    let of_file = hash_of(&(&file.name, file.identity()));
+    ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
 }
 
 impl DatasetEdit {
@@ -234,8 +262,8 @@ impl MetaState {
             return Ok(edit.clone());
         }
         let is_uploaded = |file: &&DataFile| matches!(file.location, Location::Blocks(_));
-        let uploaded = self.entry(name)?.dataset.files.iter().filter(is_uploaded);
-        let uploaded = BTreeMap::from_iter(uploaded.map(|file| (&file.name, file)));
+        let mut uploaded = self.entry(name)?.files_named(added.iter().map(|file| &file.name));
+        uploaded.retain(|_, file| is_uploaded(file));
         let mut spared = BTreeSet::new();
         for file in added.iter().filter(|file| !is_uploaded(file)) {
             let Some(old) = uploaded.get(&file.name).filter(|old| old.bytes == file.bytes) else {
@@ -265,13 +293,13 @@ impl MetaState {
         if self.has_had(name, &edit.token, edit.request)? {
             return Ok(());
         }
-        let displaced = edit.displaced(entry)?;
-        let staying = entry.dataset.files.iter().filter(|file| !displaced.contains(&file.name));
+        let displaced = entry.files_named(edit.displaced(entry)?).into_values();
         let size = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) => blocks.len() as u64,
             _ => 1,
         };
-        match staying.chain(added).map(size).sum() {
+        let with_added: u64 = entry.dataset.files.iter().chain(added).map(size).sum();
+        match with_added - displaced.map(size).sum::<u64>() {
             0 => Err(Refusal::invalid(format!("{name} would be empty; use `sluice data rm`"))),
             1..=MAX_DATASET_BLOCKS => Ok(()),
             _ => Err(Refusal::too_large(format!(
@@ -283,20 +311,28 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
-        let remembers_drops = !self.replays(5);
+        let is_of_an_old_log = self.replays(5);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
         else {
             return;
         };
-        entry.note_first_files();
+        let was_lazy = entry.note_first_files();
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
-        let (removed, staying): (Vec<_>, Vec<_>) =
-            files.drain(..).enumerate().partition(|(_, file)| displaced.contains(&file.name));
-        files.extend(staying.into_iter().map(|(_, file)| file).chain(added.iter().cloned()));
+        let displaced = FxHashSet::from_iter(displaced);
+        let places = files.iter().enumerate().filter(|(_, file)| displaced.contains(&file.name));
+        let places = Vec::from_iter(places.map(|(place, _)| place));
+        let leaving = files.extract_if(.., |file| displaced.contains(&file.name));
+        let removed = Vec::from_iter(places.into_iter().zip(leaving));
+        files.extend_from_slice(added);
+        let toggled = removed.iter().map(|(_, file)| file).chain(added);
+        entry.identity = match was_lazy || is_of_an_old_log {
+            true => dataset_identity(&entry.dataset),
+            false => toggled.fold(entry.identity, toggle),
+        };
         // A worker that answered only now might have a file as it was before this edit.
-        (entry.identity, entry.adoption) = (dataset_identity(&entry.dataset), None);
+        entry.adoption = None;
 
         let absences = entry.absences.clone();
         entry.absences.extend(edit.absences.clone());
@@ -308,7 +344,7 @@ impl MetaState {
         made.push_back((hash_of(&edit.token), edit.request));
         made.drain(..made.len().saturating_sub(MAX_REMEMBERED_EDITS));
         let paths =
-            edit.edit.remove.iter().filter(|_| remembers_drops).flat_map(|file| tails(file));
+            edit.edit.remove.iter().filter(|_| !is_of_an_old_log).flat_map(|file| tails(file));
         dropped.extend(paths.map(name_hash));
         dropped.drain(..dropped.len().saturating_sub(MAX_REMEMBERED_DROPS));
         self.edit_stores(name);

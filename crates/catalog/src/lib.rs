@@ -157,7 +157,8 @@ pub type Absences = BTreeMap<String, Absent>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub dataset: Arc<Dataset>,
-    /// The [`identity`] of its files or, from a lazy adoption until the first edit, of that request.
+    /// Stands for its files or, from a lazy adoption until the first edit, for that request. It is their
+    /// [`identity`] until they are edited.
     pub identity: ContentHash,
     pub owner: String,
     pub origin: Origin,

@@ -232,7 +232,8 @@ pub fn stamps<'a>(copies: impl Iterator<Item = (&'a String, u64, &'a PlainFile)>
 
 impl Entry {
     /// Notes what a lazy adoption has found, or what version 4 has stored, before an edit changes that.
-    pub(super) fn note_first_files(&mut self) {
+    /// Returns whether this is the first edit since a lazy adoption.
+    pub(super) fn note_first_files(&mut self) -> bool {
         let none = super::identity(std::iter::empty());
         if self.making.is_none() && self.edits() == 0 {
             // Only a lazy adoption has an identity that does not follow from its files.
@@ -240,10 +241,11 @@ impl Entry {
             let files = if is_lazy { none } else { self.identity };
             self.making = Some(Making { nonce: None, files });
         }
-        let Some(making) = self.making.as_mut().filter(|it| it.files == none) else { return };
+        let Some(making) = self.making.as_mut().filter(|it| it.files == none) else { return false };
         making.files = stamps(self.dataset.files.iter().flat_map(|file| {
             file.adopted_copies().map(|(_, copy)| (&file.name, file.bytes, copy))
         }));
+        true
     }
 
     /// The identity of the files that it was made with, whatever edits have come since.

@@ -29,6 +29,8 @@ pub enum Request {
     Datasets,
     /// Answered by [`Reply::Dataset`].
     Dataset(String),
+    /// The same, with only the files of these names.
+    NamedFiles((String, Vec<String>)),
     /// Upload files. Transfers follow on this session, and [`Reply::Done`] once every block is
     /// synced [often enough](crate::Copies::confirmed_at). A repeat has the same `token`, and files of the same content.
     /// With an `edit`, they are added to a data set that exists, and get as many copies as it has.
@@ -150,6 +152,7 @@ impl Request {
             | Cluster
             | Datasets
             | Dataset(_)
+            | NamedFiles(_)
             | Fetch(_)
             | Export(_)
             | RenderAhead { .. }

@@ -116,6 +116,12 @@ impl Client {
         Ok(self.datasets().await?.into_iter().find(|it| it.name == name).map(|it| it.id))
     }
 
+    /// Those of a data set's files that have these names.
+    pub async fn files_named(&mut self, name: &str, files: Vec<String>) -> Result<Dataset> {
+        let reply = self.ask(Request::NamedFiles((name.into(), files))).await?;
+        expect_reply!(reply, Reply::Dataset(dataset, _) => dataset)
+    }
+
     /// Deletes a data set. With an `id`, it succeeds once that one is gone, and spares any other that
     /// has taken the name. Without one, it spares any that this user can see.
     pub async fn remove_exactly(&mut self, name: &str, id: Option<String>) -> Result<()> {

@@ -6,7 +6,7 @@ use super::{Cluster, Command, RequestId};
 use sluice_catalog::access::{Caller, Facts, authorize, input_entry, listing_entry};
 use sluice_catalog::limits::shorten;
 use sluice_catalog::{
-    Asker, Change, Ending, Entry, Requested, Supposed, dataset_names, output_name,
+    Asker, Change, Ending, Entry, MetaState, Requested, Supposed, dataset_names, output_name,
 };
 use sluice_protocol::{Action, AuditEntry, JobId, Refusal, Request, Setting};
 
@@ -223,10 +223,13 @@ impl Cluster {
     /// Changes the metadata, and keeps the list of copies in step with its catalog.
     fn apply_to_meta(&mut self, change: &Change) {
         let touched = Vec::from_iter(change.parts().iter().flat_map(|it| self.touched_by(it)));
-        let before = Vec::from_iter(touched.iter().map(|it| self.meta.plain_entry(it).cloned()));
+        let touched =
+            Vec::from_iter(touched.iter().map(|name| Touched::new(&self.meta, name, change)));
+        let before = Vec::from_iter(touched.iter().map(|touched| touched.look(&self.meta)));
         self.meta.apply(change);
-        for (name, before) in touched.iter().zip(before) {
-            let after = self.meta.plain_entry(name);
+        for (touched, before) in touched.iter().zip(before) {
+            let after = touched.look(&self.meta);
+            let after = after.as_ref();
             let gained = self.replicas.follow(before.as_ref(), after, &mut self.workers);
             let removed = self.kept.follow(before.as_ref(), after);
             self.drop_kept(removed);
@@ -247,6 +250,36 @@ impl Cluster {
             self.look_at_all_copies();
             self.repair.review_soon(self.now);
         }
+    }
+}
+
+/// What a change may alter of one data set.
+struct Touched<'a> {
+    dataset: &'a str,
+    /// The names of the files, unless it may be any.
+    files: Option<Vec<String>>,
+}
+
+impl<'a> Touched<'a> {
+    fn new(meta: &MetaState, dataset: &'a str, change: &Change) -> Touched<'a> {
+        let retired = meta.datasets.get(dataset).into_iter().flat_map(Entry::retired_files);
+        let retired = retired.map(|file| &file.name);
+        let files = match change.parts() {
+            [Change::Edit(edit)] => {
+                let added = edit.added.files.iter().map(|file| &file.name);
+                Some(retired.chain(added).chain(&edit.edit.remove).cloned().collect())
+            }
+            [Change::End { .. }] if meta.datasets.contains_key(dataset) => {
+                Some(retired.cloned().collect())
+            }
+            _ => None,
+        };
+        Touched { dataset, files }
+    }
+
+    fn look(&self, meta: &MetaState) -> Option<Entry> {
+        let entry = meta.plain_entry(self.dataset)?;
+        Some(self.files.as_ref().map_or_else(|| entry.clone(), |files| entry.excerpt(files)))
     }
 }
 

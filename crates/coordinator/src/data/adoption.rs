@@ -13,6 +13,7 @@ use super::roll_call;
 use crate::cluster::quota::cost_of_bytes;
 use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
+use rustc_hash::FxHashSet;
 use sluice_catalog::duplicates::check_distinct;
 use sluice_catalog::limits::size_of;
 use sluice_catalog::{
@@ -258,9 +259,11 @@ impl Adoption {
         while left.pop_if(|blob| !cluster.awaits_proof(*blob, *since)).is_some() {}
         if left.is_empty() && self.dataset.edit.is_some() {
             let present = cluster.meta().datasets.get(&self.dataset.name).into_iter();
-            let equal = present.flat_map(|entry| &entry.dataset.files).filter(|file| {
-                self.found.get(&file.name).is_some_and(|all| Some(all[0].1.hash) == file.hash)
-            });
+            let equal = present
+                .flat_map(|entry| entry.files_named(self.found.keys()).into_values())
+                .filter(|file| {
+                    self.found.get(&file.name).is_some_and(|all| Some(all[0].1.hash) == file.hash)
+                });
             let blobs = blocks(equal).map(|(_, block)| block.blob);
             left.extend(blobs.filter(|blob| cluster.awaits_proof(*blob, *since)));
         }
@@ -511,9 +514,8 @@ impl Adoption {
 
     fn join(&self, cluster: &Cluster, by_operator: bool) -> Result<Vec<DataFile>, Refusal> {
         self.check_complete(cluster)?;
-        let present = cluster.meta().datasets.get(&self.dataset.name).into_iter();
-        let present = present.flat_map(|entry| &entry.dataset.files).map(|it| (&it.name, it));
-        let present = BTreeMap::from_iter(present);
+        let entry = cluster.meta().datasets.get(&self.dataset.name);
+        let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
         for (name, replicas) in &self.found {
@@ -574,8 +576,10 @@ impl Adoption {
         }
         let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));
         let stays = |name: &String| !self.found.contains_key(name) && !removed.contains(name);
-        let staying =
-            present.values().copied().filter(|it| self.dataset.edit.is_some() && stays(&it.name));
+        let lengths = FxHashSet::from_iter(files.iter().map(|file| file.bytes));
+        let edited = entry.filter(|_| self.dataset.edit.is_some());
+        let staying = edited.into_iter().flat_map(|entry| &entry.dataset.files);
+        let staying = staying.filter(|file| lengths.contains(&file.bytes) && stays(&file.name));
         check_distinct(staying.chain(&files).map(|it| (Some(&*self.dataset.name), it)).collect())?;
         Ok(files)
     }

@@ -293,8 +293,8 @@ fn stored_blocks<'a>(
     // An on-demand file is uploaded again only to replace its blocks.
     let is_edited = dataset.edit.is_some() && !Attachment::is_dataset(&dataset.name);
     let entry = cluster.meta().datasets.get(&dataset.name).filter(|_| is_edited);
-    let present = entry.into_iter().flat_map(|entry| &entry.dataset.files);
-    let present = BTreeMap::from_iter(present.map(|file| (&file.name, file)));
+    let names = files.iter().map(|file| &file.name);
+    let present = entry.map(|entry| entry.files_named(names)).unwrap_or_default();
     let stored = |(index, file): (u32, &UploadFile)| match present.get(&file.name)? {
         DataFile { bytes, hash, location: Location::Blocks(blocks), .. }
             if (*bytes, *hash) == (file.bytes, Some(file.hash))

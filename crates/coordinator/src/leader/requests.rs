@@ -139,6 +139,10 @@ impl Leader {
                 }
                 Reply::Datasets(list)
             }
+            Request::NamedFiles((name, files)) => {
+                let Entry { dataset, .. } = meta.entry(&name)?.excerpt(&files);
+                Reply::Dataset(Arc::unwrap_or_clone(dataset), None)
+            }
             Request::Dataset(name) => {
                 let Entry { dataset, origin, .. } = meta.entry(&name)?;
                 let program = if let Origin::Job { program, .. } = origin {
@@ -316,6 +320,7 @@ impl Leader {
             // An edit, or a repeat, goes over the data set's blocks and names a few times.
             Request::Put { name, .. }
             | Request::Adopt { name, edit: Some(_), .. }
+            | Request::NamedFiles((name, _))
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
                 entry.map_or(0, |it| blocks(it.kept_files()).count() + 4 * it.dataset.files.len())

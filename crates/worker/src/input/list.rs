@@ -8,7 +8,7 @@ use crate::files::file_hashes::FileState;
 use crate::files::plain::{open_regular, unreadable};
 use crate::worker::Worker;
 use crate::{files::mounts, lock};
-use rustix::fs::{AtFlags, Dir, OFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
 use sluice_mapreduce::{Host, Result, hidden_content};
@@ -18,7 +18,7 @@ use sluice_protocol::{
 };
 use sluice_wire::{PerUser, Uplink};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
@@ -145,13 +145,13 @@ impl Listing {
         loop {
             // A mount may come or go during the walk, which may itself set off an automount.
             let (mounted, top) = (mounts::mounted(), find(host, folder)?);
-            let walked = top.as_ref().map(|top| walk(host, top, options.is_flat));
+            let walked = top.as_ref().map(|top| walk(host, top, options));
             let walked = walked.transpose()?.unwrap_or_default();
             let files = top.map_or(Ok(Vec::new()), |top| self.input_among(&top, &walked.files));
             let covered = covered_since(host, &walked.folders)
                 .map(|point| format!("what is mounted at {} keeps changing", point.display()));
             let has_changed = covered.is_some() || mounts::mounted() != mounted;
-            let has_files = !walked.files.is_empty() || walked.has_skipped_folders;
+            let has_files = !walked.files.is_empty() || walked.has_skipped_some;
             let doubt =
                 worker.mounts.doubt(host, folder, &walked.linked, has_files, &mounted).or(covered);
             if (files.is_ok() && doubt.is_none()) || !has_changed || repeats.next().is_none() {
@@ -287,10 +287,13 @@ struct Walked {
     linked: Vec<PathBuf>,
     /// The folders that were read.
     folders: Vec<(PathBuf, Mount)>,
-    has_skipped_folders: bool,
+    has_skipped_some: bool,
 }
 
-fn walk(host: &Host, top: &Path, is_flat: bool) -> Result<Walked> {
+fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
+    // A night names its few new files, and must not pay for the old ones beside them.
+    let wanted =
+        HashSet::<_>::from_iter(options.only.iter().flat_map(|name| Path::new(name).ancestors()));
     let (mut walked, mut folders, mut entries) = (Walked::default(), vec![PathBuf::new()], 0);
     while let Some(below) = folders.pop() {
         let (here, opened) =
@@ -298,19 +301,30 @@ fn walk(host: &Host, top: &Path, is_flat: bool) -> Result<Walked> {
         walked.folders.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
         let failed = |error: Errno| unreadable(&here, error.into());
         for entry in Dir::new(opened).map_err(failed)? {
-            let name = OsStr::from_bytes(entry.map_err(failed)?.file_name().to_bytes()).to_owned();
-            let (path, below) = (here.join(&name), below.join(&name));
+            let entry = entry.map_err(failed)?;
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            let below = below.join(name);
+            if is_hidden(name.as_ref()) {
+                continue;
+            } else if !wanted.is_empty() && !wanted.contains(&*below) {
+                walked.has_skipped_some = true;
+                continue;
+            }
+            let path = here.join(name);
             entries += 1;
             if entries > MAX_ENTRIES {
                 return Err(Failure::Fatal(format!(
                     "{} has over {MAX_ENTRIES} files; adopt it in parts",
                     top.display()
                 )));
-            } else if is_hidden(name.as_ref()) || host.is_private(&path) {
+            } else if host.is_private(&path) {
+                continue;
+            } else if entry.file_type() == FileType::RegularFile {
+                walked.files.push(below);
                 continue;
             }
             match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
-                Ok(_) if is_flat => walked.has_skipped_folders = true,
+                Ok(_) if options.is_flat => walked.has_skipped_some = true,
                 Ok((real, _)) => {
                     walked.linked.extend((real != path).then_some(real));
                     folders.push(below);

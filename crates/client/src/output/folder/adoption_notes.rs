@@ -132,9 +132,12 @@ impl Client {
     /// user can write there.
     pub async fn note_adoption(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
         // After a lazy adoption the catalog has no files yet.
-        let is_listed =
-            !options.is_lazy && Path::new(folder).is_relative() && self.is_listed(name).await;
-        let listed = if options.is_lazy { None } else { Some(self.adoption_notes(name).await) };
+        let is_listed = !options.is_lazy
+            && options.only.is_empty()
+            && Path::new(folder).is_relative()
+            && self.is_listed(name).await;
+        let listed =
+            if options.is_lazy { None } else { Some(self.notes_beside(name, &options.only).await) };
         let (note, folder, only) = (self.note(name), folder.to_owned(), options.only.clone());
         let write = move || {
             let files = match (&listed, waiting_room()) {
@@ -193,7 +196,16 @@ impl Client {
 
     /// Where a data set may have notes.
     pub async fn adoption_notes(&mut self, name: &str) -> AdoptionNotes {
-        let Ok((dataset, _)) = self.dataset(name).await else { return AdoptionNotes::default() };
+        self.notes_beside(name, &BTreeSet::new()).await
+    }
+
+    /// The same for the files of these names, or for all if there are none.
+    async fn notes_beside(&mut self, name: &str, files: &BTreeSet<String>) -> AdoptionNotes {
+        let dataset = match files.is_empty() {
+            true => self.dataset(name).await.map(|(dataset, _)| dataset),
+            false => self.files_named(name, files.iter().cloned().collect()).await,
+        };
+        let Ok(dataset) = dataset else { return AdoptionNotes::default() };
         let copies = dataset.files.iter().flat_map(DataFile::adopted_copies);
         let files = copies.map(|(_, copy)| copy.path.clone().into()).collect();
         AdoptionNotes { name: self.note(name), files }
