@@ -314,8 +314,10 @@ fn a_store_of_a_million_blobs_survives_a_rack() {
         began.elapsed()
     };
     longest_step(&mut rig, "a new store");
+    rig.makers = 3;
     (0..249).for_each(|number| drop(rig.append(&number.to_string())));
     longest_step(&mut rig, "filling it");
+    rig.makers = 1;
     rig.append("last");
     println!("a listing: {:?}", time(&mut || drop(rig.status())));
     longest_step(&mut rig, "one more batch");

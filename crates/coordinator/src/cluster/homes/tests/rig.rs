@@ -35,6 +35,8 @@ pub struct Rig {
     /// How many blobs have crossed the switch.
     pub sent: usize,
     pub spent: Spent,
+    /// On how many workers a job computes each blob.
+    pub makers: usize,
 }
 
 /// The leader's real time.
@@ -78,7 +80,8 @@ impl Rig {
         let (settings, policies, seed, now) = Default::default();
         let cluster =
             Cluster::new(LeaderInit { term: 1, meta, settings, policies, seed, now, unix_ms: 0 });
-        let mut rig = Rig { cluster, workers: Vec::new(), sent: 0, spent: Spent::default() };
+        let mut rig =
+            Rig { cluster, workers: Vec::new(), sent: 0, spent: Spent::default(), makers: 1 };
         (0..workers).for_each(|worker| rig.add_worker(worker % racks));
         let (key, summary_key) = Default::default();
         let grid = (2..ranges).map(|cut| cut.to_be_bytes().into()).collect();
@@ -168,15 +171,15 @@ impl Rig {
         for range in 0..self.store().range_count() {
             let cluster = &mut self.cluster;
             let (blob, hash) = (cluster.new_part_id(flow, range), ContentHash::default());
-            let mut choices =
-                cluster.homes(STORE, range).iter().copied().chain(cluster.workers.ids());
-            let home = choices.find(|home| cluster.workers[*home].is_staying()).unwrap();
-            self.workers[cluster.workers[home].name[1..].parse::<usize>().unwrap()]
-                .blobs
-                .insert(blob);
-            cluster.replicas.add(blob, home);
+            let choices = cluster.homes(STORE, range).iter().copied().chain(cluster.workers.ids());
+            let staying = choices.filter(|home| cluster.workers[*home].is_staying());
+            for home in Vec::from_iter(staying.take(self.makers)) {
+                let index: usize = cluster.workers[home].name[1..].parse().unwrap();
+                self.workers[index].blobs.insert(blob);
+                cluster.replicas.add(blob, home);
+            }
             cluster.keep_blob(blob, BLOB_BYTES, hash, flow);
-            assert!(cluster.copy(blob, flow, Purpose::OutputCopy));
+            assert!(cluster.is_confirmable(blob) || cluster.copy(blob, flow, Purpose::OutputCopy));
             parts.push(BasePart { blob, bytes: BLOB_BYTES, hash });
         }
         let until = self.cluster.now + Duration::from_secs(600);
