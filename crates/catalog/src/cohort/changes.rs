@@ -6,7 +6,7 @@ use super::{
     Batch, BatchId, Fate, MAX_STORES, MemberKey, Placement, Store, StoreId, Version, cohort_of,
     dataset_of,
 };
-use crate::{Change, MetaState};
+use crate::{Change, Ending, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -43,6 +43,21 @@ pub enum StoreChange {
 impl StoreChange {
     pub fn of(self, store: StoreId) -> Change {
         Change::Store(store, Arc::new(self))
+    }
+}
+
+impl Change {
+    /// The blobs that it gives to a store.
+    pub fn store_blobs(&self) -> &[BasePart] {
+        match self {
+            Change::End { ending: Ending::Version(new), .. } => &new.version.summaries,
+            Change::Store(_, change) => match &**change {
+                StoreChange::Append { blobs, .. } | StoreChange::Merge { blobs, .. } => blobs,
+                StoreChange::Head(version) => &version.summaries,
+                _ => &[],
+            },
+            _ => &[],
+        }
     }
 }
 

@@ -198,3 +198,38 @@ fn no_order_of_changes_takes_a_member_from_whoever_needs_her_or_leaves_one_who_i
         "{erasures} {refused_merges} {versions}"
     );
 }
+
+/// Prints the figures of `journal/homes.md`.
+#[test]
+#[ignore = "it measures time"]
+fn a_job_over_a_million_files_learns_which_are_new() {
+    let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
+    let file = |number: u32| {
+        let (hash, location) =
+            (ContentHash::of(&number.to_le_bytes()), Location::Adopted(Vec::new()));
+        DataFile::new(format!("sample-{number:07}.cram"), 1, Some(hash), location)
+    };
+    let files = Vec::from_iter((0..1_000_500).map(file));
+    let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
+    let dataset = Dataset { name: NAME.into(), files, copies: Copies::Default }.into();
+    meta.apply(&Change::Add { dataset, owner, token, absences });
+    let (store, began) = (StoreId(1), std::time::Instant::now());
+    meta.apply(&StoreChange::Open(spec(0)).of(store));
+    let opened = began.elapsed();
+    for (first, files) in (0..).step_by(1000).zip(keys.chunks_exact(1000)) {
+        let part =
+            |id: u32| BasePart { blob: BlobId(id.into()), bytes: 1, hash: ContentHash::default() };
+        let (files, blobs) = (files.to_vec(), vec![part(first), part(first + 1)]);
+        meta.apply(
+            &StoreChange::Append { first, files, blank: Members::default(), blobs }.of(store),
+        );
+    }
+    let filled = began.elapsed();
+    let coverage = meta.coverage(&meta.stores[&store], None);
+    println!(
+        "opening {opened:?}, a batch {:?}, a job {:?}",
+        (filled - opened) / 1000,
+        began.elapsed() - filled
+    );
+    assert_eq!((coverage.members.len(), coverage.lacking.len()), (1_000_000, 500));
+}

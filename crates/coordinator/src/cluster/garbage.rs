@@ -116,6 +116,12 @@ impl Cluster {
     /// lists them again.
     pub fn sweep(&mut self) {
         let mut garbage = self.replicas.take_unowned();
+        // A job on a store may be stopped while its commit is on its way into the log.
+        for part in self.log.pending().flat_map(|(change, _)| change.store_blobs()) {
+            if garbage.remove(&part.blob) {
+                self.replicas.suspect(part.blob);
+            }
+        }
         garbage.retain(|id| self.is_unowned(*id) && self.is_accounted_for(*id));
         self.discard(garbage, Cluster::is_for_good);
         let now = self.now;

@@ -7,6 +7,7 @@ use crate::tuning::REVIEW_HOMES_EVERY;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rig::{BLOB_BYTES, Rig, STORE, Spent};
 use sluice_catalog::Change;
+use sluice_catalog::cohort::{MemberKey, StoreChange};
 use sluice_protocol::{BasePart, Failure, JobId, Setting, StoreRoom};
 use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeSet;
@@ -216,6 +217,17 @@ fn files_are_taken_in_again_if_their_batch_is_lost_but_not_while_its_holders_are
 }
 
 #[test]
+fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
+    let (mut rig, flow) = (Rig::filled(6, 3), Flow::Job(JobId(1)));
+    let (first, blobs) = (rig.cluster.begin_append(flow, STORE, 1).start, rig.make(flow));
+    let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
+    rig.cluster.propose(StoreChange::Append { first, files, blank, blobs }.of(STORE), None);
+    rig.cluster.close_flow(flow);
+    rig.cluster.sweep();
+    rig.settles_at(3);
+}
+
+#[test]
 fn third_copies_give_way_before_a_store_stops_growing() {
     let mut rig = Rig::filled(6, 3);
     let copy = 3 * RANGES as u64 * BLOB_BYTES;
@@ -297,7 +309,7 @@ fn after_any_faults_that_spare_a_copy_every_range_ends_up_on_its_homes() {
 #[ignore = "it measures time"]
 fn a_store_of_a_million_blobs_survives_a_rack() {
     use std::time::{Duration, Instant};
-    let mut rig = Rig::new(256, 8, 4096);
+    let mut rig = Rig::new(256, 8, 1024);
     let longest_step = |rig: &mut Rig, what: &str| {
         let (began, mut steps) = (Instant::now(), 0);
         while steps < 100 || steps % 50 > 0 || rig.status().moving_ranges > 0 {
@@ -315,7 +327,7 @@ fn a_store_of_a_million_blobs_survives_a_rack() {
     };
     longest_step(&mut rig, "a new store");
     rig.makers = 3;
-    (0..249).for_each(|number| drop(rig.append(&number.to_string())));
+    (0..999).for_each(|number| drop(rig.append(&number.to_string())));
     longest_step(&mut rig, "filling it");
     rig.makers = 1;
     rig.append("last");

@@ -44,6 +44,7 @@ pub struct Rig {
 pub struct Spent {
     pub ticks: Duration,
     pub longest_tick: Duration,
+    /// The start of a term counts as one.
     pub longest_change: Duration,
 }
 
@@ -143,8 +144,11 @@ impl Rig {
             });
         }
         let (settings, policies, seed) = Default::default();
-        self.cluster =
+        let began = Instant::now();
+        let cluster =
             Cluster::new(LeaderInit { term, meta, settings, policies, seed, now, unix_ms: 0 });
+        self.spent.longest_change = began.elapsed();
+        self.cluster = cluster;
         for index in 0..self.workers.len() {
             if self.workers[index].is_up {
                 self.start(index);
