@@ -54,12 +54,12 @@ impl Holdings {
         self.bytes.get(&worker).copied().unwrap_or(0)
     }
 
-    pub fn add(&mut self, range: RangeId, worker: NodeId, bytes: u64) {
+    pub fn add(&mut self, range: RangeId, worker: NodeId, blobs: usize, bytes: u64) {
         let counts = self.counts.entry(range).or_default();
         match counts.iter_mut().find(|(holder, _)| *holder == worker) {
-            Some((_, count)) => *count += 1,
+            Some((_, count)) => *count += blobs,
             None => {
-                counts.push((worker, 1));
+                counts.push((worker, blobs));
                 self.ranges.entry((worker, range.store)).or_default().insert(range.range);
             }
         }

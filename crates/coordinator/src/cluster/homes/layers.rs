@@ -84,9 +84,8 @@ impl Cluster {
             let named = homes.iter().chain(others).filter(|_| state.layers.is_empty());
             let mut believed = Vec::from_iter(named.map(|name| workers.named(name)));
             believed.retain(|worker| workers[*worker].since.is_none());
-            for part in new.iter().map(|layer| layer.blobs()[range as usize]) {
-                replicas.put_in_store(part, RangeId { store: id, range }, &believed);
-            }
+            let parts = new.iter().map(|layer| layer.blobs()[range as usize]);
+            replicas.put_in_store(parts, RangeId { store: id, range }, &believed);
         }
         state.layers.extend(new);
     }
