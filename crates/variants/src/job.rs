@@ -2,12 +2,15 @@
 
 use crate::count::mates;
 use crate::input::{self, HeaderCache};
+use crate::output::Rendering;
 use crate::pileup::{Allele, Pileup};
 use crate::reference::{Contig, LazyReference, Reference};
 use crate::selection::Regions;
-use crate::window::{KEY_BYTES, Key, WIDTH, Window, undecodable};
+use crate::summary::Pileups;
+use crate::window::{Key, WIDTH, Window, undecodable};
 use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
+use sluice_mapreduce::cohort::{Schema, Summarizes};
 use sluice_mapreduce::{
     Cautions, ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat,
     PartitionContext, RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence,
@@ -82,12 +85,7 @@ impl Job for Counting {
     }
 
     fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
-        if Key::pileup_of_claims(key).is_some() {
-            value.extend_from_slice(other);
-            return Ok(());
-        }
-        let combine = if Key::is_pileup(key) { pileup::combine } else { pileup::combine_strands };
-        combine(value, other).ok_or_else(undecodable)
+        Pileups.combine(key, value, other)
     }
 
     fn compact(&self, key: &[u8], value: &mut Vec<u8>) -> Result<()> {
@@ -98,7 +96,7 @@ impl Job for Counting {
     }
 
     fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
-        key.get(..KEY_BYTES).unwrap_or(key)
+        Pileups.group(key)
     }
 
     fn skew_splitter(&self) -> Option<&dyn SkewSplitter> {
@@ -110,6 +108,10 @@ impl Job for Counting {
     }
 
     fn reusable(&self) -> Option<&dyn Reusable> {
+        Some(self)
+    }
+
+    fn summarizes(&self) -> Option<&dyn Summarizes> {
         Some(self)
     }
 
@@ -154,7 +156,7 @@ impl Job for Counting {
     }
 
     fn output_format(&self) -> Box<dyn OutputFormat> {
-        Box::new(self.options.format)
+        Box::new(Rendering::from(self.options.format))
     }
 }
 

@@ -104,6 +104,27 @@ pub struct WindowLetters {
     pub letters: Vec<u8>,
 }
 
+impl WindowLetters {
+    /// Returns as much of an allele's `REF` as lies in the window. The rest goes to `beyond` piece by
+    /// piece, since one deletion can make gigabytes of it.
+    pub fn spell(
+        &self,
+        allele: &Allele,
+        reference: &Reference,
+        mut beyond: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<&[u8]> {
+        const PIECE: u64 = 64 << 10;
+        let (inside, outside) = allele.reference_lengths();
+        let (next, mut piece) = (self.window.start() + u64::from(WIDTH), Vec::new());
+        for start in (next..next + outside).step_by(PIECE as usize) {
+            let end = (next + outside).min(start + PIECE);
+            read_normalized(reference, self.window.contig, start..end, &mut piece)?;
+            beyond(&piece)?;
+        }
+        Ok(&self.letters[allele.offset.into()..][..inside])
+    }
+}
+
 /// Reads the letters of windows, fastest if they ascend.
 pub struct LetterReader<'a> {
     reference: &'a Reference,

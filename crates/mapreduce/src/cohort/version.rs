@@ -14,6 +14,7 @@ use super::{Changes, Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
 use sluice_protocol::SummaryOrder;
+use std::collections::HashSet;
 use std::io::Write;
 
 const KIND: Kind = *b"SLSUMRY1";
@@ -65,6 +66,19 @@ impl<'a> Version<'a> {
         labels.sort();
         labels.dedup();
         Ok(labels)
+    }
+
+    /// Those of its labels that have these names.
+    pub fn subset(&self, names: &[&str]) -> Result<Subset> {
+        let names = HashSet::<_>::from_iter(names);
+        let mut members = self.batches.members(&self.all.members)?;
+        members.retain(|member| member.labels.iter().any(|label| names.contains(label)));
+        let others = members.iter().flat_map(|member| &member.labels);
+        let others = others.filter(|label| !names.contains(label));
+        Ok(Subset {
+            members: members.iter().map(|member| member.id).collect(),
+            except: others.map(|label| label.to_string()).collect(),
+        })
     }
 
     /// The records that some of its labels have in some groups, as a reducer would get them. Many

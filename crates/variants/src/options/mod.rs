@@ -1,6 +1,7 @@
 //! The job's options, as the analyst gives them and as workers receive them.
 
 mod pileup;
+mod store_keys;
 mod thresholds;
 
 pub use pileup::PileupOptions;
@@ -8,9 +9,10 @@ pub use thresholds::Thresholds;
 
 use crate::input::{IndexChunks, ProvedFiles};
 use crate::job::Counting;
-use crate::output::{Style, check_contig_names};
+use crate::output::{Style, check_contig_names, format_named};
 use crate::reference::Reference;
 use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites, checksum};
+use crate::window::Window;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
     Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, OutputFormat, Result,
@@ -206,6 +208,13 @@ impl Variants {
             .then(|| ContentHash::of(&bytes))
     }
 
+    /// Whether an allele at this position can earn a row by its reads.
+    pub(crate) fn finds_alleles_at(&self, window: Window, offset: u16) -> bool {
+        let position = window.start() + u64::from(offset);
+        let has_position = |regions: &Regions| regions.contains(window.contig, position);
+        !self.only_sites && self.prepared.0.regions.as_ref().is_none_or(has_position)
+    }
+
     /// What the options ask for that can be judged only when all files and samples are known.
     pub(crate) fn cautions(&self) -> Cautions {
         let mut cautions = Cautions { warnings: self.warnings.clone(), ..Cautions::default() };
@@ -325,6 +334,6 @@ impl JobFactory for Variants {
     }
 
     fn output_format(name: &str) -> Box<dyn OutputFormat> {
-        Box::new(if name == Format::Parquet.name() { Format::Parquet } else { Format::Vcf })
+        format_named(name)
     }
 }

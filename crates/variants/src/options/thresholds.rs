@@ -61,15 +61,19 @@ impl Thresholds {
         reads >= self.min_reads() && self.passes_fraction(reads, counts.site.depth)
     }
 
+    /// Whether the reads and the depth of all samples together give an allele a row.
+    pub fn are_met_together(&self, reads: u64, depth: u64) -> bool {
+        self.min_cohort_alt_reads.is_some_and(|min_reads| {
+            reads >= min_reads && is_at_least(self.min_cohort_alt_fraction, reads, depth)
+        })
+    }
+
     /// Whether an allele gets a row, given every sample's counts.
     pub fn are_met_by(&self, samples: &[Counts]) -> bool {
-        let passes_together = |min_reads| {
-            let reads: u64 = samples.iter().map(Counts::allele_reads).sum();
-            let depth: u64 = samples.iter().map(|counts| counts.site.depth).sum();
-            reads >= min_reads && is_at_least(self.min_cohort_alt_fraction, reads, depth)
-        };
+        let reads = samples.iter().map(Counts::allele_reads);
+        let depths = samples.iter().map(|counts| counts.site.depth);
         samples.iter().any(|counts| self.are_met_alone(counts))
-            || self.min_cohort_alt_reads.is_some_and(passes_together)
+            || self.are_met_together(reads.sum(), depths.sum())
     }
 }
 

@@ -33,7 +33,11 @@ impl<'a> Cells<'a> {
         Cells { style, sexes, sex_of_sample }
     }
 
-    /// Appends `FORMAT` and all that follows it. `position` counts from 1.
+    pub fn has_genotypes(&self) -> bool {
+        self.style.genotypes.is_some()
+    }
+
+    /// Appends all that follows `INFO`. `position` counts from 1.
     pub fn write(
         &self,
         (contig, position): (&str, u64),
@@ -41,6 +45,9 @@ impl<'a> Cells<'a> {
         samples: &[Counts],
         text: &mut Vec<u8>,
     ) {
+        if samples.is_empty() {
+            return text.push(b'\n');
+        }
         let is_brief = |counts: &Counts| self.style.terse && counts.is_all_reference();
         let Some(ploidy) = &self.style.genotypes else {
             text.extend(b"\tDP:AD:ADF:ADR");

@@ -8,6 +8,8 @@ use std::ops::Range;
 
 /// The columns before the first sample's.
 pub const FIXED_COLUMNS: usize = 9;
+/// Those that a VCF has even without samples.
+pub const SITE_COLUMNS: usize = 8;
 
 /// Calls `visit` with each piece of a line that lies in one block, less the newline. With a line's
 /// last piece comes the virtual offset where the line began. Returns the part's length in bytes.
@@ -186,7 +188,7 @@ impl<'l> Row<'l> {
                 position: position(fields.next()?)?,
                 reference: fields.nth(1)?,
                 allele: fields.next()?,
-                keys: fields.nth(3)?,
+                keys: fields.nth(2).map(|_info| fields.next().unwrap_or_default())?,
                 samples: fields.next().unwrap_or_default(),
             })
         };

@@ -1,7 +1,9 @@
 //! From counts to the files that the analyst gets. A reducer writes its rows as a [`compact`]
-//! part. That is committed, and is rendered as VCF or Parquet when it is delivered.
+//! part. That is committed, and is rendered as VCF or Parquet when it is delivered. A version of a cohort
+//! store has no such parts, and its rows are made from what is [`stored`].
 
 mod cells;
+mod changes;
 mod compact;
 mod csi;
 mod format;
@@ -13,10 +15,14 @@ mod part_writer;
 mod prologue;
 mod render;
 mod select;
+mod sites;
+mod stored;
+mod table;
 mod vcf;
 
 pub use cells::Style;
 pub use compact::{Part, PartRows};
+pub use format::{Rendering, format_named};
 pub use grid::Grid;
 pub use part_writer::PartWriter;
-pub use vcf::{Counts, check_contig_names};
+pub use vcf::{Counts, Info, check_contig_names, preamble, share};

@@ -3,9 +3,9 @@
 //! A part covers one range of the genome, and every row group records its least and greatest
 //! `chrom` and `pos`. A query by region can therefore skip most files after reading their footers.
 
-use super::compact::Part;
 use super::lines::Row;
 use super::render::for_each_line;
+use super::table::Table;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
 use parquet::errors::ParquetError;
@@ -46,7 +46,7 @@ const GROUP_ROWS: usize = 128 << 10;
 const GROUP_TEXT_BYTES: usize = 32 << 20;
 
 pub fn write(
-    part: &Part<'_>,
+    part: &dyn Table,
     samples: Vec<&str>,
     has_genotypes: bool,
     out: &mut (dyn Write + Send),

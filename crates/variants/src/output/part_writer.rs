@@ -2,9 +2,9 @@
 
 use super::compact;
 use super::vcf::{self, Counts};
-use crate::pileup::{Allele, Change};
+use crate::pileup::Allele;
 use crate::reference::Reference;
-use crate::window::{WIDTH, Window, WindowLetters, read_normalized, undecodable};
+use crate::window::{Window, WindowLetters, undecodable};
 use crate::{Variants, bgzf};
 use sluice_mapreduce::{PartitionContext, Result, unwritable};
 use std::io::Write;
@@ -25,7 +25,8 @@ impl<'a> PartWriter<'a> {
         let samples = Vec::from_iter(partition.labels.iter().map(String::as_str));
         let mut text = bgzf::Writer::new(&mut *out);
         if partition.keys.start.is_none() {
-            vcf::header(options, reference, &samples, &mut text).map_err(unwritable)?;
+            vcf::preamble(options, reference, &mut text).map_err(unwritable)?;
+            vcf::titles(&samples, &mut text.text);
         }
         let text_bytes = text.finish().map_err(unwritable)?;
         let samples = partition.labels.iter().cloned().collect();
@@ -51,7 +52,7 @@ impl<'a> PartWriter<'a> {
     /// too small a part of the depth. `counts` are those of each column.
     pub fn write_row(
         &mut self,
-        WindowLetters { window, letters }: &WindowLetters,
+        letters @ WindowLetters { window, .. }: &WindowLetters,
         allele: &Allele,
         counts: &[Counts],
     ) -> Result<()> {
@@ -60,18 +61,8 @@ impl<'a> PartWriter<'a> {
         }
         let contig = &self.reference.contigs()[window.contig as usize].name;
         let position = window.start() + u64::from(allele.offset) + 1;
-        let whole =
-            if let Change::Deletion(length) = allele.change { u64::from(length) + 1 } else { 1 };
-        let from = &letters[allele.offset.into()..];
-        let inside = &from[..whole.min(from.len() as u64) as usize];
-        // One deletion can make a `REF` of gigabytes.
-        let (next, mut more) = (window.start() + u64::from(WIDTH), Vec::new());
-        let beyond = next..next + whole - inside.len() as u64;
-        for start in beyond.clone().step_by(bgzf::BLOCK_BYTES) {
-            let end = beyond.end.min(start + bgzf::BLOCK_BYTES as u64);
-            read_normalized(self.reference, window.contig, start..end, &mut more)?;
-            self.out.write_annex(&more).map_err(unwritable)?;
-        }
+        let annex = |letters: &[u8]| self.out.write_annex(letters).map_err(unwritable);
+        let inside = letters.spell(allele, self.reference, annex)?;
         self.out.write_row((contig, position), inside, &allele.change, counts).map_err(unwritable)
     }
 

@@ -1,8 +1,9 @@
 //! Renders a part as a stretch of the VCF, on many threads, or as plain lines.
 
-use super::compact::{Block, Part};
 use super::csi::Chunks;
 use super::lines::LineReader;
+use super::select::Places;
+use super::table::{Block, Table};
 use crate::bgzf;
 use rayon::prelude::*;
 use std::io::{self, Read, Write};
@@ -18,57 +19,70 @@ const MIN_WIDE_SAMPLES: usize = 200;
 
 /// Writes BGZF blocks, and returns their piece of the index. The bytes do not depend on the number
 /// of threads.
-pub fn write_vcf(part: &Part<'_>, out: &mut dyn Write) -> io::Result<Chunks> {
-    let mut chunks = Chunks::find(Tee { from: part.text().reader(0), to: &mut *out })?;
-    let is_wide = part
-        .columns()
+pub fn write_vcf(table: &dyn Table, out: &mut dyn Write) -> io::Result<Chunks> {
+    let mut chunks = Chunks::find(Tee { from: table.text().reader(0), to: &mut *out })?;
+    let is_wide = table
+        .columns()?
         .is_some_and(|(samples, style)| samples.len() >= MIN_WIDE_SAMPLES && !style.terse);
-    let blocks = Vec::from_iter(part.blocks());
+    table
+        .for_blocks(&Places::ALL, &mut |blocks| write_blocks(blocks, is_wide, &mut chunks, out))?;
+    Ok(chunks)
+}
+
+fn write_blocks(
+    blocks: &[&dyn Block],
+    is_wide: bool,
+    chunks: &mut Chunks,
+    out: &mut dyn Write,
+) -> io::Result<()> {
     for blocks in blocks.chunks(rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE)) {
         if blocks.len() == 1 || blocks.iter().any(|block| block.bytes() > MAX_HELD_BLOCK_BYTES) {
             for block in blocks {
-                chunks.append(write_block(block, is_wide, out)?);
+                chunks.append(write_block(*block, is_wide, out)?);
             }
             continue;
         }
-        let render = |block| {
+        let render = |block: &&dyn Block| {
             let mut rendered = Vec::new();
-            write_block(block, is_wide, &mut rendered).map(|chunks| (rendered, chunks))
+            write_block(*block, is_wide, &mut rendered).map(|chunks| (rendered, chunks))
         };
         for (rendered, of_block) in blocks.par_iter().map(render).collect::<io::Result<Vec<_>>>()? {
             out.write_all(&rendered)?;
             chunks.append(of_block);
         }
     }
-    Ok(chunks)
+    Ok(())
 }
 
-fn write_block(block: &Block<'_>, is_wide: bool, out: &mut dyn Write) -> io::Result<Chunks> {
+fn write_block(block: &dyn Block, is_wide: bool, out: &mut dyn Write) -> io::Result<Chunks> {
     let mut out = if is_wide { bgzf::Writer::for_wide_rows(out) } else { bgzf::Writer::new(out) };
     let mut chunks = Chunks::default();
-    block.for_each_row(|row| {
+    block.for_each_row(&mut |row| {
         chunks.add_row(row.contig.as_bytes(), row.positions(), out.virtual_offset());
-        row.write(&mut out)
+        row.append(&mut out, |out| &mut out.text, bgzf::Writer::drain)
     })?;
     Ok(chunks.ending_at(out.finish()?))
 }
 
-/// Writes the VCF's text, and holds no line whole.
-pub fn write_text(part: &Part<'_>, out: &mut dyn Write) -> io::Result<()> {
-    bgzf::for_each_block(part.text().reader(0), |_, text| out.write_all(text))?;
-    part.blocks().try_for_each(|block| block.for_each_row(|row| row.write(out)))
+/// Writes the VCF's text, and holds no long `REF` whole.
+pub fn write_text(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
+    bgzf::for_each_block(table.text().reader(0), |_, text| out.write_all(text))?;
+    let mut text = Vec::new();
+    table.for_each_row(&Places::ALL, &mut |row| {
+        row.append(&mut text, |text| text, |text| out.write_all(text).map(|()| text.clear()))
+    })
 }
 
 /// Calls `visit` with each line, less its newline.
 pub fn for_each_line(
-    part: &Part<'_>,
+    table: &dyn Table,
     mut visit: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut lines = LineReader::at(part.text(), 0)?;
+    let mut lines = LineReader::at(table.text(), 0)?;
     while let Some((_, line)) = lines.next()? {
         visit(line)?;
     }
-    part.blocks().try_for_each(|block| block.for_each_row(|row| visit(&row.line()?)))
+    table.for_each_row(&Places::ALL, &mut |row| visit(&row.line()?))
 }
 
 /// Writes all that is read through it, so that text is copied and indexed in one pass.

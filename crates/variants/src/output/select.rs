@@ -3,8 +3,8 @@
 //! The manifest says which blocks to read. Rows that are stored as text are searched by bisection: a
 //! stretch is skipped if the rows at its two ends are on one contig and no region lies between them.
 
-use super::compact::Part;
 use super::lines::{FIXED_COLUMNS, Header, LineReader, Row};
+use super::table::Table;
 use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, virtual_offset};
 use crate::selection::parse_regions;
 use libdeflater::Decompressor;
@@ -17,13 +17,33 @@ use std::ops::Range;
 /// A stretch that is no longer than this is read through.
 const SCAN_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
+/// The ranges of `POS` on each contig, ascending and apart. If there are none, all rows are meant.
+#[derive(Serialize, Deserialize)]
+pub struct Places(BTreeMap<Vec<u8>, Vec<Range<u64>>>);
+
+impl Places {
+    pub const ALL: Places = Places(BTreeMap::new());
+
+    pub fn are_all(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether any position from `first` to `last` of a contig is among them.
+    pub fn has_any(&self, contig: &[u8], first: u64, last: u64) -> bool {
+        let overlaps = |ranges: &Vec<Range<u64>>| {
+            let next = ranges.get(ranges.partition_point(|range| range.end <= first));
+            next.is_some_and(|range| range.start <= last)
+        };
+        self.are_all() || self.0.get(contig).is_some_and(overlaps)
+    }
+}
+
 /// A selection that has been checked against the header.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
-    /// The ranges of `POS` on each contig, ascending and apart. If it is empty, all rows are taken.
-    regions: BTreeMap<Vec<u8>, Vec<Range<u64>>>,
+    pub regions: Places,
     /// The samples' places among the samples, in the order asked for. If it is empty, all are kept.
-    samples: Vec<usize>,
+    pub samples: Vec<usize>,
 }
 
 impl Plan {
@@ -65,16 +85,16 @@ impl Plan {
                 Failure::Input(format!("--samples: `{name}` {why}"))
             })
         });
-        Ok(Plan { regions, samples: samples.collect::<Result<_>>()? })
+        Ok(Plan { regions: Places(regions), samples: samples.collect::<Result<_>>()? })
     }
 
-    /// Whether any position from `first` to `last` of a contig is selected.
-    fn wants(&self, contig: &[u8], first: u64, last: u64) -> bool {
-        let overlaps = |ranges: &Vec<Range<u64>>| {
-            let next = ranges.get(ranges.partition_point(|range| range.end <= first));
-            next.is_some_and(|range| range.start <= last)
-        };
-        self.regions.is_empty() || self.regions.get(contig).is_some_and(overlaps)
+    /// A plan comes from the client. A column that it names many times would multiply each line.
+    pub fn decode(bytes: &[u8]) -> io::Result<Plan> {
+        let plan: Plan = postcard::from_bytes(bytes).map_err(io::Error::other)?;
+        if HashSet::<_>::from_iter(&plan.samples).len() < plan.samples.len() {
+            return Err(io::Error::other(Failure::Input("a sample is selected twice".into())));
+        }
+        Ok(plan)
     }
 
     /// Appends a line, less the samples that are not selected.
@@ -101,27 +121,13 @@ struct Mark {
 }
 
 /// Writes the header, if the part has it, and the selected rows, as BGZF blocks.
-pub fn select(part: &Part<'_>, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
-    // The plan comes from the client. A column that it names many times would multiply each line.
-    if HashSet::<_>::from_iter(&plan.samples).len() < plan.samples.len() {
-        return Err(io::Error::other(Failure::Input("a sample is selected twice".into())));
-    }
+pub fn select(table: &dyn Table, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
     let mut out = bgzf::Writer::new(out);
-    select_text(part.text(), plan, &mut out)?;
-    for block in part.blocks() {
-        if block
-            .spans()
-            .iter()
-            .any(|span| plan.wants(span.contig.as_bytes(), span.first, span.last))
-        {
-            block.for_each_row(|row| {
-                if plan.wants(row.contig.as_bytes(), row.position, row.position) {
-                    plan.append(&row.line()?, &mut out.text);
-                }
-                out.drain()
-            })?;
-        }
-    }
+    select_text(table.text(), plan, &mut out)?;
+    table.for_each_row(&plan.regions, &mut |row| {
+        plan.append(&row.line()?, &mut out.text);
+        out.drain()
+    })?;
     out.finish().map(drop)
 }
 
@@ -138,11 +144,11 @@ fn select_text(
         let (first_block, last_block) = (start.offset >> 16, end.offset >> 16);
         if let (Some((contig, first)), Some((last_contig, last))) = (&start.place, &end.place)
             && contig == last_contig
-            && !plan.wants(contig, *first, *last)
+            && !plan.regions.has_any(contig, *first, *last)
         {
             continue;
         }
-        if !plan.regions.is_empty()
+        if !plan.regions.are_all()
             && last_block - first_block > SCAN_BYTES
             && let Some(middle) = line_after(part, first_block.midpoint(last_block))?
             && middle.offset < end.offset
@@ -153,7 +159,7 @@ fn select_text(
         let mut lines = LineReader::at(part, start.offset)?;
         while let Some((_, line)) = lines.next()?.filter(|(offset, _)| *offset < end.offset) {
             let row = Row::parse(line)?;
-            if row.is_none_or(|row| plan.wants(row.contig, row.position, row.position)) {
+            if row.is_none_or(|row| plan.regions.has_any(row.contig, row.position, row.position)) {
                 plan.append(line, &mut out.text);
                 out.drain()?;
             }
@@ -183,6 +189,7 @@ fn line_after(part: PartBytes<'_>, offset: u64) -> io::Result<Option<Mark>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::output::Part;
     use crate::output::format::tests::Counted;
     use rand::{Rng, SeedableRng, rngs::StdRng};
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

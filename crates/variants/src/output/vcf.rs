@@ -1,10 +1,10 @@
 //! The text of the VCF. Nothing in it depends on when, where or how the job ran.
 
+use crate::Variants;
 use crate::options::Prepared;
 use crate::pileup::{Site, Strands};
 use crate::reference::{Contig, Reference};
 use crate::selection::{Ploidy, checksum};
-use crate::{Variants, bgzf};
 use sluice_mapreduce::Failure;
 use std::io::{self, Write};
 
@@ -70,6 +70,43 @@ impl Counts {
     }
 }
 
+/// All of a sample's depth, as a [`share`].
+const WHOLE_SHARE: u64 = 10_000;
+
+/// The part of a sample's depth that some reads are. It is an integer, so that its sums are exact.
+#[inline]
+pub fn share(reads: u64, depth: u64) -> u64 {
+    reads.saturating_mul(WHOLE_SHARE).checked_div(depth).unwrap_or(0).min(WHOLE_SHARE)
+}
+
+/// What a row says of all samples together.
+#[derive(Clone, Copy, Default)]
+pub struct Info {
+    /// How many have any depth.
+    pub samples: u64,
+    pub sums: Counts,
+    /// The sum of the allele's [`share`] in each, if genotypes are called.
+    pub share: u64,
+}
+
+impl Info {
+    pub fn of(samples: &[Counts], genotypes: bool) -> Info {
+        let mut info = Info::default();
+        for counts @ Counts { site, allele } in samples {
+            info.samples += u64::from(site.depth > 0);
+            info.sums.site.depth += site.depth;
+            for strand in [0, 1] {
+                info.sums.site.reference[strand] += site.reference[strand];
+                info.sums.allele[strand] += allele[strand];
+            }
+            if genotypes {
+                info.share += share(counts.allele_reads(), site.depth);
+            }
+        }
+        info
+    }
+}
+
 /// Fails if a contig's name would break its line of the header, or make its rows look like such lines.
 pub fn check_contig_names(reference: &Reference) -> sluice_mapreduce::Result<()> {
     let is_unfit = |name: &&String| {
@@ -87,35 +124,29 @@ pub fn check_contig_names(reference: &Reference) -> sluice_mapreduce::Result<()>
     })
 }
 
-pub fn header(
-    options: &Variants,
-    reference: &Reference,
-    samples: &[&str],
-    out: &mut bgzf::Writer<impl Write>,
-) -> io::Result<()> {
-    out.text.extend(b"##fileformat=VCFv4.2\n##source=sluice variants\n");
-    provenance(options, &mut out.text)?;
+/// Writes the lines of the header that begin with `##`.
+pub fn preamble(options: &Variants, reference: &Reference, out: &mut impl Write) -> io::Result<()> {
+    out.write_all(b"##fileformat=VCFv4.2\n##source=sluice variants\n")?;
+    provenance(options, out)?;
     for Contig { name, length, .. } in reference.contigs() {
-        writeln!(out.text, "##contig=<ID={name},length={length}>")?;
-        out.drain()?;
+        writeln!(out, "##contig=<ID={name},length={length}>")?;
     }
-    let text = &mut out.text;
-    text.extend(DEFINITIONS.as_bytes());
-    if options.genotypes {
-        text.extend(GENOTYPE_DEFINITIONS.as_bytes());
-    }
-    text.extend(b"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT");
-    for sample in samples {
+    write!(out, "{DEFINITIONS}{}", if options.genotypes { GENOTYPE_DEFINITIONS } else { "" })
+}
+
+/// Appends the header's last line. A VCF without samples has no `FORMAT` either.
+pub fn titles(samples: &[&str], text: &mut Vec<u8>) {
+    text.extend(b"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO");
+    for title in samples.first().map(|_| &"FORMAT").into_iter().chain(samples) {
         text.push(b'\t');
-        text.extend(sample.as_bytes());
+        text.extend(title.as_bytes());
     }
     text.push(b'\n');
-    Ok(())
 }
 
 /// The lines that say what the rows were made from. Files appear as checksums of what they say,
 /// since their paths differ from one cluster to the next.
-fn provenance(options: &Variants, text: &mut Vec<u8>) -> io::Result<()> {
+fn provenance(options: &Variants, text: &mut impl Write) -> io::Result<()> {
     let Variants { pileup, thresholds, only_sites, genotypes, terse, prepared, .. } = options;
     let (Prepared { reference, regions, sites, .. }, style) = (&prepared.0, &options.style.0);
     writeln!(text, "##reference=checksum:{reference}")?;
@@ -149,34 +180,22 @@ pub fn begin_row(contig: &str, position: u64, text: &mut Vec<u8>) {
 }
 
 /// Appends the columns from `ALT` to `INFO`.
-pub fn continue_row(allele: &[u8], samples: &[Counts], genotypes: bool, text: &mut Vec<u8>) {
+pub fn continue_row(allele: &[u8], info: &Info, genotypes: bool, text: &mut Vec<u8>) {
     for field in [b"\t", allele, b"\t.\t.\tNS"] {
         text.extend(field);
     }
-    number(b'=', samples.iter().filter(|counts| counts.site.depth > 0).count() as u64, text);
-    let mut sums = [0u64; 7];
-    for counts in samples {
-        sums.iter_mut().zip(counts.numbers()).for_each(|(sum, value)| *sum += value);
-    }
-    for (key, sum) in [";DP", ";AD", "", ";ADF", "", ";ADR", ""].into_iter().zip(sums) {
+    number(b'=', info.samples, text);
+    let keys = [";DP", ";AD", "", ";ADF", "", ";ADR", ""];
+    for (key, sum) in keys.into_iter().zip(info.sums.numbers()) {
         text.extend(key.as_bytes());
         number(if key.is_empty() { b',' } else { b'=' }, sum, text);
     }
     if genotypes {
-        allele_shares(samples, text);
+        // From this, `bcftools call` estimates the allele's frequency.
+        let shares = [info.samples * WHOLE_SHARE - info.share, info.share];
+        let [without, with] = shares.map(|sum| sum as f64 / WHOLE_SHARE as f64);
+        text.extend(format!(";QS={without},{with}").as_bytes());
     }
-}
-
-/// Appends `QS`, from which `bcftools call` estimates the allele's frequency.
-fn allele_shares(samples: &[Counts], text: &mut Vec<u8>) {
-    const WHOLE: u64 = 10_000;
-    let (mut without, mut with) = (0, 0);
-    for counts in samples.iter().filter(|counts| counts.site.depth > 0) {
-        let share = (counts.allele_reads().saturating_mul(WHOLE) / counts.site.depth).min(WHOLE);
-        (without, with) = (without + WHOLE - share, with + share);
-    }
-    let [without, with] = [without, with].map(|sum| sum as f64 / WHOLE as f64);
-    text.extend(format!(";QS={without},{with}").as_bytes());
 }
 
 /// Appends each value after its separator.

@@ -158,13 +158,13 @@ impl<'a> Lookup<'a> {
 }
 
 #[inline]
-fn add(sum: &mut u64, more: u64) {
+pub(super) fn add(sum: &mut u64, more: u64) {
     *sum = sum.wrapping_add(more);
 }
 
 /// Visits the cells and counts of the next column. A cell may come several times.
 #[inline(always)]
-fn for_each(
+pub(super) fn for_each(
     bits: &mut Reader<'_>,
     buffer: &mut Column,
     mut visit: impl FnMut(usize, u64),

@@ -13,9 +13,10 @@
 //! to the depth but support neither the reference nor an SNV: a gap, an N, or the base before an
 //! indel.
 
-mod bits;
+pub mod bits;
 mod codec;
 mod column;
+mod coverage;
 mod divide;
 mod lookup;
 mod multiset;
@@ -24,6 +25,7 @@ mod short_indel;
 pub use bits::bits_of;
 pub use codec::{combine, combine_strands, compact, decode_strands, encode_strands};
 pub use column::{Column, Room};
+pub use coverage::{Coverage, Sign, SiteSums};
 pub use lookup::Lookup;
 pub use short_indel::{MAX_SHORT_DELETION, MAX_SHORT_INSERTION, ShortIndel};
 
@@ -95,6 +97,11 @@ impl Change {
         }
     }
 
+    /// The letters that it adds.
+    pub fn inserted(&self) -> &[u8] {
+        if let Change::Insertion(letters) = self { letters } else { &[] }
+    }
+
     /// Whether it is kept out of its window's pileup. There are only so many short indels, but deep
     /// input can have millions of distinct long ones, and a record is held whole.
     pub fn is_long(&self) -> bool {
@@ -111,6 +118,16 @@ impl Change {
 pub struct Allele {
     pub offset: u16,
     pub change: Change,
+}
+
+impl Allele {
+    /// How many letters of its `REF` lie in its window, and how many beyond.
+    pub fn reference_lengths(&self) -> (usize, u64) {
+        let deleted = if let Change::Deletion(length) = self.change { length } else { 0 };
+        let whole = u64::from(deleted) + 1;
+        let inside = whole.min(u64::from(WIDTH) - u64::from(self.offset));
+        (inside as usize, whole - inside)
+    }
 }
 
 /// Reads on the forward and on the reverse strand.
@@ -150,14 +167,24 @@ impl Pileup {
         self.indels = indels;
     }
 
-    /// The alleles that at least `min_count` reads support, and how many do.
-    pub fn alleles(&self, min_count: u64) -> impl Iterator<Item = (Allele, u64)> {
+    /// Each SNV that any read supports, as four times its offset plus its base, and those reads.
+    pub fn snvs(&self) -> impl Iterator<Item = (u16, Strands)> {
         let Column { cells, counts } = self.column(Track::Snv);
         let mut counts = counts.iter();
-        let snvs = cells.chunk_by(|a, b| a / 2 == b / 2).filter_map(move |same| {
-            let reads = counts.by_ref().take(same.len()).sum();
-            let change = Change::Snv((same[0] / 2 % 4) as u8);
-            (reads >= min_count).then_some((Allele { offset: same[0] / 8, change }, reads))
+        cells.chunk_by(|a, b| a / 2 == b / 2).map(move |same| {
+            let mut reads = [0; 2];
+            for (cell, count) in same.iter().zip(counts.by_ref()) {
+                reads[usize::from(cell % 2)] = *count;
+            }
+            (same[0] / 2, reads)
+        })
+    }
+
+    /// The alleles that at least `min_count` reads support, and how many do.
+    pub fn alleles(&self, min_count: u64) -> impl Iterator<Item = (Allele, u64)> {
+        let snvs = self.snvs().map(|(snv, reads)| (snv, reads[0] + reads[1]));
+        let snvs = snvs.filter(move |(_, reads)| *reads >= min_count).map(|(snv, reads)| {
+            (Allele { offset: snv / 4, change: Change::Snv((snv % 4) as u8) }, reads)
         });
         let indels = self.indels.iter().map(|(allele, reads)| (allele, reads[0] + reads[1]));
         snvs.chain(

@@ -49,12 +49,8 @@ impl<'a> Candidates<'a> {
     }
 
     fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> bool {
-        let Variants { thresholds, only_sites, prepared, .. } = self.options;
-        let (window, regions) = (letters.window, prepared.0.regions.as_ref());
-        let position = window.start() + u64::from(allele.offset);
-        !only_sites
-            && sum >= thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
-            && regions.is_none_or(|regions| regions.contains(window.contig, position))
+        sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
+            && self.options.finds_alleles_at(letters.window, allele.offset)
     }
 
     /// Ends a window whose short alleles have all been offered. Takes the records of its long

@@ -210,6 +210,11 @@ impl Ploidy {
             && !self.rules.values().flatten().any(|rule| rule.sex == "M" || rule.sex == "F")
     }
 
+    /// A hash of the table, without the samples' sexes.
+    pub fn checksum_of_rules(&self) -> u64 {
+        super::checksum(&self.rules)
+    }
+
     /// The samples whose sex or ploidy is given.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
         self.sexes.keys()

@@ -22,4 +22,5 @@ mod same_reads;
 mod selection;
 mod splitting;
 mod staged;
+mod store;
 mod tables;

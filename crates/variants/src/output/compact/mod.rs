@@ -20,8 +20,8 @@ mod counts;
 mod reader;
 mod writer;
 
-pub use reader::{Block, Part, PartRows};
-pub use writer::Writer;
+pub use reader::{Part, PartRows};
+pub use writer::{Writer, write_table};
 
 use super::Style;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,12 @@ struct BlockEntry {
     annex_bytes: u64,
     body_bytes: u64,
     spans: Vec<Span>,
+}
+
+impl BlockEntry {
+    fn bytes(&self) -> u64 {
+        self.annex_bytes + self.body_bytes
+    }
 }
 
 /// A block's rows on one contig.

@@ -1,14 +1,15 @@
-//! Reads a part, and renders its rows as lines of the VCF.
+//! Reads a part.
 
 use super::block::{Body, RowHead};
 use super::counts::Decoder;
 use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
 use crate::output::cells::Cells;
-use crate::output::{Counts, Style, vcf};
+use crate::output::select::Places;
+use crate::output::table::{self, Annex, BlocksVisitor, Row, RowVisitor, Table, visit_blocks};
+use crate::output::{Counts, Style};
 use crate::pileup::Change;
 use sluice_mapreduce::PartBytes;
-use std::io::{self, Write};
-use std::ops::Range;
+use std::io;
 
 const TRAILER_BYTES: u64 = 16;
 
@@ -32,22 +33,11 @@ impl<'a> Part<'a> {
         Ok(Part { bytes, manifest })
     }
 
-    /// Its text.
-    pub fn text(&self) -> PartBytes<'a> {
-        PartBytes { bytes: self.manifest.text_bytes, ..self.bytes }
-    }
-
-    /// Its samples and its style, unless it is all text.
-    pub fn columns(&self) -> Option<(&[String], &Style)> {
-        let Manifest { samples, style, text_bytes, .. } = &self.manifest;
-        (*text_bytes < self.bytes.bytes).then_some((samples, style))
-    }
-
     /// Its blocks, which follow the text.
-    pub fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
+    fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
         self.manifest.blocks.iter().scan(self.manifest.text_bytes, |next, entry| {
             let block = Block { part: self, offset: *next, entry };
-            *next += block.bytes();
+            *next += entry.bytes();
             Some(block)
         })
     }
@@ -56,6 +46,24 @@ impl<'a> Part<'a> {
     pub fn into_rows(self) -> PartRows<'a> {
         let (next_offset, heads) = (self.manifest.text_bytes, Vec::new().into_iter());
         PartRows { part: self, blocks_begun: 0, next_offset, heads, counts: None }
+    }
+}
+
+impl Table for Part<'_> {
+    fn text(&self) -> PartBytes<'_> {
+        PartBytes { bytes: self.manifest.text_bytes, ..self.bytes }
+    }
+
+    fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
+        let Manifest { samples, style, text_bytes, .. } = &self.manifest;
+        let samples = samples.iter().map(String::as_str).collect();
+        Ok((*text_bytes < self.bytes.bytes).then_some((samples, style)))
+    }
+
+    fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
+        let is_wanted = |span: &Span| places.has_any(span.contig.as_bytes(), span.first, span.last);
+        let blocks = self.blocks().filter(|block| block.spans().iter().any(is_wanted));
+        visit_blocks(&Vec::from_iter(blocks), visit)
     }
 }
 
@@ -92,7 +100,7 @@ impl PartRows<'_> {
             let block = Block { part: &self.part, offset: self.next_offset, entry };
             let (heads, counts) = block.open()?;
             (self.heads, self.counts) = (heads.into_iter(), Some(counts));
-            self.next_offset += block.bytes();
+            self.next_offset += entry.bytes();
             self.blocks_begun += 1;
         }
     }
@@ -103,23 +111,19 @@ impl PartRows<'_> {
     }
 }
 
-pub struct Block<'a> {
+struct Block<'a> {
     part: &'a Part<'a>,
     offset: u64,
     entry: &'a BlockEntry,
 }
 
 impl Block<'_> {
-    pub fn bytes(&self) -> u64 {
-        self.entry.annex_bytes + self.entry.body_bytes
-    }
-
-    pub fn spans(&self) -> &[Span] {
+    fn spans(&self) -> &[Span] {
         &self.entry.spans
     }
 
     fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder)> {
-        let body = self.offset + self.entry.annex_bytes..self.offset + self.bytes();
+        let body = self.offset + self.entry.annex_bytes..self.offset + self.entry.bytes();
         let body: Body =
             postcard::from_bytes(&self.part.bytes.read(body)?).map_err(|_| damaged())?;
         let spans = self.spans().iter().enumerate();
@@ -133,76 +137,29 @@ impl Block<'_> {
         let heads = body.heads()?.into_iter().map(place).collect::<io::Result<_>>()?;
         Ok((heads, body.counts(self.part.manifest.samples.len())?))
     }
+}
 
-    pub fn for_each_row(
-        &self,
-        mut visit: impl FnMut(&mut Row<'_>) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (part @ Part { manifest: Manifest { samples, style, .. }, .. }, (heads, mut decoder)) =
-            (self.part, self.open()?);
+impl table::Block for Block<'_> {
+    fn bytes(&self) -> u64 {
+        self.entry.bytes()
+    }
+
+    fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
+        let (Manifest { samples, style, .. }, (heads, mut decoder)) =
+            (&self.part.manifest, self.open()?);
         let cells = &Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
-        let (counts, line) = (&mut vec![Counts::default(); samples.len()], &mut Vec::new());
+        let counts = &mut vec![Counts::default(); samples.len()];
         let mut annex_end = self.offset;
-        for (span, position, head) in heads {
+        for &(span, position, RowHead { ref change, ref letters, .. }) in &heads {
             decoder.next(counts).ok_or_else(damaged)?;
             let annex_start = annex_end;
-            if let Change::Deletion(length) = head.change {
-                annex_end += (u64::from(length) + 1).saturating_sub(head.letters.len() as u64);
+            if let Change::Deletion(length) = *change {
+                annex_end += (u64::from(length) + 1).saturating_sub(letters.len() as u64);
             }
-            let (contig, annex) = (&*self.spans()[span].contig, annex_start..annex_end);
-            visit(&mut Row { contig, position, part, head, annex, counts, cells, line })?;
+            let annex = Annex { file: self.part.bytes, range: annex_start..annex_end };
+            let contig = &self.spans()[span].contig;
+            visit(Row { contig, position, change, letters, annex, info: None, counts, cells })?;
         }
         Ok(())
-    }
-}
-
-pub struct Row<'a> {
-    pub contig: &'a str,
-    /// Counts from 1.
-    pub position: u64,
-    part: &'a Part<'a>,
-    head: RowHead,
-    annex: Range<u64>,
-    counts: &'a [Counts],
-    cells: &'a Cells<'a>,
-    line: &'a mut Vec<u8>,
-}
-
-impl Row<'_> {
-    /// The positions of its `REF`, from 0.
-    pub fn positions(&self) -> Range<u64> {
-        let letters = self.head.letters.len() as u64 + self.annex.end - self.annex.start;
-        self.position - 1..self.position - 1 + letters
-    }
-
-    /// Its line of the VCF, less the newline.
-    pub fn line(&mut self) -> io::Result<Vec<u8>> {
-        let mut line = Vec::new();
-        self.write(&mut line)?;
-        line.pop();
-        Ok(line)
-    }
-
-    /// Writes its line of the VCF.
-    pub fn write(&mut self, out: &mut (impl Write + ?Sized)) -> io::Result<()> {
-        let Row { contig, position, part, ref head, ref annex, counts, cells, ref mut line } =
-            *self;
-        line.clear();
-        vcf::begin_row(contig, position, line);
-        line.extend_from_slice(&head.letters);
-        if !annex.is_empty() {
-            out.write_all(line)?;
-            io::copy(&mut PartBytes { bytes: annex.end, ..part.bytes }.reader(annex.start), out)?;
-            line.clear();
-        }
-        let anchor = head.letters.get(..1).ok_or_else(damaged)?;
-        let allele = match &head.change {
-            Change::Snv(base) => vec![*b"ACGT".get(usize::from(*base)).ok_or_else(damaged)?],
-            Change::Insertion(inserted) => [anchor, inserted].concat(),
-            Change::Deletion(_) => anchor.to_vec(),
-        };
-        vcf::continue_row(&allele, counts, part.manifest.style.genotypes.is_some(), line);
-        cells.write((contig, position), &head.change, counts, line);
-        out.write_all(line)
     }
 }

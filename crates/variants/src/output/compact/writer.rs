@@ -3,6 +3,8 @@
 use super::block::{Body, RowHead};
 use super::counts::Encoder;
 use super::{BlockEntry, MAGIC, Manifest, Span};
+use crate::output::select::Places;
+use crate::output::table::Table;
 use crate::output::{Counts, Style};
 use crate::pileup::Change;
 use std::io::{self, Write};
@@ -14,6 +16,19 @@ const BLOCK_CELLS: usize = 256 << 10;
 const MIN_BLOCK_ROWS: usize = 32;
 /// This bounds the rows of a block with few samples, or with long insertions.
 const MAX_HEADS_BYTES: usize = 64 << 10;
+
+/// Writes all of a table as a part. Each row's `INFO` must be that of its own samples.
+pub fn write_table(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
+    let text_bytes = io::copy(&mut table.text().reader(0), out)?;
+    let Some((samples, style)) = table.columns()? else { return Ok(()) };
+    let samples = samples.into_iter().map(String::from).collect();
+    let mut part = Writer::new(out, text_bytes, samples, style.clone());
+    table.for_each_row(&Places::ALL, &mut |row| {
+        row.annex.for_each_piece(|letters| part.write_annex(letters))?;
+        part.write_row((row.contig, row.position), row.letters, row.change, row.counts)
+    })?;
+    part.finish()
+}
 
 pub struct Writer<W> {
     out: W,

@@ -1,47 +1,109 @@
-//! The two formats in which the analyst can get the parts.
+//! The formats in which the analyst can get an output. Each takes an ordinary part, a part of a version
+//! of a cohort store, and whatever its own `select` has made of either.
 
-use super::compact::Part;
+use super::changes::ChangeList;
+use super::compact::{self, Part};
 use super::csi::{self, Chunks};
 use super::lines::Header;
-use super::{parquet, render, select};
+use super::select::{self, Plan};
+use super::sites::SitesOf;
+use super::stored::{Scope, View};
+use super::table::Table;
+use super::{parquet, render};
 use crate::bgzf::END_MARKER;
 use crate::options::Format;
 use crate::selection::inline_bed_files;
+use sluice_mapreduce::cohort::Version;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
 use std::io::{self, BufWriter, Write};
 
-impl OutputFormat for Format {
+/// A format that has rows.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rendering {
+    Vcf,
+    Parquet,
+    /// The first eight columns of the VCF.
+    Sites,
+    /// The VCF that a job over only the new and changed samples would give.
+    NewSamples,
+}
+
+/// The format that has this [name](OutputFormat::name).
+pub fn format_named(name: &str) -> Box<dyn OutputFormat> {
+    if name == ChangeList::NAME {
+        return Box::new(ChangeList);
+    }
+    let mut others = [Rendering::Parquet, Rendering::Sites, Rendering::NewSamples].into_iter();
+    Box::new(others.find(|other| other.name() == name).unwrap_or(Rendering::Vcf))
+}
+
+impl From<Format> for Rendering {
+    fn from(format: Format) -> Rendering {
+        match format {
+            Format::Vcf => Rendering::Vcf,
+            Format::Parquet => Rendering::Parquet,
+        }
+    }
+}
+
+impl Rendering {
+    fn scope(self) -> Scope<'static> {
+        match self {
+            Rendering::Vcf | Rendering::Parquet => Scope::Cohort,
+            Rendering::Sites => Scope::Samples(&[]),
+            Rendering::NewSamples => Scope::Fresh,
+        }
+    }
+
+    /// Lets `read` have what this format shows of a part.
+    fn with_table<T>(
+        self,
+        part: PartBytes<'_>,
+        read: impl FnOnce(&dyn Table) -> io::Result<T>,
+    ) -> io::Result<T> {
+        match Version::open(part).map_err(io::Error::other)? {
+            Some(version) => read(&View::open(&version, self.scope())?),
+            None if self == Rendering::Sites => read(&SitesOf::new(Part::open(part)?)?),
+            None => read(&Part::open(part)?),
+        }
+    }
+}
+
+impl OutputFormat for Rendering {
     fn name(&self) -> String {
         match self {
-            Format::Vcf => "vcf".into(),
-            Format::Parquet => "parquet".into(),
+            Rendering::Vcf => "vcf".into(),
+            Rendering::Parquet => "parquet".into(),
+            Rendering::Sites => "sites".into(),
+            Rendering::NewSamples => "new-samples".into(),
         }
     }
 
     fn layout(&self) -> Layout {
+        let vcf = |name, index| Layout::Joined { name, trailer: END_MARKER, index };
         match self {
-            Format::Vcf => Layout::Joined {
-                name: "variants.vcf.gz",
-                trailer: END_MARKER,
-                index: "variants.vcf.gz.csi",
-            },
-            Format::Parquet => {
+            Rendering::Vcf => vcf("variants.vcf.gz", "variants.vcf.gz.csi"),
+            Rendering::Sites => vcf("sites.vcf.gz", "sites.vcf.gz.csi"),
+            Rendering::NewSamples => vcf("new-samples.vcf.gz", "new-samples.vcf.gz.csi"),
+            Rendering::Parquet => {
                 Layout::Separate { folder: "variants.parquet/", extension: "parquet".into() }
             }
         }
     }
 
     fn needs_header(&self) -> bool {
-        matches!(self, Format::Parquet)
+        *self == Rendering::Parquet
     }
 
     /// Only parts that are all text need this. The others name their samples themselves.
     fn read_header(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
-        if Part::open(first)?.columns().is_some() {
-            return Ok(Vec::new());
-        }
-        let Header { samples, has_genotypes, .. } = Header::read(first)?;
-        postcard::to_stdvec(&(samples, has_genotypes)).map_err(io::Error::other)
+        self.with_table(first, |table| {
+            if table.columns()?.is_some() {
+                return Ok(Vec::new());
+            }
+            let Header { samples, has_genotypes, .. } = Header::read(table.text())?;
+            postcard::to_stdvec(&(samples, has_genotypes)).map_err(io::Error::other)
+        })
     }
 
     fn write_part(
@@ -50,17 +112,17 @@ impl OutputFormat for Format {
         header: &[u8],
         out: &mut (dyn Write + Send),
     ) -> io::Result<Vec<u8>> {
-        let part = Part::open(part)?;
-        if let Format::Vcf = self {
-            return postcard::to_stdvec(&render::write_vcf(&part, out)?).map_err(io::Error::other);
-        }
-        let (samples, has_genotypes) = match part.columns() {
-            Some((names, style)) => {
-                (names.iter().map(String::as_str).collect(), style.genotypes.is_some())
+        self.with_table(part, |table| {
+            if *self != Rendering::Parquet {
+                let chunks = render::write_vcf(table, out)?;
+                return postcard::to_stdvec(&chunks).map_err(io::Error::other);
             }
-            None => postcard::from_bytes(header).map_err(io::Error::other)?,
-        };
-        parquet::write(&part, samples, has_genotypes, out).map(|()| Vec::new())
+            let (samples, has_genotypes) = match table.columns()? {
+                Some((names, style)) => (names, style.genotypes.is_some()),
+                None => postcard::from_bytes(header).map_err(io::Error::other)?,
+            };
+            parquet::write(table, samples, has_genotypes, out).map(|()| Vec::new())
+        })
     }
 
     fn write_index(&self, pieces: Vec<Vec<u8>>, out: &mut dyn Write) -> io::Result<()> {
@@ -85,22 +147,36 @@ impl OutputFormat for Format {
     }
 
     fn plan_selection(&self, first: PartBytes<'_>, selection: &Selection) -> io::Result<Vec<u8>> {
-        let plan = select::Plan::new(&Header::read(first)?, selection).map_err(io::Error::other)?;
+        let header = self.with_table(first, |table| Header::read(table.text()))?;
+        let plan = Plan::new(&header, selection).map_err(io::Error::other)?;
         postcard::to_stdvec(&plan).map_err(io::Error::other)
     }
 
     fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
-        select::select(
-            &Part::open(part)?,
-            &postcard::from_bytes(plan).map_err(io::Error::other)?,
-            out,
-        )
+        let plan = Plan::decode(plan)?;
+        let Some(version) = Version::open(part).map_err(io::Error::other)? else {
+            return self.with_table(part, |table| select::select(table, &plan, out));
+        };
+        match self.scope() {
+            // The summary has the cohort's `INFO`, so no other sample need be read.
+            Scope::Cohort if !plan.samples.is_empty() => {
+                let view = View::open(&version, Scope::Samples(&plan.samples))?;
+                select::select(&view, &Plan { regions: plan.regions, samples: Vec::new() }, out)
+            }
+            scope @ (Scope::Cohort | Scope::Fresh)
+                if plan.samples.is_empty() && plan.regions.are_all() =>
+            {
+                compact::write_table(&View::open(&version, scope)?, out)
+            }
+            scope => select::select(&View::open(&version, scope)?, &plan, out),
+        }
     }
 
     /// Standard output gets VCF text, whatever the format.
     fn print(&self, part: PartBytes<'_>, out: &mut dyn Write) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(1 << 16, out);
-        render::write_text(&Part::open(part)?, &mut out).and_then(|()| out.flush())
+        self.with_table(part, |table| render::write_text(table, &mut out))?;
+        out.flush()
     }
 }
 

@@ -57,12 +57,12 @@ fn compact_part(samples: usize, rows: u64) -> Vec<u8> {
 
 fn printed(part: &Vec<u8>) -> Vec<u8> {
     let mut text = Vec::new();
-    Format::Vcf.print(bytes(part), &mut text).unwrap();
+    Rendering::Vcf.print(bytes(part), &mut text).unwrap();
     text
 }
 
 /// The file, and its index.
-fn rendered(format: Format, part: &Vec<u8>) -> (Vec<u8>, Vec<u8>) {
+fn rendered(format: Rendering, part: &Vec<u8>) -> (Vec<u8>, Vec<u8>) {
     let (header, mut file) = (format.read_header(bytes(part)).unwrap(), Vec::new());
     let index = format.write_part(bytes(part), &header, &mut file).unwrap();
     (file, index)
@@ -79,9 +79,9 @@ fn a_part_that_was_committed_in_the_first_compact_form_is_still_read() {
 fn a_part_of_text_gives_the_same_files_as_a_compact_one() {
     let compact = compact_part(5, 40);
     let text = of_text(&printed(&compact));
-    assert!(rendered(Format::Vcf, &text).0 == text);
-    assert!(printed(&rendered(Format::Vcf, &compact).0) == printed(&text));
-    assert!(rendered(Format::Parquet, &text) == rendered(Format::Parquet, &compact));
+    assert!(rendered(Rendering::Vcf, &text).0 == text);
+    assert!(printed(&rendered(Rendering::Vcf, &compact).0) == printed(&text));
+    assert!(rendered(Rendering::Parquet, &text) == rendered(Rendering::Parquet, &compact));
 }
 
 #[test]
@@ -89,15 +89,15 @@ fn a_wide_part_of_several_blocks_is_rendered_and_indexed_alike_on_any_threads() 
     let part = compact_part(300, 1500);
     let [alone, together] = [1, 3].map(|threads| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        pool.install(|| rendered(Format::Vcf, &part))
+        pool.install(|| rendered(Rendering::Vcf, &part))
     });
     assert!(alone == together && printed(&alone.0) == printed(&part));
     // The index that was made with the rows is the one that reading them back gives.
     let index = |piece: Vec<u8>| {
         let mut index = Vec::new();
-        Format::Vcf.write_index(vec![piece], &mut index).map(|()| index).unwrap()
+        Rendering::Vcf.write_index(vec![piece], &mut index).map(|()| index).unwrap()
     };
-    assert!(index(rendered(Format::Vcf, &alone.0).1) == index(alone.1));
+    assert!(index(rendered(Rendering::Vcf, &alone.0).1) == index(alone.1));
 }
 
 /// A file in memory that counts the bytes that are read of it.
@@ -116,11 +116,11 @@ fn a_region_is_read_from_its_own_blocks_alone() {
     // The second block begins at a:43701, and the sixth has rows of both contigs.
     for region in ["a:1-1", "a:43651-43701", "a:249951", "b:1-60", "b:249951", "b:2-50"] {
         let selection = Selection { regions: vec![region.into()], samples: vec!["s7".into()] };
-        let plan = Format::Vcf.plan_selection(part, &selection).unwrap();
+        let plan = Rendering::Vcf.plan_selection(part, &selection).unwrap();
         file.1.store(0, Relaxed);
         let [from_blocks, from_text] = [part, bytes(&text)].map(|part| {
             let mut selected = Vec::new();
-            Format::Vcf.select(part, &plan, &mut selected).map(|()| selected).unwrap()
+            Rendering::Vcf.select(part, &plan, &mut selected).map(|()| selected).unwrap()
         });
         assert!(from_blocks == from_text, "{region}");
         assert!(file.1.load(Relaxed) < part.bytes / 4, "{region} read {:?}", file.1);
@@ -134,9 +134,9 @@ fn a_forged_context_cannot_multiply_a_part() {
     let no_regions: [u8; 0] = [];
     for (times, is_sound) in [(1, true), (1_000_000, false)] {
         let plan = postcard::to_stdvec(&(&no_regions[..], vec![0usize; times])).unwrap();
-        assert_eq!(Format::Vcf.select(bytes(&file), &plan, &mut io::sink()).is_ok(), is_sound);
+        assert_eq!(Rendering::Vcf.select(bytes(&file), &plan, &mut io::sink()).is_ok(), is_sound);
         let header = postcard::to_stdvec(&(vec![""; times], false)).unwrap();
-        let failure = Format::Parquet.write_part(bytes(&file), &header, &mut io::sink()).err();
+        let failure = Rendering::Parquet.write_part(bytes(&file), &header, &mut io::sink()).err();
         assert_eq!(failure.is_some_and(|it| it.to_string().contains("samples")), !is_sound);
     }
 }

@@ -1,0 +1,63 @@
+//! Which jobs can share a [cohort store](sluice_mapreduce::cohort), and which can share its summaries.
+//!
+//! Each key names every option, so that a new one does not compile until it has been thought about.
+
+use super::{Prepared, Variants};
+use crate::output::Style;
+use crate::reuse::hash;
+use crate::selection::{Compressed, Ploidy};
+use sluice_mapreduce::ContentHash;
+
+/// A store outlives the job's revision. Raise this in any release that makes other pileups or other
+/// fingerprints of the same file. Its jobs then fill a new store, but must still read the old one's
+/// versions.
+const PILEUPS_REVISION: u32 = 1;
+/// Raise this if the same pileups are to give other sums or rows.
+const SUMS_REVISION: u32 = 1;
+
+impl Variants {
+    /// Stands for all that a file's pileups depend on, besides its content and its samples' names.
+    pub(crate) fn store_key(&self) -> ContentHash {
+        // The first is that of the pileups which this job makes itself.
+        hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
+    }
+
+    /// Stands for all else that decides the rows and their text, except what is said of single samples,
+    /// which grows with the cohort.
+    pub(crate) fn summary_key(&self) -> ContentHash {
+        let Variants {
+            thresholds,
+            only_sites,
+            prepared: Compressed(prepared),
+            style: Compressed(Style { genotypes, terse }),
+            // This is in the store's key.
+            pileup: _,
+            // These are in `prepared` or in `style`, by their content.
+            reference: _,
+            sample_sheet: _,
+            regions: _,
+            sites: _,
+            genotypes: _,
+            ploidy: _,
+            ploidy_file: _,
+            sexes: _,
+            terse: _,
+            // These change no row.
+            format: _,
+            warnings: _,
+            allow_unused_lines: _,
+            allow_duplicates: _,
+            proved: _,
+        } = self;
+        let Prepared { sites, reference: _, regions: _, sheet: _, index_chunks: _ } = prepared;
+        let ploidy = genotypes.as_ref().map(Ploidy::checksum_of_rules);
+        hash(&(SUMS_REVISION, thresholds, only_sites, sites, ploidy, terse))
+    }
+
+    /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
+    /// and that is not in the store's key.
+    pub(crate) fn labelling_key(&self) -> ContentHash {
+        let Prepared { sheet, index_chunks, reference: _, regions: _, sites: _ } = &self.prepared.0;
+        hash(&(sheet, index_chunks))
+    }
+}

@@ -1,0 +1,236 @@
+//! A *band*: as many rows as fit in memory with all of their cells.
+//!
+//! Pileups come sample by sample, and a VCF goes row by row. A band is filled in the one order and
+//! rendered in the other, each on all threads. A window whose rows take several bands is read once for
+//! each. Its limits are fixed, so the rendered bytes depend on neither the threads nor the batches.
+
+use super::Columns;
+use super::tile::{Tile, Uncounted};
+use crate::output::Counts;
+use crate::output::cells::Cells;
+use crate::output::table::{Annex, Block, Row, RowVisitor};
+use crate::pileup::{Allele, Strands, decode_strands};
+use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
+use crate::window::{Key, Window, undecodable};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::cohort::{Schema, Version};
+use sluice_mapreduce::{KeyRange, Records, Result};
+use std::io;
+use std::ops::Range;
+
+/// A cell takes 4 bytes, or about 14 where reads lie deep.
+const MAX_CELLS: usize = 16 << 20;
+const MAX_ROWS: usize = 8 << 10;
+const MAX_LETTERS: usize = 1 << 20;
+/// What one thread renders at a time.
+const BLOCK_CELLS: usize = 256 << 10;
+const MAX_BLOCK_ROWS: usize = 1 << 10;
+/// Beginning another scan of the store takes about as long as passing over so many pileups.
+const PILEUPS_PER_SCAN: u64 = 128;
+
+/// The rows of a band that is yet to be counted.
+#[derive(Default)]
+pub struct Rows {
+    rows: Vec<SummedRow>,
+    letters: usize,
+}
+
+impl Rows {
+    pub fn push(&mut self, row: SummedRow) {
+        self.letters += row.letters.len() + row.allele.change.inserted().len();
+        self.rows.push(row);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn fill_a_band(&self, samples: usize) -> bool {
+        let rows = self.rows.len();
+        rows * samples >= MAX_CELLS || rows >= MAX_ROWS || self.letters >= MAX_LETTERS
+    }
+}
+
+/// A band's rows in one window.
+struct Stretch {
+    window: Window,
+    first_row: usize,
+    alleles: Vec<Allele>,
+    tiles: Vec<Tile>,
+}
+
+/// One sample's reads for a long indel, which her pileup lacks.
+struct Carrier {
+    row: u32,
+    column: u32,
+    reads: Strands,
+}
+
+pub struct Band {
+    rows: Vec<SummedRow>,
+    samples: usize,
+    stretches: Vec<Stretch>,
+    /// By row.
+    carriers: Vec<Carrier>,
+}
+
+impl Band {
+    pub(super) fn count(
+        version: &Version<'_>,
+        columns: &Columns<'_>,
+        Rows { rows, .. }: Rows,
+    ) -> Result<Band> {
+        let (samples, mut stretches, mut first_row) = (columns.names.len(), Vec::new(), 0);
+        for same in rows.chunk_by(|one, next| one.window == next.window) {
+            let alleles = same.iter().map(|row| row.allele.clone()).collect();
+            stretches.push(Stretch { window: same[0].window, first_row, alleles, tiles: vec![] });
+            first_row += same.len();
+        }
+        let is_near = |one: &Stretch, next: &Stretch| {
+            let between = || u64::from(next.window.index - one.window.index - 1);
+            one.window.contig == next.window.contig
+                && between() * (samples as u64) < PILEUPS_PER_SCAN
+        };
+        let mut carriers = Vec::new();
+        for near in stretches.chunk_by_mut(is_near).filter(|_| samples > 0) {
+            scan(version, columns, near, &mut carriers)?;
+        }
+        Ok(Band { rows, samples, stretches, carriers })
+    }
+
+    pub fn blocks<'a>(
+        &'a self,
+        summary: &'a Summary<'a>,
+        rows_of: RowsOf,
+        cells: &'a Cells<'a>,
+    ) -> Vec<impl Block + 'a> {
+        let step = (BLOCK_CELLS / self.samples.max(1)).clamp(1, MAX_BLOCK_ROWS);
+        let block = |first| {
+            let rows = first..self.rows.len().min(first + step);
+            BandBlock { band: self, rows, summary, rows_of, cells }
+        };
+        (0..self.rows.len()).step_by(step).map(block).collect()
+    }
+
+    /// Replaces `counts` with each sample's in one row.
+    fn read_row(&self, row: usize, counts: &mut [Counts]) {
+        let index = self.stretches.partition_point(|stretch| stretch.first_row <= row) - 1;
+        let Stretch { first_row, tiles, .. } = &self.stretches[index];
+        if tiles.iter().map(Tile::samples).sum::<usize>() < self.samples {
+            counts.fill(Counts::default());
+        }
+        tiles.iter().for_each(|tile| tile.read_row(row - first_row, counts));
+        let from = self.carriers.partition_point(|carrier| carrier.row < row as u32);
+        for carrier in self.carriers[from..].iter().take_while(|next| next.row == row as u32) {
+            counts[carrier.column as usize].allele = carrier.reads;
+        }
+    }
+}
+
+/// Reads the records from the first of these stretches to the last, and counts them.
+fn scan(
+    version: &Version<'_>,
+    columns: &Columns<'_>,
+    stretches: &mut [Stretch],
+    carriers: &mut Vec<Carrier>,
+) -> Result<()> {
+    let start = stretches.first().map(|first| first.window.key().to_vec());
+    let end = stretches.last().map(|last| last.window.place(0).to_vec());
+    let records = version.records(&Pileups, &columns.subset, &KeyRange { start, end })?;
+    let mut long_indels = FxHashMap::default();
+    for Stretch { window, first_row, alleles, .. } in &*stretches {
+        let rows = alleles.iter().zip(*first_row as u32..);
+        let long = rows.filter(|(allele, _)| allele.change.is_long());
+        long_indels.extend(long.map(|(allele, row)| ((*window, allele.clone()), row)));
+    }
+    let (held, next_name) = (None, 0);
+    let mut reader = Reader { records, columns, stretches, long_indels, carriers, held, next_name };
+    let count = |read: Result<(usize, Uncounted)>| {
+        let (stretch, pileups) = read?;
+        Ok((stretch, pileups.count(&stretches[stretch].alleles).ok_or_else(undecodable)?))
+    };
+    let tiles = std::iter::from_fn(|| reader.next_tile().transpose()).par_bridge().map(count);
+    for (stretch, tile) in tiles.collect::<Result<Vec<_>>>()? {
+        stretches[stretch].tiles.push(tile);
+    }
+    Ok(())
+}
+
+/// Deals the records of a scan out to tiles.
+struct Reader<'a, R> {
+    records: R,
+    columns: &'a Columns<'a>,
+    stretches: &'a [Stretch],
+    /// The row of each.
+    long_indels: FxHashMap<(Window, Allele), u32>,
+    carriers: &'a mut Vec<Carrier>,
+    /// The tile that is being filled, and its stretch.
+    held: Option<(usize, Uncounted)>,
+    /// The place in [`Columns::by_name`] after that of the last record.
+    next_name: usize,
+}
+
+impl<R: Records> Reader<'_, R> {
+    fn next_tile(&mut self) -> Result<Option<(usize, Uncounted)>> {
+        while let Some((key, value)) = self.records.next()? {
+            let window = Window::parse(key)?;
+            let found = self.stretches.binary_search_by_key(&window, |stretch| stretch.window);
+            let Ok(stretch) = found else { continue };
+            let (sample, by_name) = (Pileups.label(key)?, &self.columns.by_name);
+            if by_name.get(self.next_name).is_none_or(|(name, _)| name.as_bytes() != sample) {
+                let found = by_name.binary_search_by_key(&sample, |(name, _)| name.as_bytes());
+                self.next_name = found.map_err(|_| undecodable())?;
+            }
+            let (_, column) = by_name[self.next_name];
+            self.next_name += 1;
+
+            if Key::is_pileup(key) {
+                let done = self.held.take_if(|(of, pileups)| *of != stretch || pileups.is_full());
+                let (_, pileups) = self.held.get_or_insert((stretch, Uncounted::default()));
+                pileups.push(column, value);
+                if done.is_some() {
+                    return Ok(done);
+                }
+            } else if let Some(&row) = self.long_indels.get(&(window, Key::long_indel_of(key)?)) {
+                let reads = decode_strands(value).ok_or_else(undecodable)?;
+                self.carriers.push(Carrier { row, column, reads });
+            }
+        }
+        Ok(self.held.take())
+    }
+}
+
+struct BandBlock<'a> {
+    band: &'a Band,
+    rows: Range<usize>,
+    summary: &'a Summary<'a>,
+    rows_of: RowsOf,
+    cells: &'a Cells<'a>,
+}
+
+impl Block for BandBlock<'_> {
+    fn bytes(&self) -> u64 {
+        let bytes = |row: &SummedRow| self.band.samples as u64 + row.annex.end - row.annex.start;
+        self.band.rows[self.rows.clone()].iter().map(bytes).sum()
+    }
+
+    fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
+        let counts = &mut vec![Counts::default(); self.band.samples];
+        for index in self.rows.clone() {
+            self.band.read_row(index, counts);
+            let row = &self.band.rows[index];
+            visit(Row {
+                contig: self.summary.contig_of(row.window).map_err(io::Error::other)?,
+                position: row.position(),
+                change: &row.allele.change,
+                letters: &row.letters,
+                annex: Annex { file: self.summary.bytes, range: row.annex.clone() },
+                info: (self.rows_of == RowsOf::Cohort).then_some(row.info),
+                counts,
+                cells: self.cells,
+            })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! One part's stretch of the table of rows and samples, however it is stored. Rendering and selecting
+//! work on this, so they give the same text for a compact part and for a version of a cohort store.
+
+use super::Style;
+use super::cells::Cells;
+use super::select::Places;
+use super::vcf::{self, Counts, Info};
+use crate::pileup::Change;
+use sluice_mapreduce::PartBytes;
+use std::io;
+use std::ops::Range;
+
+/// Takes some blocks that follow each other.
+pub type BlocksVisitor<'v> = dyn FnMut(&[&dyn Block]) -> io::Result<()> + 'v;
+pub type RowVisitor<'v> = dyn FnMut(Row<'_>) -> io::Result<()> + 'v;
+
+pub trait Table {
+    /// BGZF blocks of VCF that come before the rows of the blocks, such as the header.
+    fn text(&self) -> PartBytes<'_>;
+
+    /// Its samples and its style, unless it is all text.
+    fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>>;
+
+    /// Visits its blocks in order, some at a time. It leaves out those that have none of these places.
+    fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()>;
+
+    /// Visits the rows that its blocks have at these places.
+    fn for_each_row(&self, places: &Places, visit: &mut RowVisitor<'_>) -> io::Result<()> {
+        let mut visit_wanted = |row: Row<'_>| {
+            let is_wanted = places.has_any(row.contig.as_bytes(), row.position, row.position);
+            if is_wanted { visit(row) } else { Ok(()) }
+        };
+        self.for_blocks(places, &mut |blocks| {
+            blocks.iter().try_for_each(|block| block.for_each_row(&mut visit_wanted))
+        })
+    }
+}
+
+/// Some rows, which one thread renders.
+pub trait Block: Sync {
+    /// About how much room it takes in a compact form.
+    fn bytes(&self) -> u64;
+
+    fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()>;
+}
+
+/// Visits blocks of one type.
+pub fn visit_blocks(blocks: &[impl Block], visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
+    visit(&Vec::from_iter(blocks.iter().map(|block| block as &dyn Block)))
+}
+
+/// The end of a `REF`, which may be too long to hold.
+pub struct Annex<'a> {
+    pub file: PartBytes<'a>,
+    pub range: Range<u64>,
+}
+
+impl Annex<'_> {
+    pub fn for_each_piece(&self, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        const PIECE_BYTES: u64 = 64 << 10;
+        self.range.clone().step_by(PIECE_BYTES as usize).try_for_each(|start| {
+            visit(&self.file.read(start..self.range.end.min(start + PIECE_BYTES))?)
+        })
+    }
+}
+
+pub struct Row<'a> {
+    pub contig: &'a str,
+    /// Counts from 1.
+    pub position: u64,
+    pub change: &'a Change,
+    /// The start of `REF`.
+    pub letters: &'a [u8],
+    pub annex: Annex<'a>,
+    /// Its `INFO`, if that need not or cannot be added up from `counts`.
+    pub info: Option<Info>,
+    pub counts: &'a [Counts],
+    pub cells: &'a Cells<'a>,
+}
+
+impl Row<'_> {
+    /// The positions of its `REF`, from 0.
+    pub fn positions(&self) -> Range<u64> {
+        let letters = self.letters.len() as u64 + self.annex.range.end - self.annex.range.start;
+        self.position - 1..self.position - 1 + letters
+    }
+
+    pub fn info(&self) -> Info {
+        self.info.unwrap_or_else(|| Info::of(self.counts, self.cells.has_genotypes()))
+    }
+
+    /// Its line of the VCF, less the newline.
+    pub fn line(&self) -> io::Result<Vec<u8>> {
+        let mut line = Vec::new();
+        self.append(&mut line, |line| line, |_| Ok(()))?;
+        line.pop();
+        Ok(line)
+    }
+
+    /// Appends its line to the `text` that a writer holds. Calls `drain` now and then, and at the end.
+    pub fn append<W>(
+        &self,
+        out: &mut W,
+        text: impl Fn(&mut W) -> &mut Vec<u8>,
+        mut drain: impl FnMut(&mut W) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Row { contig, position, change, letters, counts, cells, .. } = *self;
+        vcf::begin_row(contig, position, text(out));
+        text(out).extend_from_slice(letters);
+        self.annex.for_each_piece(|letters| {
+            text(out).extend_from_slice(letters);
+            drain(out)
+        })?;
+        let allele = letters.get(..1).and_then(|anchor| match change {
+            Change::Snv(base) => b"ACGT".get(usize::from(*base)).map(|letter| vec![*letter]),
+            Change::Insertion(inserted) => Some([anchor, inserted].concat()),
+            Change::Deletion(_) => Some(anchor.to_vec()),
+        });
+        let allele = allele.ok_or_else(|| io::Error::other("a row has no allele"))?;
+        vcf::continue_row(&allele, &self.info(), cells.has_genotypes(), text(out));
+        cells.write((contig, position), change, counts, text(out));
+        drain(out)
+    }
+}

@@ -1,0 +1,130 @@
+//! Adds up many samples' coded pileups at every position of a window.
+//!
+//! The reads for the reference add up, so each interval and each exception goes straight to the sums.
+//! Whether a sample has any depth does not, so her own depths are spelled out first.
+
+use super::codec::split_piece;
+use super::lookup::{add, for_each};
+use super::{Column, Pileup, Site};
+use crate::window::WIDTH;
+
+/// The positions of a window. Each table has one more, for all that lies past them.
+const END: usize = WIDTH as usize;
+
+/// Whether a sample is put into some sums, or taken out of them.
+#[derive(Clone, Copy)]
+pub enum Sign {
+    Plus = 1,
+    Minus = -1,
+}
+
+impl Sign {
+    /// What to add to a sum that wraps.
+    #[inline]
+    pub fn times(self, count: u64) -> u64 {
+        count.wrapping_mul(self as i64 as u64)
+    }
+}
+
+/// What all samples together have at one position.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SiteSums {
+    /// How many have any depth.
+    pub samples: u64,
+    pub site: Site,
+}
+
+/// A change to the [`SiteSums`] of a window. All numbers wrap, since it may be negative.
+pub struct Coverage {
+    samples: [u64; END],
+    depth: [u64; END],
+    /// On each strand, how many more intervals cover a position than the one before.
+    intervals: [u64; 2 * (END + 1)],
+    /// On each strand, the holes and the SNVs.
+    exceptions: [u64; 2 * (END + 1)],
+    /// How many more of one sample's intervals and blanks cover a position than the one before.
+    own_steps: [u64; END + 1],
+    /// Her depths. Until they are known, her holes are subtracted here.
+    own_depths: [u64; END + 1],
+    /// Buffers.
+    head: Pileup,
+    column: Column,
+}
+
+impl Coverage {
+    pub fn new() -> Box<Coverage> {
+        Box::new(Coverage {
+            samples: [0; _],
+            depth: [0; _],
+            intervals: [0; _],
+            exceptions: [0; _],
+            own_steps: [0; _],
+            own_depths: [0; _],
+            head: Pileup::default(),
+            column: Column::default(),
+        })
+    }
+
+    /// Takes all that one sample has in the window, and returns her depth at each position.
+    pub fn add(&mut self, mut value: &[u8], sign: Sign) -> Option<&[u64]> {
+        self.own_steps.fill(0);
+        self.own_depths.fill(0);
+        while !value.is_empty() {
+            let piece;
+            (piece, value) = split_piece(value)?;
+            self.add_piece(piece, sign)?;
+        }
+        let mut covering = 0;
+        for offset in 0..END {
+            add(&mut covering, self.own_steps[offset]);
+            let depth = self.own_depths[offset].wrapping_add(covering);
+            self.own_depths[offset] = depth;
+            add(&mut self.depth[offset], sign.times(depth));
+            add(&mut self.samples[offset], sign.times((depth > 0).into()));
+        }
+        Some(&self.own_depths[..END])
+    }
+
+    fn add_piece(&mut self, piece: &[u8], sign: Sign) -> Option<()> {
+        let Coverage { intervals, exceptions, own_steps, own_depths, head, column, .. } = self;
+        let bits = &mut head.read_head(piece)?;
+        for_each(bits, column, |cell, count| {
+            add(&mut exceptions[(cell / 8).min(END) * 2 + cell % 2], sign.times(count));
+        })?;
+        let mut cover = |cell: usize, change: u64| {
+            let cell = cell.min(2 * END);
+            add(&mut intervals[cell], sign.times(change));
+            add(&mut own_steps[cell / 2], change);
+        };
+        let whole_cells = 2 * usize::from(head.usual_length);
+        for_each(bits, column, |cell, count| {
+            cover(cell, count);
+            cover(cell + whole_cells, count.wrapping_neg());
+        })?;
+        for_each(bits, column, &mut cover)?;
+        for_each(bits, column, |cell, count| cover(cell, count.wrapping_neg()))?;
+        for_each(bits, column, |cell, count| {
+            let change = if cell % 2 == 0 { count } else { count.wrapping_neg() };
+            add(&mut own_steps[(cell / 2).min(END)], change);
+        })?;
+        for_each(bits, column, |cell, count| {
+            let cell = cell.min(2 * END);
+            add(&mut exceptions[cell], sign.times(count));
+            add(&mut own_depths[cell / 2], count.wrapping_neg());
+        })
+    }
+
+    /// Applies the change to all positions of the window, and begins another.
+    pub fn move_into(&mut self, positions: &mut [SiteSums]) {
+        let mut covering = [0; 2];
+        for (offset, SiteSums { samples, site }) in positions[..END].iter_mut().enumerate() {
+            add(samples, std::mem::take(&mut self.samples[offset]));
+            add(&mut site.depth, std::mem::take(&mut self.depth[offset]));
+            for (strand, covering) in covering.iter_mut().enumerate() {
+                add(covering, std::mem::take(&mut self.intervals[2 * offset + strand]));
+                let exceptions = std::mem::take(&mut self.exceptions[2 * offset + strand]);
+                add(&mut site.reference[strand], covering.wrapping_sub(exceptions));
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The summary of one range, as it is stored.
+//!
+//! ```text
+//! summary = sums, rows, fresh rows, manifest, the manifest's length, MAGIC
+//! table   = (annex, chunk)…, index
+//! ```
+//!
+//! Each of the first three is a table, whose index has the window of each [chunk](super::chunk). In the
+//! *sums*, a window has a chunk of positions and then chunks of alleles, and nothing if no sample has
+//! depth there. The *rows* are all that an export reads. The *fresh rows* are those that the new and
+//! changed samples would give alone. An *annex* has the letters by which deletions reach past their
+//! window, which may be gigabytes. With the [`Manifest`], no reader needs the reference or the options.
+
+use super::chunk::{Decoder, Encoder, SummedRow};
+use super::unreadable;
+use crate::output::Style;
+use crate::window::{WIDTH, Window};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, PartBytes, Result, unwritable};
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Write;
+use std::ops::Range;
+
+/// Another form needs another end, and a reader for this one too.
+const MAGIC: &[u8; 8] = b"VarSums1";
+const TRAILER_BYTES: u64 = 16;
+/// A blob is verified in pieces of this size, so a smaller read costs as much.
+const READ_BYTES: u64 = 64 << 10;
+
+/// It is stored as compressed JSON, so that later releases can add to it.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// In the first range, the lines of the VCF's header that begin with `##`.
+    pub preamble: Option<String>,
+    pub style: Style,
+    /// The names of the contigs that the tables have, by their numbers.
+    pub contigs: BTreeMap<u32, String>,
+    pub sums: TableSize,
+    pub rows: TableSize,
+    pub fresh_rows: TableSize,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct TableSize {
+    chunks_bytes: u64,
+    index_bytes: u64,
+}
+
+impl TableSize {
+    fn bytes(self) -> u64 {
+        self.chunks_bytes + self.index_bytes
+    }
+}
+
+impl Manifest {
+    /// Ends a summary whose tables have been written.
+    pub fn write(&self, out: &mut dyn Write) -> std::io::Result<()> {
+        let manifest = zstd::bulk::compress(&serde_json::to_vec(self)?, 1)?;
+        out.write_all(&[&manifest[..], &(manifest.len() as u64).to_le_bytes(), MAGIC].concat())
+    }
+}
+
+/// Whose reads have earned some rows.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RowsOf {
+    Cohort,
+    /// These rows' [`SummedRow::info`] is not complete.
+    FreshSamples,
+}
+
+pub struct Summary<'a> {
+    pub bytes: PartBytes<'a>,
+    pub manifest: Manifest,
+}
+
+impl<'a> Summary<'a> {
+    /// Reads the manifest.
+    pub fn open(bytes: PartBytes<'a>) -> Result<Summary<'a>> {
+        let end = bytes.bytes.checked_sub(TRAILER_BYTES).ok_or_else(unreadable)?;
+        let trailer = read(bytes, end..bytes.bytes)?;
+        let length = trailer.strip_suffix(MAGIC).and_then(<[u8]>::first_chunk);
+        let start = length.and_then(|length| end.checked_sub(u64::from_le_bytes(*length)));
+        let json = zstd::decode_all(&read(bytes, start.ok_or_else(unreadable)?..end)?[..]).ok();
+        let manifest = json.and_then(|json| serde_json::from_slice(&json).ok());
+        Ok(Summary { bytes, manifest: manifest.ok_or_else(unreadable)? })
+    }
+
+    pub fn contig_of(&self, window: Window) -> Result<&str> {
+        self.manifest.contigs.get(&window.contig).map(String::as_str).ok_or_else(unreadable)
+    }
+
+    /// Visits the rows that are wanted, and reads no other window. `wants` is given a contig, and the
+    /// first and the last of some positions, from 1.
+    pub fn for_each_row(
+        &self,
+        of: RowsOf,
+        wants: impl Fn(&str, u64, u64) -> bool,
+        mut visit: impl FnMut(SummedRow) -> std::io::Result<()>,
+    ) -> std::io::Result<()> {
+        let failed = std::io::Error::other::<Failure>;
+        let mut table = self.rows(of).map_err(failed)?;
+        while let Some(Chunk { window, annex, body }) = table.chunks.pop_front() {
+            let contig = self.contig_of(window).map_err(failed)?;
+            if !wants(contig, window.start() + 1, window.start() + u64::from(WIDTH)) {
+                continue;
+            }
+            let (mut chunk, mut annex) = (table.decode(body).map_err(failed)?, annex.start);
+            while chunk.items_left() > 0 {
+                let row = chunk.row(window, annex).ok_or_else(|| failed(unreadable()))?;
+                annex = row.annex.end;
+                if wants(contig, row.position(), row.position()) {
+                    visit(row)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn sums(&self) -> Result<Table<'a>> {
+        Table::open(self.bytes, 0, self.manifest.sums)
+    }
+
+    pub(super) fn rows(&self, of: RowsOf) -> Result<Table<'a>> {
+        let Manifest { sums, rows, fresh_rows, .. } = self.manifest;
+        match of {
+            RowsOf::Cohort => Table::open(self.bytes, sums.bytes(), rows),
+            RowsOf::FreshSamples => {
+                Table::open(self.bytes, sums.bytes() + rows.bytes(), fresh_rows)
+            }
+        }
+    }
+}
+
+fn read(file: PartBytes<'_>, range: Range<u64>) -> Result<Vec<u8>> {
+    file.read(range).map_err(|error| error.downcast().unwrap_or_else(|_| unreadable()))
+}
+
+/// A chunk, as an index has it.
+#[derive(Serialize, Deserialize)]
+struct IndexEntry {
+    window: Window,
+    annex_bytes: u64,
+    body_bytes: u64,
+}
+
+/// Where a chunk lies in its summary.
+struct Chunk {
+    window: Window,
+    annex: Range<u64>,
+    body: Range<u64>,
+}
+
+/// Reads a table from its first chunk to its last. The default has none.
+#[derive(Default)]
+pub struct Table<'a> {
+    /// The summary, up to the end of the last chunk.
+    file: Option<PartBytes<'a>>,
+    chunks: VecDeque<Chunk>,
+    buffer_start: u64,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Table<'a> {
+    fn open(file: PartBytes<'a>, mut start: u64, size: TableSize) -> Result<Table<'a>> {
+        let end = start + size.chunks_bytes;
+        let index = read(file, end..end + size.index_bytes)?;
+        let index: Vec<IndexEntry> = postcard::from_bytes(&index).map_err(|_| unreadable())?;
+        let place = |IndexEntry { window, annex_bytes, body_bytes }| {
+            let annex = start..start + annex_bytes;
+            start = annex.end + body_bytes;
+            Chunk { window, body: annex.end..start, annex }
+        };
+        let file = Some(PartBytes { bytes: end, ..file });
+        Ok(Table { file, chunks: index.into_iter().map(place).collect(), ..Table::default() })
+    }
+
+    /// Takes the next chunk, if it is of this window.
+    pub fn next_of(&mut self, window: Window) -> Result<Option<Decoder<'_>>> {
+        let chunk = self.next_if(|next| next == window);
+        chunk.map(|chunk| self.decode(chunk.body)).transpose()
+    }
+
+    pub fn skip(&mut self, window: Window) {
+        while self.next_if(|next| next == window).is_some() {}
+    }
+
+    fn next_if(&mut self, test: impl Fn(Window) -> bool) -> Option<Chunk> {
+        self.chunks.front().filter(|chunk| test(chunk.window))?;
+        self.chunks.pop_front()
+    }
+
+    fn decode(&mut self, body: Range<u64>) -> Result<Decoder<'_>> {
+        Decoder::new(self.read(body)?).ok_or_else(unreadable)
+    }
+
+    fn read(&mut self, Range { start, end }: Range<u64>) -> Result<&[u8]> {
+        if end > self.buffer_start + self.buffer.len() as u64 {
+            let file = self.file.ok_or_else(unreadable)?;
+            let ahead = end.max(file.bytes.min(start + READ_BYTES));
+            (self.buffer_start, self.buffer) = (start, read(file, start..ahead)?);
+        }
+        Ok(&self.buffer[(start - self.buffer_start) as usize..(end - self.buffer_start) as usize])
+    }
+}
+
+/// Writes a table, and holds one chunk at most.
+pub struct TableWriter<W> {
+    /// The chunk that is being filled.
+    pub chunk: Encoder,
+    out: W,
+    index: Vec<IndexEntry>,
+    annex_bytes: u64,
+    body: Vec<u8>,
+}
+
+impl<W: Write> TableWriter<W> {
+    pub fn new(out: W) -> TableWriter<W> {
+        let (chunk, index, annex_bytes, body) = Default::default();
+        TableWriter { chunk, out, index, annex_bytes, body }
+    }
+
+    pub fn write_annex(&mut self, letters: &[u8]) -> Result<()> {
+        self.annex_bytes += letters.len() as u64;
+        self.out.write_all(letters).map_err(unwritable)
+    }
+
+    /// Writes the chunk, unless it is empty.
+    pub fn end_chunk(&mut self, window: Window) -> Result<()> {
+        if self.chunk.is_empty() {
+            return Ok(());
+        }
+        self.chunk.finish(&mut self.body);
+        let annex_bytes = std::mem::take(&mut self.annex_bytes);
+        self.index.push(IndexEntry { window, annex_bytes, body_bytes: self.body.len() as u64 });
+        self.out.write_all(&self.body).map_err(unwritable)
+    }
+
+    /// Moves over, as they are, the chunks that another table has before a window, or else all.
+    pub fn copy(&mut self, from: &mut Table<'_>, before: Option<Window>) -> Result<()> {
+        let is_due = |window| before.is_none_or(|end| window < end);
+        while let Some(Chunk { window, annex, body }) = from.next_if(is_due) {
+            for start in (annex.start..body.end).step_by(READ_BYTES as usize) {
+                let bytes = from.read(start..body.end.min(start + READ_BYTES))?;
+                self.out.write_all(bytes).map_err(unwritable)?;
+            }
+            let (annex_bytes, body_bytes) = (annex.end - annex.start, body.end - body.start);
+            self.index.push(IndexEntry { window, annex_bytes, body_bytes });
+        }
+        Ok(())
+    }
+
+    /// Writes the index, and adds the numbers of the table's contigs to `contigs`.
+    pub fn finish(mut self, contigs: &mut impl Extend<u32>) -> Result<TableSize> {
+        contigs.extend(self.index.iter().map(|entry| entry.window.contig));
+        let index = postcard::to_stdvec(&self.index).expect("a vector can grow");
+        self.out.write_all(&index).and_then(|()| self.out.flush()).map_err(unwritable)?;
+        let chunks = self.index.iter().map(|entry| entry.annex_bytes + entry.body_bytes);
+        Ok(TableSize { chunks_bytes: chunks.sum(), index_bytes: index.len() as u64 })
+    }
+}

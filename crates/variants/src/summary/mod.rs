@@ -1,0 +1,125 @@
+//! What a version of a [cohort store](sluice_mapreduce::cohort) keeps beside the pileups: the cohort's
+//! sums at every position and for every allele that any read has shown, and the rows that they give.
+//!
+//! Each sum is of integers, and each term comes from one sample's total over all her files. So taking
+//! her out undoes putting her in, and a summary has the same bytes whatever nights have led to it.
+//!
+//! | module | has |
+//! |---|---|
+//! | `tally` | what some samples add to the sums of a window, or take from them |
+//! | `update` | making a summary from an earlier one |
+//! | `chunk` | the code of some sums or rows of one window |
+//! | `file` | how chunks make up a summary |
+
+mod chunk;
+mod file;
+mod tally;
+mod update;
+
+pub use chunk::SummedRow;
+pub use file::{RowsOf, Summary};
+
+use crate::job::Counting;
+use crate::pileup::{self, Strands};
+use crate::reference::Reference;
+use crate::selection::Regions;
+use crate::window::{KEY_BYTES, Key, undecodable};
+use sluice_mapreduce::cohort::{CohortSpec, Schema, Summarizes, Update};
+use sluice_mapreduce::{ContentHash, Failure, PartitionContext, Result};
+use std::io::Write;
+
+/// A store has as many ranges as each has windows, within these limits. More ranges keep more workers
+/// busy, but each costs every night a few tasks and blobs.
+const MIN_RANGES: usize = 48;
+const MAX_RANGES: usize = 1024;
+
+/// What some samples have for one allele. Each number wraps, since a change may be negative.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Support {
+    reads: Strands,
+    /// The sum of their [shares](crate::output::share), if genotypes are called.
+    share: u64,
+    /// How many of them meet the thresholds alone.
+    earners: u64,
+}
+
+impl Support {
+    fn add(&mut self, other: &Support) {
+        self.reads = [0, 1].map(|strand| self.reads[strand].wrapping_add(other.reads[strand]));
+        self.share = self.share.wrapping_add(other.share);
+        self.earners = self.earners.wrapping_add(other.earners);
+    }
+}
+
+/// The job's records, as far as they are the same under all options.
+pub struct Pileups;
+
+impl Schema for Pileups {
+    fn group<'k>(&self, key: &'k [u8]) -> &'k [u8] {
+        key.get(..KEY_BYTES).unwrap_or(key)
+    }
+
+    fn label<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
+        match Key::is_pileup(key) {
+            true => key.get(KEY_BYTES..).ok_or_else(undecodable),
+            false => Key::long_indel_sample(key),
+        }
+    }
+
+    fn combine(&self, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
+        if Key::pileup_of_claims(key).is_some() {
+            value.extend_from_slice(other);
+            return Ok(());
+        }
+        let combine = if Key::is_pileup(key) { pileup::combine } else { pileup::combine_strands };
+        combine(value, other).ok_or_else(undecodable)
+    }
+}
+
+impl Summarizes for Counting {
+    fn spec(&self) -> std::result::Result<CohortSpec, String> {
+        if self.options.pileup.count_mates_once {
+            return Err(
+                "--count-mates-once needs the reads themselves, and not only pileups".into()
+            );
+        }
+        Ok(CohortSpec {
+            key: self.options.store_key(),
+            summary_key: self.options.summary_key(),
+            grid: grid(self.reference().map_err(|failure| failure.to_string())?),
+            is_worth_filling: self.options.prepared.0.regions.is_none(),
+        })
+    }
+
+    fn labelling_key(&self) -> ContentHash {
+        self.options.labelling_key()
+    }
+
+    fn schema(&self) -> &dyn Schema {
+        &Pileups
+    }
+
+    fn summarize(
+        &self,
+        partition: &PartitionContext<'_>,
+        update: &Update<'_>,
+        out: &mut dyn Write,
+    ) -> Result<()> {
+        update::summarize(&self.options, self.reference()?, partition, update, out)
+    }
+}
+
+/// The windows at which the ranges of a store begin, except the first.
+fn grid(reference: &Reference) -> Vec<Vec<u8>> {
+    let genome = Regions::whole(reference);
+    let windows = genome.windows().count();
+    let step = windows.div_ceil(windows.isqrt().clamp(MIN_RANGES, MAX_RANGES)).max(1);
+    genome.windows().step_by(step).skip(1).map(|window| window.key().to_vec()).collect()
+}
+
+/// A summary is checked against its hash, so this means that it is of some other form.
+fn unreadable() -> Failure {
+    Failure::Fatal(
+        "this release cannot read the cohort's sums; check that all workers run the newest".into(),
+    )
+}

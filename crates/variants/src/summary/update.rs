@@ -1,0 +1,219 @@
+//! Makes the summary of a range from an earlier one, and from the samples that have changed since.
+//!
+//! A window in which none of those has a record is copied as it is. In any other, the earlier alleles
+//! and the changes are merged in the order of the output, a chunk at a time.
+
+use super::file::{Manifest, RowsOf, Summary, Table, TableSize, TableWriter};
+use super::tally::{Detail, Side, Tally, Term};
+use super::{Support, unreadable};
+use crate::Variants;
+use crate::output::preamble;
+use crate::pileup::{Sign, SiteSums};
+use crate::reference::Reference;
+use crate::window::{LetterReader, WIDTH, Window, WindowLetters};
+use sluice_mapreduce::cohort::Update;
+use sluice_mapreduce::{PartitionContext, Result, disk, unwritable};
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, BufWriter, Seek, Write};
+
+pub fn summarize(
+    options: &Variants,
+    reference: &Reference,
+    partition: &PartitionContext<'_>,
+    update: &Update<'_>,
+    out: &mut dyn Write,
+) -> Result<()> {
+    let (workspace, mut contigs) = (partition.workspace, BTreeSet::new());
+    let is_ours = |window: &Window| partition.keys.contains(&window.key());
+    let with_sites = || options.prepared.0.sites.windows().filter(is_ours).collect();
+
+    // The rows are made beside the sums, but are stored after them.
+    let mut spool = tempfile::spooled_tempfile_in(workspace.memory_bytes / 8, &workspace.folder);
+    let mut pass = Pass::new(options, Detail::All, &mut *out, BufWriter::new(&mut spool));
+    match update.earlier().map(Summary::open).transpose()? {
+        Some(earlier) => {
+            (pass.earlier_sums, pass.earlier_rows) =
+                (earlier.sums()?, earlier.rows(RowsOf::Cohort)?)
+        }
+        None => pass.lacking_sites = with_sites(),
+    }
+    let (before, after) = (&mut update.before()?, &mut update.after()?);
+    let before = Side::new(options, workspace, Sign::Minus, before);
+    pass.run(reference, &mut [before, Side::new(options, workspace, Sign::Plus, after)])?;
+    let (sums, rows) = pass.finish(&mut contigs)?;
+    spool.rewind().map_err(disk(&workspace.folder))?;
+    io::copy(&mut spool, out).map_err(unwritable)?;
+
+    let mut pass = Pass::new(options, Detail::Rows, io::sink(), &mut *out);
+    if let Some(fresh) = &mut update.fresh()? {
+        pass.lacking_sites = with_sites();
+        pass.run(reference, &mut [Side::new(options, workspace, Sign::Plus, fresh)])?;
+    }
+    let (_, fresh_rows) = pass.finish(&mut contigs)?;
+
+    let named = |contig: u32| (contig, reference.contigs()[contig as usize].name.clone());
+    let manifest = Manifest {
+        preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
+        style: options.style.0.clone(),
+        contigs: contigs.into_iter().map(named).collect(),
+        sums,
+        rows,
+        fresh_rows,
+    };
+    manifest.write(out).map_err(unwritable)
+}
+
+fn text_of_preamble(options: &Variants, reference: &Reference) -> String {
+    let mut text = Vec::new();
+    preamble(options, reference, &mut text).expect("a vector can grow");
+    String::from_utf8(text).expect("it is made of strings")
+}
+
+/// One pass over the windows of a range, which makes their sums and their rows.
+struct Pass<'a, S, R> {
+    options: &'a Variants,
+    earlier_sums: Table<'a>,
+    earlier_rows: Table<'a>,
+    /// The windows whose given sites have no row yet. They get one even where no read lies.
+    lacking_sites: BTreeSet<Window>,
+    tally: Tally<'a>,
+    positions: Vec<SiteSums>,
+    sums: TableWriter<S>,
+    rows: TableWriter<R>,
+}
+
+impl<'a, S: Write, R: Write> Pass<'a, S, R> {
+    fn new(options: &'a Variants, detail: Detail, sums: S, rows: R) -> Self {
+        Pass {
+            options,
+            earlier_sums: Table::default(),
+            earlier_rows: Table::default(),
+            lacking_sites: BTreeSet::new(),
+            tally: Tally::new(options, detail),
+            positions: vec![SiteSums::default(); WIDTH as usize],
+            sums: TableWriter::new(sums),
+            rows: TableWriter::new(rows),
+        }
+    }
+
+    fn run(&mut self, reference: &Reference, sides: &mut [Side<'_>]) -> Result<()> {
+        let letters = LetterReader::new(reference);
+        loop {
+            let mut next = self.lacking_sites.first().copied();
+            for side in &mut *sides {
+                next = next.into_iter().chain(side.next_window()?).min();
+            }
+            self.sums.copy(&mut self.earlier_sums, next)?;
+            self.rows.copy(&mut self.earlier_rows, next)?;
+            let Some(window) = next else { return Ok(()) };
+            self.lacking_sites.remove(&window);
+            self.earlier_rows.skip(window);
+            self.update_window(reference, &letters.read(window)?, sides)?;
+        }
+    }
+
+    /// Ends the sums and the rows, and adds the numbers of their contigs to `contigs`.
+    fn finish(self, contigs: &mut BTreeSet<u32>) -> Result<(TableSize, TableSize)> {
+        Ok((self.sums.finish(contigs)?, self.rows.finish(contigs)?))
+    }
+
+    fn update_window(
+        &mut self,
+        reference: &Reference,
+        letters: &WindowLetters,
+        sides: &mut [Side<'_>],
+    ) -> Result<()> {
+        let Pass { options, earlier_sums, tally, positions, sums, rows, .. } = self;
+        let window = letters.window;
+        match earlier_sums.next_of(window)? {
+            Some(chunk) => chunk.positions(positions).ok_or_else(unreadable)?,
+            None => positions.fill(SiteSums::default()),
+        }
+        sides.iter_mut().try_for_each(|side| side.add_to(tally, window))?;
+        let mut listed = tally.take(letters, positions);
+        sums.chunk.push_positions(positions);
+        sums.end_chunk(window)?;
+
+        for site in options.prepared.0.sites.in_window(window) {
+            let term = Term::new((site.clone(), Support::default()), letters);
+            listed.push(Term { is_given: true, ..term });
+        }
+        listed.sort_by(|one, other| one.row.cmp(&other.row));
+        let mut sources: Vec<Source<'_>> = vec![
+            Box::new(|| earlier_terms(earlier_sums, letters)),
+            Box::new(|| Ok(std::mem::take(&mut listed))),
+        ];
+        for side in sides {
+            sources.push(Box::new(|| side.long_indels(letters)));
+        }
+        for_each_sum(sources, |sum| {
+            let (allele, support) = (&sum.row.allele, &sum.support);
+            let site = &positions[usize::from(allele.offset)];
+            if *support != Support::default() {
+                sums.chunk.push_allele(allele, support);
+                if sums.chunk.is_full() {
+                    sums.end_chunk(window)?;
+                }
+            }
+            if gets_row(options, window, sum, site) {
+                let inside = letters.spell(allele, reference, |annex| rows.write_annex(annex))?;
+                rows.chunk.push_row(allele, inside, (site, support));
+                if rows.chunk.is_full() {
+                    rows.end_chunk(window)?;
+                }
+            }
+            Ok(())
+        })?;
+        sums.end_chunk(window)?;
+        rows.end_chunk(window)
+    }
+}
+
+fn gets_row(options: &Variants, window: Window, sum: &Term, sums: &SiteSums) -> bool {
+    let Support { reads, earners, .. } = sum.support;
+    let is_earned =
+        earners > 0 || options.thresholds.are_met_together(reads[0] + reads[1], sums.site.depth);
+    sum.is_given || (is_earned && options.finds_alleles_at(window, sum.row.allele.offset))
+}
+
+/// The next chunk of the alleles that an earlier summary has in a window.
+fn earlier_terms(sums: &mut Table<'_>, letters: &WindowLetters) -> Result<Vec<Term>> {
+    let Some(mut chunk) = sums.next_of(letters.window)? else { return Ok(Vec::new()) };
+    let mut terms = Vec::with_capacity(chunk.items_left());
+    while chunk.items_left() > 0 {
+        terms.push(Term::new(chunk.allele().ok_or_else(unreadable)?, letters));
+    }
+    Ok(terms)
+}
+
+/// Gives some more terms at each call, in the order of the output, and at last none.
+type Source<'a> = Box<dyn FnMut() -> Result<Vec<Term>> + 'a>;
+
+/// Visits each allele that any source has, in order, with the sum of its terms.
+fn for_each_sum(
+    sources: Vec<Source<'_>>,
+    mut visit: impl FnMut(&Term) -> Result<()>,
+) -> Result<()> {
+    let mut queues = Vec::new();
+    for mut source in sources {
+        let terms = VecDeque::from(source()?);
+        queues.extend((!terms.is_empty()).then_some((terms, source)));
+    }
+    let mut sum = None::<Term>;
+    while let Some(least) = (0..queues.len()).min_by_key(|queue| &queues[*queue].0[0].row) {
+        let (terms, source) = &mut queues[least];
+        let term = terms.pop_front().expect("no queue is empty");
+        if terms.is_empty() {
+            *terms = source()?.into();
+            queues.retain(|(terms, _)| !terms.is_empty());
+        }
+        match &mut sum {
+            Some(sum) if sum.row == term.row => {
+                sum.support.add(&term.support);
+                sum.is_given |= term.is_given;
+            }
+            _ => sum.replace(term).iter().try_for_each(&mut visit)?,
+        }
+    }
+    sum.iter().try_for_each(visit)
+}

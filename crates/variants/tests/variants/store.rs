@@ -1,0 +1,399 @@
+//! A version of a cohort store gives what a job over its files does, whatever nights have led to it.
+
+use crate::awkward::Awkward;
+use crate::bench::{Bench, SMALL_HEADER, assert_mentions, assert_same_lines, bench, sam_lines};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use sluice_mapreduce::cohort::{CohortSpec, LocalStore, LocalVersion, Members};
+use sluice_mapreduce::{
+    Job, JobFactory, LocalOptions, PartBytes, ReadAt, Selection, Workspace, run_locally,
+};
+use sluice_protocol::{Baseline, JobId};
+use sluice_variants::Variants;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+type Parts = Vec<Vec<u8>>;
+
+fn whole(file: &Vec<u8>) -> PartBytes<'_> {
+    PartBytes { file, bytes: file.len() as u64 }
+}
+
+fn spec(job: &dyn Job) -> Result<CohortSpec, String> {
+    job.summarizes().unwrap().spec()
+}
+
+/// The text of the file that a format makes of some parts. Printing them must give the same.
+fn text(format: &str, parts: &Parts) -> String {
+    let (is_plain, format) = (format == "changes", Variants::output_format(format));
+    let (mut file, mut printed, mut text) = (Vec::new(), Vec::new(), String::new());
+    for part in parts {
+        format.write_part(whole(part), &[], &mut file).unwrap();
+        format.print(whole(part), &mut printed).unwrap();
+    }
+    match is_plain {
+        true => text = String::from_utf8(file).unwrap(),
+        false => {
+            _ = flate2::read::MultiGzDecoder::new(&file[..]).read_to_string(&mut text).unwrap()
+        }
+    }
+    assert!(printed == text.as_bytes());
+    text
+}
+
+fn select(format: &str, parts: &Parts, selection: &Selection) -> Parts {
+    let format = Variants::output_format(format);
+    let plan = format.plan_selection(whole(&parts[0]), selection).unwrap();
+    let select = |part| {
+        let mut selected = Vec::new();
+        format.select(whole(part), &plan, &mut selected).map(|()| selected).unwrap()
+    };
+    parts.iter().map(select).collect()
+}
+
+/// The ordinary parts of a job over some files.
+fn count_plainly(bench: &Bench, line: &str, files: &BTreeMap<String, String>) -> Parts {
+    files.iter().for_each(|(name, sam)| bench.write(name, sam));
+    let paths = Vec::from_iter(files.keys().map(|name| bench.path(name)));
+    let scratch = tempfile::tempdir_in(bench.path("")).unwrap();
+    let workspace = Workspace::new(scratch.path().into(), 64 << 20);
+    let options = LocalOptions { threads: 1, workspace, split_bytes: None };
+    let output = run_locally(&*bench.job(line).unwrap(), &paths, &options, &|_| ()).unwrap();
+    output.parts.iter().map(|part| std::fs::read(part).unwrap()).collect()
+}
+
+/// A data set, and its store.
+struct Cohort {
+    store: LocalStore,
+    files: BTreeMap<String, String>,
+    members: BTreeMap<String, Members>,
+}
+
+impl Cohort {
+    fn new(bench: &Bench, job: &dyn Job) -> Cohort {
+        let store = LocalStore::new(job, Workspace::new(bench.path(""), 1 << 20)).unwrap();
+        Cohort { store, files: BTreeMap::new(), members: BTreeMap::new() }
+    }
+
+    /// Adds a file, or replaces it.
+    fn put(&mut self, job: &dyn Job, name: &str, sam: String) {
+        let members = self.store.append(job, &[(name, &sam.clone().into_bytes())]).unwrap();
+        self.members.insert(name.into(), members);
+        self.files.insert(name.into(), sam);
+    }
+
+    fn present(&self) -> Members {
+        self.files.keys().flat_map(|name| self.members[name].iter()).collect()
+    }
+
+    /// A version that is brought up to date from `earlier`, and tells its changes `since` another.
+    fn night(&self, job: &dyn Job, [earlier, since]: [Option<&LocalVersion>; 2]) -> LocalVersion {
+        let of_version = |since: &LocalVersion| Baseline::Version(JobId(7), since.members.clone());
+        let baseline = since.map_or(Baseline::Empty, of_version);
+        self.store.version(job, self.present(), earlier, Some(baseline)).unwrap().unwrap()
+    }
+}
+
+/// The sample of each read group of an awkward file.
+fn samples_of(sam: &str) -> BTreeMap<&str, &str> {
+    let groups = sam.lines().filter_map(|line| line.strip_prefix("@RG\tID:"));
+    groups.map(|group| (&group[..1], group.split_once("SM:").unwrap().1)).collect()
+}
+
+/// An awkward file in which each read belongs to one of three samples.
+fn awkward_file(awkward: &mut Awkward, rng: &mut StdRng) -> String {
+    let [first, second, third] = [(); 3].map(|()| format!("SM:s{}", rng.random_range(0..12)));
+    let sam = awkward.sam(rng.random_range(0..900));
+    let sam = sam.replace("SM:Zoë", &first).replace("SM:ann b", &second);
+    let sam = sam.replace("ID:d\n", &format!("ID:d\t{third}\n"));
+    only_of(&sam, |_| true).unwrap()
+}
+
+/// A file without the reads and the groups of other samples, unless it has none of these.
+fn only_of(sam: &str, is_kept: impl Fn(&str) -> bool) -> Option<String> {
+    let mut groups = samples_of(sam);
+    groups.retain(|_, sample| is_kept(sample));
+    let stays = |line: &&str| match line.strip_prefix("@RG\tID:") {
+        Some(group) => groups.contains_key(&group[..1]),
+        None => {
+            let group = line.trim_end().rsplit_once("\tRG:Z:").unwrap_or_default().1;
+            line.starts_with('@') || groups.contains_key(group)
+        }
+    };
+    (!groups.is_empty()).then(|| sam.split_inclusive('\n').filter(stays).collect())
+}
+
+/// The lines that `changes.tsv` should have after its titles.
+fn changes(before: &BTreeMap<String, String>, now: &BTreeMap<String, String>) -> Vec<String> {
+    let by_sample = |files| {
+        let mut found = BTreeMap::<_, BTreeSet<(&String, &String)>>::new();
+        for file @ (_, sam) in BTreeMap::iter(files) {
+            let sam: &String = sam;
+            for sample in samples_of(sam).into_values() {
+                found.entry(sample).or_default().insert(file);
+            }
+        }
+        found
+    };
+    let (before, now) = (by_sample(before), by_sample(now));
+    let line = |sample: &&str| match (before.get(sample), now.get(sample)) {
+        (None, _) => Some(format!("{sample}\tadded")),
+        (_, None) => Some(format!("{sample}\twithdrawn")),
+        (before, now) => (before != now).then(|| format!("{sample}\tchanged")),
+    };
+    BTreeSet::from_iter(before.keys().chain(now.keys())).into_iter().filter_map(line).collect()
+}
+
+fn first_eight_columns(vcf: &str) -> Vec<String> {
+    vcf.lines().map(|line| Vec::from_iter(line.split('\t').take(8)).join("\t")).collect()
+}
+
+/// Checks each format of a version against jobs that use no store.
+fn check_formats(
+    (bench, options): (&Bench, &str),
+    parts: &Parts,
+    [before, now]: [&BTreeMap<String, String>; 2],
+    rng: &mut StdRng,
+) {
+    let (plain, everything) = (count_plainly(bench, options, now), Selection::default());
+    let (vcf, changes) = (text("vcf", &plain), changes(before, now));
+    let is_fresh =
+        |sample: &str| changes.iter().any(|line| line.starts_with(&format!("{sample}\t")));
+    let fresh = now.iter().filter_map(|(name, sam)| Some((name.clone(), only_of(sam, is_fresh)?)));
+    let (fresh, sites) = (BTreeMap::from_iter(fresh), first_eight_columns(&vcf));
+    let new_samples = match fresh.is_empty() {
+        true => sites[..sites.partition_point(|line| line.starts_with('#'))].join("\n"),
+        false => text("vcf", &count_plainly(bench, options, &fresh)),
+    };
+    let since = if before.is_empty() { "none" } else { "job-7" };
+    let changes = format!("#since\t{since}\nsample\tchange\n{}", changes.join("\n"));
+    let sites = sites.join("\n");
+    assert_same_lines(text("sites", &plain).lines(), sites.lines());
+    for (format, expected) in
+        [("vcf", &vcf), ("sites", &sites), ("new-samples", &new_samples), ("changes", &changes)]
+    {
+        assert_same_lines(text(format, parts).lines(), expected.lines());
+        let at_client = text(format, &select(format, parts, &everything));
+        assert_same_lines(at_client.lines(), expected.lines());
+    }
+
+    let all = BTreeSet::from_iter(now.values().flat_map(|sam| samples_of(sam).into_values()));
+    let (first, samples) = (rng.random_range(1..20_000), rng.random_range(0..3));
+    let regions = format!("long:{first}-{},tiny:5-30", first + rng.random_range(0..5000));
+    let selection = Selection {
+        regions: Vec::from_iter(rng.random_bool(0.7).then_some(regions)),
+        samples: all.into_iter().map(String::from).choose_multiple(rng, samples),
+    };
+    let [found, expected] = [parts, &plain].map(|of| text("vcf", &select("vcf", of, &selection)));
+    assert_same_lines(found.lines(), expected.lines());
+}
+
+#[test]
+fn random_nights_give_what_one_machine_does_and_leave_no_trace() {
+    let bench = bench!();
+    let options = [
+        "",
+        "--min-alt-reads 1 --genotypes",
+        "--min-alt-reads 2 --genotypes --terse --ploidy X --sexes @sexes",
+        "--min-alt-reads 1 --min-alt-fraction 0.4",
+        "--min-cohort-alt-reads 3",
+        "--min-cohort-alt-reads 1 --min-cohort-alt-fraction 0.1 --min-alt-fraction 0.5",
+        "--min-alt-reads 2 --regions long:2000-9000,tiny",
+        "--min-alt-reads 2 --sites @sites.vcf.gz --min-alt-fraction 0.1",
+        "--sites @sites.vcf.gz --only-sites",
+    ];
+    bench.write("sexes", "s1 M\ns2 M\ns3 M\ns4 0\ns5 F\ns6 F\ns7 M\ns8 F\ns9 M\ns10 F\ns11 F\n");
+    for (seed, options) in (0..).zip(options) {
+        let (mut awkward, rng) = (Awkward::new(&bench, seed), &mut StdRng::seed_from_u64(seed));
+        if options.contains("--sites") {
+            bench.write("sites.sam", awkward.sam(100));
+            bench.run("--min-alt-reads 1", &["sites.sam"]).unwrap();
+            bench.shell("cp out/variants.vcf.gz sites.vcf.gz");
+        }
+        let job = &*bench.job(options).unwrap();
+        let (mut cohort, mut last) = (Cohort::new(&bench, job), None);
+        for (night, edits) in [4, 1, 0, 3, 1, 2].into_iter().enumerate() {
+            println!("night {night} of seed {seed}, with {options:?}");
+            let before = cohort.files.clone();
+            for _ in 0..edits {
+                let name = format!("file{}.sam", rng.random_range(0..6));
+                let goes = night > 0 && cohort.files.len() > 2 && rng.random_bool(0.6);
+                if !(goes && cohort.files.remove(&name).is_some()) {
+                    cohort.put(job, &name, awkward_file(&mut awkward, rng));
+                }
+            }
+            let version = cohort.night(job, [last.as_ref(); 2]);
+            assert!(version.summaries == cohort.night(job, [None, last.as_ref()]).summaries);
+            if rng.random_bool(0.3) {
+                cohort.store.merge(job, &version.members).unwrap();
+            }
+            let parts = cohort.store.parts(&version);
+            check_formats((&bench, options), &parts, [&before, &cohort.files], rng);
+            last = Some(version);
+        }
+    }
+}
+
+fn lane(sample: &str, reads: &[&str]) -> String {
+    let reads = sam_lines(reads).replace('\n', "\tRG:Z:a\n");
+    format!("{SMALL_HEADER}@RG\tID:a\tSM:{sample}\n{reads}")
+}
+
+#[test]
+fn a_top_up_can_earn_a_row_and_can_take_one_away() {
+    let bench = bench!();
+    let [snv, insertion, plain] =
+        ["0 one 1 4M AGGT *", "0 one 1 3M5I1M ACGTTTTTT *", "16 one 1 4M ACGT *"];
+    for options in ["--min-alt-fraction 0.4", "--min-alt-fraction 0.4 --pooled"] {
+        let job = &*bench.job(options).unwrap();
+        let (mut cohort, mut last) = (Cohort::new(&bench, job), None);
+        let nights: [(&[&str], _); 3] =
+            [(&[snv, snv, insertion, insertion], 0), (&[snv, insertion], 2), (&[plain; 2], 0)];
+        for (night, (reads, rows)) in nights.into_iter().enumerate() {
+            let sam = lane("ann", reads).replace("\nr\t", &format!("\nr{night}\t"));
+            cohort.put(job, &format!("lane{night}.sam"), sam);
+            let version = cohort.night(job, [last.as_ref(), None]);
+            let vcf = text("vcf", &cohort.store.parts(&version));
+            assert_eq!(vcf, text("vcf", &count_plainly(&bench, options, &cohort.files)));
+            assert_eq!(vcf.lines().filter(|line| !line.starts_with('#')).count(), rows);
+            last = Some(version);
+        }
+    }
+}
+
+/// A file in memory that counts the bytes that are read of it.
+struct Counted<'a>(&'a Vec<u8>, &'a AtomicUsize);
+
+impl ReadAt for Counted<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> sluice_mapreduce::Result<usize> {
+        self.0.read_at(offset, buffer).inspect(|bytes| _ = self.1.fetch_add(*bytes, Relaxed))
+    }
+}
+
+#[test]
+fn many_samples_render_alike_on_any_threads_and_a_look_up_reads_only_its_own() {
+    let bench = bench!();
+    let mut awkward = Awkward::new(&bench, 1);
+    let job = &*bench.job("").unwrap();
+    let mut cohort = Cohort::new(&bench, job);
+    for file in 0..70 {
+        let sam = awkward.sam(400).replace("SM:Zoë", &format!("SM:z{file}"));
+        cohort.put(job, &format!("{file}.sam"), sam.replace("SM:ann b", &format!("SM:a{file}")));
+    }
+    let version = cohort.night(job, [None; 2]);
+    let (parts, format) = (cohort.store.parts(&version), job.output_format());
+    assert!(text("vcf", &parts) == text("vcf", &count_plainly(&bench, "", &cohort.files)));
+
+    let read_for = |regions: &[&str], samples: &[&str]| {
+        let [regions, samples] =
+            [regions, samples].map(|all| all.iter().map(|one| one.to_string()).collect());
+        let plan = format.plan_selection(whole(&parts[0]), &Selection { regions, samples });
+        let (plan, bytes) = (plan.unwrap(), AtomicUsize::new(0));
+        for part in &parts {
+            let part = PartBytes { file: &Counted(part, &bytes), ..whole(part) };
+            format.select(part, &plan, &mut std::io::sink()).unwrap();
+        }
+        bytes.into_inner()
+    };
+    let all = read_for(&[], &[]);
+    for some in [read_for(&["long:7000-9000"], &[]), read_for(&[], &["z7", "a9"])] {
+        assert!(some < all / 4, "{some} of {all} bytes");
+    }
+
+    cohort.store.merge(job, &version.members).unwrap();
+    let [alone, together] =
+        [(1, parts), (3, cohort.store.parts(&version))].map(|(threads, parts)| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            let mut file = Vec::new();
+            let render = |part| pool.install(|| format.write_part(whole(part), &[], &mut file));
+            (Vec::from_iter(parts.iter().map(render).map(Result::unwrap)), file)
+        });
+    assert!(alone == together);
+}
+
+/// A night with a top-up, on which each kind of chunk, an annex and a deep cell occur.
+fn small_version(bench: &Bench) -> Parts {
+    let options = "--min-alt-reads 2 --genotypes --ploidy X";
+    let job = &*bench.job(options).unwrap();
+    let reads = [
+        "0 one 1 4M AGGT *",
+        "16 one 1 3M5I1M ACGTTNTTT *",
+        "0 one 9 2M1D2M ACTA III#",
+        "16 two 3 2M3100D1M GGN *",
+    ];
+    let mut cohort = Cohort::new(bench, job);
+    cohort.put(job, "ann-1.sam", lane("ann", &reads));
+    cohort.put(job, "bea.sam", lane("bea", &["0 one 1 4M ACGT *"; 70]));
+    cohort.put(job, "cat.sam", lane("cat", &["0 two 1 4M GGTG *"; 2]));
+    let first = cohort.night(job, [None; 2]);
+    cohort.store.merge(job, &first.members).unwrap();
+    let top_up = [&reads[..], &["0 one 5 1M A *"]].concat();
+    cohort.put(job, "ann-2.sam", lane("ann", &top_up).replace("\nr\t", "\nq\t"));
+    cohort.files.remove("cat.sam");
+    let parts = cohort.store.parts(&cohort.night(job, [Some(&first); 2]));
+    assert_eq!(text("vcf", &parts), text("vcf", &count_plainly(bench, options, &cohort.files)));
+    parts
+}
+
+/// A store outlives releases. Never write this file again once it is released; add another for a new form.
+#[test]
+fn a_version_that_was_stored_in_the_first_form_is_still_read() {
+    let bench = bench!();
+    let fresh = small_version(&bench);
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/variants/first-store-form.bin");
+    if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
+        std::fs::write(path, postcard::to_stdvec(&fresh).unwrap()).unwrap();
+    }
+    let stored: Parts = postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
+    for format in ["vcf", "sites", "new-samples", "changes"] {
+        assert_eq!(text(format, &stored), text(format, &fresh));
+    }
+    assert_eq!(text("vcf", &stored).lines().filter(|line| !line.starts_with('#')).count(), 4);
+    assert!(text("changes", &stored).ends_with("ann\tchanged\ncat\twithdrawn\n"));
+    // No export reads the ledger or the sums, but the next night does.
+    assert!(stored == fresh, "a stored form has changed, and later nights must read the old one");
+}
+
+#[test]
+fn parquet_has_the_same_table_as_from_ordinary_parts() {
+    let bench = bench!();
+    let (parts, format) = (small_version(&bench), Variants::output_format("parquet"));
+    let files = |parts: &Parts| {
+        let header = format.read_header(whole(&parts[0])).unwrap();
+        Vec::from_iter(parts.iter().map(|part| {
+            let mut file = Vec::new();
+            format.write_part(whole(part), &header, &mut file).map(|_| file).unwrap()
+        }))
+    };
+    let all_regions = Selection { regions: vec!["one,two".into()], ..Selection::default() };
+    for selection in [Selection::default(), all_regions] {
+        assert!(files(&parts) == files(&select("parquet", &parts, &selection)));
+    }
+}
+
+#[test]
+fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
+    let bench = bench!();
+    bench.write("sheet.tsv", "sample\tfile\nx\ta.sam\n");
+    bench.write("sexes", "x M\n");
+    bench.write("sites.vcf", "one\t2\t.\tC\tG\n");
+    let of = |options: &str| spec(&*bench.job(options).unwrap()).unwrap();
+    assert_eq!(of("--sample-sheet @sheet.tsv --format parquet --allow-duplicates"), of(""));
+    assert_eq!(of("--genotypes --ploidy X --sexes @sexes"), of("--genotypes --ploidy X"));
+    let other_sums = ["--min-alt-reads 2", "--min-cohort-alt-reads 9", "--sites @sites.vcf"];
+    for options in other_sums.into_iter().chain(["--genotypes", "--terse"]) {
+        let (other, usual) = (of(options), of(""));
+        assert!(other.summary_key != usual.summary_key, "{options}");
+        assert_eq!(CohortSpec { summary_key: usual.summary_key, ..other }, usual);
+    }
+    for options in ["--min-baseq 14", "--pooled", "--regions one"] {
+        assert!(of(options).key != of("").key && of(options).grid == of("").grid, "{options}");
+        assert_eq!(of(options).is_worth_filling, !options.contains("regions"));
+    }
+    let reason = spec(&*bench.job("--count-mates-once").unwrap()).unwrap_err();
+    assert_mentions(&reason, &["--count-mates-once"]);
+    for (bases, ranges) in [(40_000, 14), (2_000_000, 47)] {
+        bench.write("ref.fa", format!(">one\n{}\n", "A".repeat(bases)));
+        assert_eq!(of("").grid.len() + 1, ranges);
+    }
+}
