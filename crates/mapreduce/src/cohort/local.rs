@@ -4,13 +4,15 @@ use super::trailer::encode;
 use super::{FileFacts, FileRecords, Members, append, flush, merge_batches, review, summarize};
 use super::{malformed, summarizer};
 use crate::{
-    Failure, FlushInput, InputSplit, Job, PartBytes, PartitionContext, Result, Workspace, map,
+    Failure, FlushInput, InputSplit, Job, PartBytes, PartitionContext, ReadAt, Result, Workspace,
+    map,
 };
 use sluice_protocol::{
     BasePart, Baseline, Findings, JobPlan, LEDGER, MapOutputId, Member, MemberId, Partition,
     Review, ReviewOrder, SummaryOrder,
 };
 use std::collections::BTreeSet;
+use std::io::Read;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Some batches.
@@ -34,6 +36,20 @@ pub struct LocalVersion {
 
 fn whole(file: &Vec<u8>) -> PartBytes<'_> {
     PartBytes { file, bytes: file.len() as u64 }
+}
+
+/// A summary and some batches as one file. To copy them would cost a night more than all of its work.
+struct Joined<'a>([&'a [u8]; 2]);
+
+impl ReadAt for Joined<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let ([first, second], offset) = (self.0, offset as usize);
+        let mut rest = match offset.checked_sub(first.len()) {
+            Some(offset) => second.get(offset..).unwrap_or_default(),
+            None => &first[offset..],
+        };
+        rest.read(buffer).map_err(|_| malformed())
+    }
 }
 
 impl LocalStore {
@@ -114,8 +130,9 @@ impl LocalStore {
                 touched: findings.touched.clone(),
                 fresh: findings.fresh.clone(),
             };
-            let blobs = [summary.unwrap_or_default(), &self.ranges[range]].concat();
-            summarize(job, &about(range as u32), whole(&blobs), &order, out)?;
+            let file = &Joined([summary.unwrap_or_default(), &self.ranges[range]]);
+            let bytes = file.0.iter().map(|blobs| blobs.len() as u64).sum();
+            summarize(job, &about(range as u32), PartBytes { file, bytes }, &order, out)?;
         }
         Ok(Ok(LocalVersion { members, findings, summaries }))
     }

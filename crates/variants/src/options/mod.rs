@@ -271,6 +271,7 @@ impl JobFactory for Variants {
     const ABOUT: &'static str = "Count the reads that support each allele in each sample";
     const REVISION: u32 = 5;
     const PREPARATION: &'static str = "the reference";
+    const CHANGE_FORMATS: &'static [&'static str] = &["changes", "sites", "new-samples"];
 
     fn file_kind() -> FileKind {
         FileKind::Alignments

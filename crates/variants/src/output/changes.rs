@@ -5,7 +5,7 @@
 use super::compact::Part;
 use super::stored::tells_no_changes;
 use super::table::Table;
-use sluice_mapreduce::cohort::{Changes, Version};
+use sluice_mapreduce::cohort::{BatchesRead, Changes, Version};
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
 use std::io::{self, BufWriter, Write};
 
@@ -22,6 +22,14 @@ impl OutputFormat for ChangeList {
 
     fn layout(&self) -> Layout {
         Layout::Joined { name: "changes.tsv", trailer: &[], index: "" }
+    }
+
+    fn has_only_first_part(&self) -> bool {
+        true
+    }
+
+    fn batches_read(&self) -> BatchesRead {
+        BatchesRead::None
     }
 
     fn write_part(

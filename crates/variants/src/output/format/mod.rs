@@ -13,7 +13,7 @@ use super::{parquet, render};
 use crate::bgzf::END_MARKER;
 use crate::options::Format;
 use crate::selection::inline_bed_files;
-use sluice_mapreduce::cohort::Version;
+use sluice_mapreduce::cohort::{BatchesRead, Version};
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
 use std::io::{self, BufWriter, Write};
 
@@ -88,6 +88,14 @@ impl OutputFormat for Rendering {
             Rendering::Parquet => {
                 Layout::Separate { folder: "variants.parquet/", extension: "parquet".into() }
             }
+        }
+    }
+
+    fn batches_read(&self) -> BatchesRead {
+        match self {
+            Rendering::Vcf | Rendering::Parquet => BatchesRead::All,
+            Rendering::Sites => BatchesRead::None,
+            Rendering::NewSamples => BatchesRead::Fresh,
         }
     }
 
