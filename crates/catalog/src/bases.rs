@@ -136,6 +136,23 @@ impl Provenance {
         }
     }
 
+    /// The key and the labels of each of its files, after that file's place among some others, if it is there.
+    pub(crate) fn files_among(
+        &self,
+        others: &FileKeys,
+    ) -> Vec<(Option<usize>, ContentHash, &Labelling)> {
+        let keys = others
+            .0
+            .iter()
+            .enumerate()
+            .flat_map(|(place, file)| file.known_as.iter().map(move |key| (key, place)));
+        let places = FxHashMap::from_iter(keys);
+        self.files
+            .iter()
+            .map(|file| (places.get(&file.key).copied(), file.key, &file.labelling))
+            .collect()
+    }
+
     fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
     }

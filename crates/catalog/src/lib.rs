@@ -10,6 +10,7 @@ pub mod access;
 pub mod attachments;
 mod audit;
 pub mod backup;
+pub mod baseline;
 pub mod bases;
 mod blob_ranges;
 pub mod cohort;
@@ -115,6 +116,8 @@ pub struct JobRecord {
     pub submitted_unix_ms: u64,
     /// Outlasts the spec, which is emptied when the job ends.
     pub fingerprint: Fingerprint,
+    /// Its [`MetaState::lineage`], as of its submission.
+    pub lineage: Option<ContentHash>,
     pub plan: Option<Arc<JobPlan>>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
     /// See [`MetaState::was_delivered`].
@@ -797,6 +800,7 @@ impl MetaState {
         let record = JobRecord {
             spec: accepted,
             fingerprint: self.fingerprint(spec),
+            lineage: self.lineage(spec),
             submitted_unix_ms,
             plan: None,
             end: None,
@@ -856,7 +860,7 @@ impl MetaState {
         let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);
-        (spec.bound_hints, spec.program.folders) = Default::default();
+        (spec.bound_hints, spec.program.folders, spec.cohort) = Default::default();
         let inputs = std::mem::take(&mut spec.inputs);
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };

@@ -34,7 +34,7 @@ pub use leader::{Event, Leader};
 pub use settings::Settings;
 pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
-    Profiles, Requested, SeenWorker,
+    Profiles, Requested, SeenWorker, cohort,
 };
 pub use strategy::{Installments, JobView, Strategy};
 pub use tuning::MIN_SPLIT_BYTES;

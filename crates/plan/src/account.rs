@@ -164,6 +164,18 @@ impl Ledger {
         };
     }
 
+    /// Notes that the job goes through its steps once more, over other files, and has lost no work.
+    pub fn begin_another_round(&mut self) {
+        self.furthest = Step::Start;
+        let all = [&mut self.charges, &mut self.stretch.as_mapping, &mut self.stretch.as_switch];
+        let charges = all
+            .into_iter()
+            .flat_map(|charges| charges.0.values_mut())
+            .chain(self.late_waves.values_mut());
+        let shares = self.shares.iter_mut().map(|(blame, _)| blame);
+        charges.map(|charge| &mut charge.blame).chain(shares).for_each(|blame| blame.file = None);
+    }
+
     /// Notes that a wave has stayed open for so much longer, although its share of the input is
     /// mapped.
     pub fn delay_wave(&mut self, wave: Wave, seconds: f64, blame: Blame) {

@@ -424,6 +424,24 @@ pub struct JobReport {
     /// workers were down or stuck.
     #[serde(default)]
     pub unproved_copies: Vec<String>,
+    /// Whether it runs on its data set's cohort store, if jobs of its kind can.
+    #[serde(default)]
+    pub store: Option<StoreReport>,
+}
+
+/// What a job has to do with a [cohort store](crate::CohortSpec).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreReport {
+    /// It runs on one.
+    Used {
+        /// How many of its files the store lacked.
+        new_files: u32,
+        /// How many of those it still lacks.
+        lacking_files: u32,
+    },
+    /// It does not, for this reason.
+    Unused(String),
 }
 
 /// What a job takes from its [base](crate::JobPlan::base).

@@ -73,6 +73,8 @@ pub struct KeepAs {
     /// Whether it serves everyone who may read the file, and not only the job's user. That is so if
     /// the job is an operator's or the file's owner's, who could change the file itself.
     pub is_for_all: bool,
+    /// The user's job that it is made for, by which a [`Reread`] retires it.
+    pub job: JobId,
 }
 
 /// An input file of which a worker has runs.

@@ -7,7 +7,7 @@
 
 use crate::check::Checker;
 use crate::client::{Client, shared_files, spec};
-use crate::worker::{SHARED_PATH, Workload};
+use crate::worker::SHARED_PATH;
 use crate::world::{Node, World, ms};
 use rand::Rng;
 use sluice_protocol::*;
@@ -39,14 +39,16 @@ pub(crate) fn labels_of_split(task: &MapTask) -> impl Iterator<Item = String> {
     labels.filter(move |(at, _)| is_given(*at)).map(|(_, label)| label)
 }
 
-impl Workload {
-    /// Now and then a file changes though its name and its identity do not.
-    pub fn version_of(&self, job: JobId, file: u32) -> u64 {
-        if self.is_timed() { 0 } else { (job.0 + 5 * u64::from(file)) / 16 }
-    }
-}
-
 impl World {
+    /// Now and then a file changes though its name and its identity do not, unless it is a cohort's.
+    pub(crate) fn version_of(&self, job: JobId, file: u32) -> u64 {
+        match self.checker.stores.is_renamed(job, file) {
+            Some(is_renamed) => is_renamed.into(),
+            None if self.workload.is_timed() => 0,
+            None => (job.0 + 5 * u64::from(file)) / 16,
+        }
+    }
+
     /// Adds the clients of the nights. Each begins when the one before has ended, and has replaced
     /// some of its files.
     pub(crate) fn add_nights(&mut self) {
@@ -73,7 +75,7 @@ impl World {
         }
     }
 
-    fn start_after(&mut self, earlier: Option<usize>, node: usize) {
+    pub(crate) fn start_after(&mut self, earlier: Option<usize>, node: usize) {
         self.after(ms(300), move |world| {
             match earlier.is_none_or(|it| world.client(it).is_done()) {
                 true => {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub(crate) struct Versions {
     /// The files that each data set has now.
-    files: BTreeMap<String, Vec<DataFile>>,
+    pub files: BTreeMap<String, Vec<DataFile>>,
     /// The tokens of the edits that were made.
     made: BTreeSet<String>,
 }

@@ -264,7 +264,10 @@ impl Checker {
     /// Whether the task for a copy has the input of the original. A broadcast may have been made again.
     pub fn repeats(&self, copy: &ReduceTask, original: &ReduceTask) -> bool {
         let checksum = |task: &ReduceTask| self.broadcast_checksum(task.broadcast, task.partition);
-        *original == ReduceTask { expected: None, broadcast: original.broadcast, ..copy.clone() }
+        // So may a store's batches have been merged, and the blob's content is compared instead.
+        let cohort = original.cohort.clone();
+        *original
+            == ReduceTask { expected: None, cohort, broadcast: original.broadcast, ..copy.clone() }
             && checksum(copy) == checksum(original)
     }
 

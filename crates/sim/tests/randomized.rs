@@ -202,6 +202,25 @@ fn every_promise_holds_when_nights_reuse_both_runs_and_outputs() {
 }
 
 #[test]
+fn every_version_of_a_cohort_store_is_right_and_what_is_withdrawn_is_erased() {
+    let rare = [
+        "batches were merged",
+        "members were erased",
+        "members were relabelled",
+        "a store made its own head",
+        "a whole output came from a store",
+        "changes were told since a version",
+        "changes were told since an ordinary output",
+        "summaries were brought up to date",
+        "a task found a blob of its store gone",
+        "a copy was computed",
+        "kept run was reused",
+        "rack wiped",
+    ];
+    check_all_seeds(Variation::Cohort, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,

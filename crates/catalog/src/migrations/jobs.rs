@@ -30,6 +30,7 @@ impl Migrate for JobRecord {
             spec: self.spec.migrate(),
             submitted_unix_ms: self.submitted_unix_ms,
             fingerprint: self.fingerprint,
+            lineage: None,
             plan: self.plan.migrate(),
             end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
             is_delivered: false,
@@ -382,6 +383,7 @@ impl Migrate for JobReport {
             warnings: self.warnings,
             absent: self.absent.migrate(),
             unproved_copies: self.unproved_copies,
+            store: None,
         }
     }
 }

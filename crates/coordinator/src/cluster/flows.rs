@@ -6,6 +6,8 @@ use rand::Rng;
 use sluice_catalog::Change;
 use sluice_protocol::*;
 use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// What became of some items.
 pub(crate) struct Moved {
@@ -23,13 +25,20 @@ impl Cluster {
     }
 
     /// Starts a job's flow, with the priority and the number of copies that the job asked for.
-    pub fn open_flow_of(&mut self, job: JobId, spec: &JobSpec) {
+    pub fn open_flow_of(&mut self, job: JobId, spec: &Arc<JobSpec>) {
+        self.open_jobs.insert(job, spec.clone());
         self.set_copies(Flow::Job(job), spec.copies);
         self.table.open(Flow::Job(job), &spec.user, spec.priority);
     }
 
+    /// The jobs that run, among which are the steps on cohort stores that the catalog does not list.
+    pub fn open_jobs(&self) -> &BTreeMap<JobId, Arc<JobSpec>> {
+        &self.open_jobs
+    }
+
     /// Ends a flow's transfers, and gives up those of its blobs that no data set has taken over.
     pub fn close_flow(&mut self, flow: Flow) {
+        self.open_jobs.retain(|job, _| Flow::Job(*job) != flow);
         self.table.close(self.now, flow);
         self.replicas.release(flow);
         self.end_store_job(flow);

@@ -33,7 +33,7 @@ pub(crate) struct Keeping {
 }
 
 impl Keeping {
-    fn in_catalog(owner: &str, file: &DataFile, is_for_all: bool) -> Keeping {
+    pub fn in_catalog(owner: &str, file: &DataFile, is_for_all: bool) -> Keeping {
         let uploaded = match &file.location {
             Location::Blocks(blocks) => {
                 let blocks = Vec::from_iter(blocks.iter().map(|it| (it.range.end, it.hash)));
@@ -47,22 +47,22 @@ impl Keeping {
     /// All that a file's runs may be kept under.
     pub fn keys(&self, file: &DataFile) -> Vec<FileKey> {
         let identities = file.identities().chain(file.unproved_identities());
-        identities.map(|identity| self.keep_as(file, identity).file).collect()
+        identities.map(|identity| self.key(file, identity)).collect()
     }
 
     /// Those of them that stand for one content of the file.
     pub fn keys_of(&self, file: &DataFile, identity: ContentHash) -> Vec<FileKey> {
         let is_proved = identity == file.identity();
         let identities = if is_proved { file.identities().collect() } else { vec![identity] };
-        identities.into_iter().map(|identity| self.keep_as(file, identity).file).collect()
+        identities.into_iter().map(|identity| self.key(file, identity)).collect()
     }
 
-    pub fn keep_as(&self, file: &DataFile, identity: ContentHash) -> KeepAs {
-        let file = match &self.owner {
+    /// The one under which new runs of that content are kept.
+    pub fn key(&self, file: &DataFile, identity: ContentHash) -> FileKey {
+        match &self.owner {
             Some(owner) => FileKey::in_catalog(owner, self.uploaded.unwrap_or(identity)),
             None => FileKey::of_shared(file),
-        };
-        KeepAs { file, is_for_all: self.is_for_all }
+        }
     }
 }
 

@@ -70,7 +70,7 @@ impl Cluster {
 
     /// Notes that a task of `job` did not find the file with this hash on `worker`.
     pub fn note_missing(&mut self, job: JobId, worker: NodeId, hash: ContentHash) {
-        let files = self.meta.jobs.get(&job).map_or(&[][..], |it| &it.spec.program.on_demand);
+        let files = self.open_jobs.get(&job).map_or(&[][..], |spec| &spec.program.on_demand);
         if let Some(file) = files.iter().find(|file| file.hash == hash) {
             let new = Missing { workers: BTreeSet::new(), since: self.now, looked: self.now };
             self.missing_files

@@ -37,7 +37,6 @@ mod flows;
 mod garbage;
 mod health;
 mod holdings;
-#[allow(dead_code, reason = "the jobs on stores are yet to come")]
 mod homes;
 mod joins;
 pub(crate) mod kept;
@@ -81,7 +80,8 @@ use session_table::SessionTable;
 use sluice_catalog::{Change, MetaState};
 use sluice_protocol::*;
 use sluice_slots::{Admission, Flow, SlotTable, Slotted, Topology};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use term::Tenure;
 use workers::WorkerRegistry;
 
@@ -154,6 +154,8 @@ pub(crate) struct Cluster {
     ages: expiry::Ages,
     kept: KeptFiles,
     missing_files: MissingFiles,
+    /// The jobs whose flows are open.
+    open_jobs: BTreeMap<JobId, Arc<JobSpec>>,
     uploads: PendingUploads,
     table: SlotTable,
     quotas: Quotas,
@@ -220,6 +222,7 @@ impl Cluster {
             ages: expiry::Ages::new(now),
             kept,
             missing_files: MissingFiles::new(),
+            open_jobs: BTreeMap::new(),
             table,
             quotas: Quotas::default(),
             rng: StdRng::from_seed(seed),

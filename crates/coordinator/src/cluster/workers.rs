@@ -81,6 +81,11 @@ impl WorkerInfo {
         self.revisions.get(&program.kind).is_none_or(|revision| *revision == program.revision)
     }
 
+    /// The revision of its code for a kind of job, if it runs those.
+    pub fn revision_of(&self, kind: &str) -> Option<u32> {
+        self.revisions.get(kind).copied().filter(|revision| *revision != REFUSED_REVISION)
+    }
+
     /// Whether it has said that it may not run this kind of job.
     pub fn refuses(&self, program: &Program) -> bool {
         self.revisions.get(&program.kind) == Some(&REFUSED_REVISION)

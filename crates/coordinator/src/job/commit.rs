@@ -7,7 +7,7 @@ use super::context::JobCore;
 use super::input::MapStage;
 use super::stage::Stage;
 use crate::cluster::Cluster;
-use sluice_protocol::{Block, DataFile, Location, Part, Partition};
+use sluice_protocol::{BasePart, Block, DataFile, Location, Part, Partition};
 
 /// A part for every partition that is not divided, in the order of their keys, such that
 ///
@@ -54,6 +54,14 @@ pub(super) fn verify(
 }
 
 impl VerifiedOutput {
+    /// The blobs of a step on a cohort store, by range.
+    pub fn into_blobs(self) -> Vec<BasePart> {
+        self.0
+            .into_iter()
+            .map(|Part { blob, bytes, hash, .. }| BasePart { blob, bytes, hash })
+            .collect()
+    }
+
     /// The files of the job's output, as the catalog lists them.
     pub fn into_files(self, cluster: &Cluster) -> Vec<DataFile> {
         self.0.into_iter().enumerate().map(|(index, part)| file_of(cluster, index, part)).collect()

@@ -4,6 +4,7 @@ use super::base::Base;
 use super::blame::Faults;
 use super::commit::VerifiedOutput;
 use super::crew::Crew;
+use super::goal::Goal;
 use super::policy::speculation;
 use super::report::trace::Trace;
 use super::waits::{Need, Waits};
@@ -21,6 +22,7 @@ pub(super) struct JobCore {
     pub id: JobId,
     pub spec: Arc<JobSpec>,
     pub program: Arc<Program>,
+    pub goal: Goal,
     pub phase: Phase,
     /// When this leader took the job up, and how long after its submission that was.
     pub started: Time,
@@ -51,6 +53,8 @@ pub(super) enum Phase {
     /// This leader is new or has had a long lapse, and has yet to hear what the workers have done.
     Recovering,
     Running,
+    /// Nobody waits for it, so it stands still while others run.
+    Yielding,
     /// Its end is decided, and will be proposed when the present event has been handled.
     Concluded(Conclusion),
     /// Its end is proposed.
@@ -87,6 +91,11 @@ pub(super) struct Rank {
 impl JobCore {
     pub fn flow(&self) -> Flow {
         Flow::Job(self.id)
+    }
+
+    /// The number by which its user knows it.
+    pub fn users_job(&self) -> JobId {
+        self.goal.sponsor().unwrap_or(self.id)
     }
 
     pub fn kind(&self) -> &str {
@@ -219,6 +228,21 @@ impl Context<'_> {
     /// Asks for a transfer on the job's behalf.
     pub fn transfer(&mut self, purpose: Purpose, from: NodeId, to: NodeId, item: Item) {
         self.cluster.want(self.job.flow(), purpose, from, to, item);
+    }
+
+    /// Gives up what earlier jobs have stored, if the job can do without it.
+    pub fn do_without_stored(&mut self, why: impl std::fmt::Display) {
+        match self.job.goal.is_dispensable() {
+            true => self.job.fail(why.to_string()),
+            false => self.give_up_base(why),
+        }
+    }
+
+    /// A store's blobs are far larger than the parts of an ordinary job, which may therefore still fit.
+    pub fn note_lack_of_room(&mut self, why: &str) {
+        if self.job.goal.is_dispensable() {
+            self.job.fail(why.into());
+        }
     }
 
     /// Notes what holds the job up.

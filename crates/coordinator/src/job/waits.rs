@@ -19,6 +19,8 @@ pub(super) enum Need {
     Worker,
     /// A file that the job's code needs.
     Attachment,
+    /// A worker that has a range of a cohort store.
+    Range,
     /// Room for a further copy of a part, or of a block that has to be relayed.
     Room,
     // Steps that keep failing through no fault of the job. Each need is met when its step succeeds.
@@ -120,7 +122,7 @@ impl Waits {
         busy: &BTreeSet<NodeId>,
     ) -> Option<String> {
         // These are reported again and again for as long as they hold.
-        let lapses = |need: &Need| matches!(need, Need::Worker | Need::Room);
+        let lapses = |need: &Need| matches!(need, Need::Worker | Need::Range | Need::Room);
         self.all.retain(|need, wait| !lapses(need) || now - wait.reported < WAIT_LAPSES);
         self.just_ended = None;
         self.working.retain(|worker, _| busy.contains(worker));

@@ -40,7 +40,7 @@ impl Leader {
             }
             _ => {}
         }
-        self.jobs.applied(&mut self.cluster, change);
+        self.jobs.applied(&mut self.cluster, change, verdict);
         if let Change::Submit { .. } | Change::End { .. } = change {
             self.deliver_attachments();
         }

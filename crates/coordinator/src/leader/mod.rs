@@ -122,6 +122,10 @@ impl Leader {
         }
         if !is_heartbeat {
             self.run_transfers();
+            if self.jobs.advance_cohorts(&mut self.cluster) {
+                self.deliver_attachments();
+                self.run_transfers();
+            }
         }
     }
 

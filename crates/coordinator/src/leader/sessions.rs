@@ -96,6 +96,9 @@ impl Leader {
             ToLeader::Sampled(job, sample) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Sampled(sample))
             }
+            ToLeader::Reviewed(job, _, review) if is_worker => {
+                self.jobs.task_ended(cluster, job, node, TaskEvent::Reviewed(review))
+            }
             ToLeader::Reduced(job, part) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::Reduced(part));
                 self.render_ahead.part_made(cluster, job, part.blob);

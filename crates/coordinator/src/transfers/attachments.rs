@@ -121,14 +121,11 @@ fn demands(cluster: &Cluster, is_mapping: impl Fn(JobId) -> bool) -> BTreeMap<St
         demand.0.push(job);
         demand.1.extend(workers);
     };
-    for (&job, record) in &cluster.meta().jobs {
-        if record.end.is_some() || !cluster.table().is_open(Flow::Job(job)) {
-            continue;
-        }
-        for Attachment { dataset, .. } in &record.spec.program.attachments {
+    for (&job, spec) in cluster.open_jobs() {
+        for Attachment { dataset, .. } in &spec.program.attachments {
             // Any worker may be asked to map. After that, further copies would only take slots from
             // the job's own transfers, unless they go to reducers, or the commit needs them.
-            let is_for_all = is_mapping(job) || !cluster.are_attachments_durable(&record.spec);
+            let is_for_all = is_mapping(job) || !cluster.are_attachments_durable(spec);
             let workers =
                 cluster.workers().iter().filter(|(_, it)| is_for_all || it.partitions > 0);
             want(dataset, job, &mut workers.map(|(id, _)| id));

@@ -24,6 +24,7 @@ mod kept;
 mod large_messages;
 mod lost_schedulers;
 mod misreported;
+mod nights;
 mod old_disks;
 mod output_folder;
 mod own_copies;

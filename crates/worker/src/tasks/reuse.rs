@@ -41,7 +41,7 @@ impl Runner<'_> {
             start: range.start,
             end: range.end,
             bytes: 0,
-            job: self.job,
+            job: keep.job,
             serial: now.unwrap_or_default().as_nanos() as u64,
         };
         let kept = self.worker.kept.add(run.path(), name, trailer);

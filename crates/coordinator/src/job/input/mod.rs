@@ -158,6 +158,11 @@ impl MapStage {
         all
     }
 
+    /// Whether a file has given any records.
+    pub fn has_records(&self, file: u32) -> bool {
+        self.duplicates.with_records.contains(&file)
+    }
+
     /// The file of each split of a map output in use.
     pub fn files_of(&self, id: MapOutputId) -> impl Iterator<Item = u32> {
         self.outputs[&id].splits.iter().map(|split| split.file)

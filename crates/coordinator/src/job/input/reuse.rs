@@ -56,6 +56,10 @@ struct Stakes {
 }
 
 impl KeptInput {
+    pub fn keeping(&self) -> &[Option<Keeping>] {
+        &self.keeping
+    }
+
     pub fn reused_bytes(&self) -> u64 {
         self.bytes
     }
@@ -146,7 +150,7 @@ impl MapStage {
             let keys =
                 files.filter_map(|(file, it)| Some(it.as_ref()?.keys(self.locality.file(file))));
             let analyst = job.program.folders.is_some().then(|| job.spec.user.clone());
-            let reread = FilesReread::new(job.id, analyst, keys.flatten().collect());
+            let reread = FilesReread::new(job.users_job(), analyst, keys.flatten().collect());
             cluster.propose(Change::Reread(reread.into()), None);
         }
     }
@@ -183,14 +187,15 @@ impl MapStage {
 
     /// How a map that reads from this source is to keep its run. Only a worker with a copy of an
     /// adopted file can tell later whether that has changed.
-    pub(super) fn keep_as(&self, file: u32, source: &Source) -> Option<KeepAs> {
+    pub(super) fn keep_as(&self, job: &JobCore, file: u32, source: &Source) -> Option<KeepAs> {
         let (data, keeping) = (self.locality.file(file), self.kept.keeping.get(file as usize)?);
         let is_remote =
             matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(_)));
-        keeping
-            .as_ref()
-            .filter(|_| !is_remote)
-            .map(|it| it.keep_as(data, self.locality.identity(file)))
+        keeping.as_ref().filter(|_| !is_remote).map(|keeping| KeepAs {
+            file: keeping.key(data, self.locality.identity(file)),
+            is_for_all: keeping.is_for_all,
+            job: job.users_job(),
+        })
     }
 
     /// Sends the questions that can be sent, and gives up on those that take too long.
@@ -256,7 +261,7 @@ impl MapStage {
         let query = |(file, keys): (u32, Vec<FileKey>)| {
             let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
             let is_due = !keys.is_empty() && !self.input.is_claimed(file);
-            self.keep_as(file, &source).filter(|_| is_due)?;
+            self.keep_as(cx.job, file, &source).filter(|_| is_due)?;
             let data @ DataFile { name, bytes, .. } = self.locality.file(file);
             let keeping = self.kept.keeping[file as usize].as_ref()?;
             let reread = cx.cluster.reread_of(&cx.job.spec, data, keeping);

@@ -199,7 +199,7 @@ impl MapStage {
             split: split.clone(),
             name: file.name.clone(),
             file_bytes: file.bytes,
-            keep: self.keep_as(split.file, &source).filter(|_| is_worth_keeping),
+            keep: self.keep_as(cx.job, split.file, &source).filter(|_| is_worth_keeping),
             is_unchecked: file.hash.is_none()
                 && matches!((&file.location, &source), (Location::Adopted(_), Source::Blobs(_))),
             source,

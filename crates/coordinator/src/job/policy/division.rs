@@ -60,6 +60,7 @@ fn is_allowed(view: &MapView) -> bool {
     (is_ours_to_choose || spec.partition_bytes.is_some())
         && view.job.is_running()
         && plan.base.is_none()
+        && view.job.goal.step().is_none()
         && plan.divisions.len() < MAX_DIVISIONS
 }
 

@@ -73,7 +73,12 @@ pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
             if is_timed { 0.0 } else { f64::from(view.attempts.running()) * view.running_s() };
         Rank { thread_speed, work_s: left_s.max(spent_s), is_expedited: false }
     }));
-    let largest_s = ranks.iter().map(|rank| rank.work_s).fold(0.0, f64::max);
+    // A job that stands still matters only while it has threads to be preempted.
+    let at_work = ranks
+        .iter()
+        .zip(jobs)
+        .filter(|(_, view)| !view.job.goal.is_background() || view.attempts.running() > 0);
+    let largest_s = at_work.map(|(rank, _)| rank.work_s).fold(0.0, f64::max);
     for (rank, MapView { job, .. }) in ranks.iter_mut().zip(jobs) {
         let debt_s = debts.by_user.get(&job.spec.user).unwrap_or(&0.0);
         let outranks = |other: &MapView| {

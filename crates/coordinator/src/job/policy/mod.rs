@@ -6,11 +6,12 @@
 //! | [`copies`] | which copy of a file is mapped, if its copies are not proved equal |
 //! | [`split_size`] | how much of that input goes into one split |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
-//! | [`base`] | whether the job builds on an earlier output, and who reads that |
+//! | [`base`] | whether the job builds on an earlier output |
 //! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
 //! | [`division`] | which partitions are divided while the job runs, and where |
 //! | [`flush`] | when a worker turns its runs into a map output |
 //! | [`placement`] | which worker reduces each partition |
+//! | [`sites`] | the same, if a reduce reads a base or works on a cohort store |
 //! | [`speculation`] | work stealing, speculative attempts, and tasks that seem to hang |
 //! | [`fair_share`] | whose split a thread maps next, and preemption by small jobs |
 //!
@@ -27,6 +28,7 @@ pub mod fetching;
 pub mod flush;
 pub mod partitioning;
 pub mod placement;
+pub mod sites;
 pub mod speculation;
 pub mod split_size;
 #[cfg(test)]

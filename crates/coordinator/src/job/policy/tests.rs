@@ -148,6 +148,7 @@ fn running_job() -> JobCore {
     let spec = JobSpec::new("", program.clone(), Vec::new());
     JobCore {
         is_audited: false,
+        goal: crate::job::goal::Goal::Output(None),
         base: None,
         id: JobId(1),
         spec: Arc::new(spec),

@@ -3,9 +3,9 @@
 
 use super::mappers_so_far;
 use crate::cluster::Cluster;
-use crate::job::RunningJob;
 use crate::job::input::locality::Holders;
 use crate::job::policy::{MapView, partitioning};
+use crate::job::{RunningJob, cohort};
 use crate::tuning::{MIN_MEASURED_INPUT_BYTES, SMALL_JOB_RATIO, UNKNOWN_SPEED};
 use rustc_hash::FxHashMap;
 use sluice_catalog::JobRecord;
@@ -20,13 +20,17 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
     let record = JobRecord {
         spec: Arc::new(spec),
         fingerprint: Default::default(),
+        lineage: None,
         submitted_unix_ms: cluster.unix_ms(),
         plan: None,
         end: None,
         is_delivered: false,
     };
-    let job = RunningJob::new(cluster, JobId(0), &record, false)?;
-    let (view, spec) = (job.view(cluster), &record.spec);
+    let (job, stored_bytes) = match cohort::suppose(cluster, &record.spec)? {
+        Some(night) => night,
+        None => (RunningJob::new(cluster, JobId(0), &record, false)?, 0),
+    };
+    let (view, spec) = (job.view(cluster), &job.core.spec);
     // A tiny job is mostly headers and delays, and speaks only for other tiny ones.
     let least = (view.input.bytes() as f64 / SMALL_JOB_RATIO).min(MIN_MEASURED_INPUT_BYTES as f64);
     let earlier = cluster.meta().profiles.of(spec).iter().filter(|it| it.input_bytes >= least);
@@ -36,7 +40,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         let outset = outset(&view, expected_mappers(&view, speeds), to_read);
         (outset.predict(&earlier, cluster.selectivity_of(spec)), outset)
     };
-    let keeping = cluster.keeping_of(job.core.id, spec);
+    let keeping = job.stages.map.kept().keeping();
     let is_kept = |file: &u32| {
         let keeping = keeping[*file as usize].as_ref().filter(|_| spec.reuse != Reuse::None);
         keeping.is_some_and(|it| cluster.has_runs_for(spec, view.locality.file(*file), it))
@@ -67,13 +71,13 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
     });
     Ok(Forecast {
         staged,
-        input_bytes: view.input.bytes(),
+        input_bytes: view.input.bytes() + stored_bytes,
         selectivity: prediction.selectivity.shuffle,
         measured: !earlier.is_empty(),
         shares: shares.filter(|(_, (mapper, _))| mapper.start_s.is_finite()).map(share).collect(),
         predicted_s: prediction.end_s,
         bound_s: prediction.bound_s,
-        kept_bytes: bytes_of(&view, &kept),
+        kept_bytes: bytes_of(&view, &kept) + stored_bytes,
         without_reuse_s: without_reuse.flatten().map_or(prediction.end_s, |it| it.end_s),
     })
 }

@@ -11,6 +11,7 @@ pub(super) use forecast::{options, profile};
 
 use super::RunningJob;
 use super::context::Context;
+use super::goal::Goal;
 use super::policy::MapView;
 use super::stage::Stage;
 use crate::cluster::Cluster;
@@ -53,10 +54,7 @@ pub(super) fn waiting_for(job: &RunningJob, cluster: &Cluster) -> Option<String>
         (_, 1) if job.stages.map.is_complete() => {
             Some("waiting for a second machine, to hold a copy of the output".into())
         }
-        (_, 2)
-            if job.stages.map.is_complete()
-                && cluster.meta().jobs[&job.core.id].spec.copies.confirmed_at() > 2 =>
-        {
+        (_, 2) if job.stages.map.is_complete() && job.core.spec.copies.confirmed_at() > 2 => {
             Some("waiting for a third machine, to hold a copy of the output".into())
         }
         _ if job.stages.map.is_complete() && !cluster.are_attachments_durable(&job.core.spec) => {
@@ -161,7 +159,7 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     load.input_bytes = (load.input_bytes - stages.map.kept().reused_bytes() as f64).max(1.0);
     let (bound_s, bounds) =
         (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
-    JobReport {
+    let report = JobReport {
         elapsed_s,
         remaining_s,
         bound_s,
@@ -204,7 +202,12 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
         warnings: Vec::new(),
         absent: stages.map.absent.clone(),
         unproved_copies: Vec::new(),
-    }
+        store: match &job.core.goal {
+            Goal::Output(why) => why.clone().map(StoreReport::Unused),
+            Goal::Store(_) => None,
+        },
+    };
+    super::cohort::complete_report(job, report)
 }
 
 /// The lower bound, and what it rests on.

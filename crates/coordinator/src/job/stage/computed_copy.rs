@@ -1,13 +1,13 @@
-//! A part's further copies, computed by the other holders of its base.
+//! A part's further copies, computed by the other holders of its base, or of its range of a cohort store.
 //!
-//! Most of such a part comes from the base. So the reducer sends another holder of that only the
+//! Most of such a part comes from what is stored. So the reducer sends another holder of that only the
 //! partition's segments, and has it repeat the reduce. That worker keeps the result only if it has
 //! the hash of the first, as it would a copy that it was sent. Each worker gets one try. If that
 //! fails or is late, the part is copied as usual.
 
 use super::Stage;
 use crate::job::context::Context;
-use crate::job::policy::base::readers;
+use crate::job::policy::sites;
 use crate::tuning::{COMPUTED_COPY_FACTOR, COMPUTED_COPY_SLACK};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome, Route};
@@ -51,9 +51,17 @@ impl Stage {
 
     fn begin_copy(&mut self, cx: &mut Context, part: &Part) -> Option<()> {
         let (partition, entry) = (part.partition, &self.partitions[part.partition]);
-        let (cluster, broadcast) = (&*cx.cluster, self.wave(partition).broadcast.as_ref()?);
-        let base_part = broadcast.base.as_ref()?.parts()[partition as usize];
-        let has_inputs = |id: &NodeId| entry.undelivered == 0 && broadcast.spread.has_all(*id);
+        let (cluster, broadcast) = (&*cx.cluster, self.wave(partition).broadcast.as_ref());
+        let stored = self.stored_input(cx, partition);
+        if stored.is_empty()
+            || !sites::should_compute_copy(cx.job, cluster, part, entry.attempts.took)
+        {
+            return None;
+        }
+        let has_inputs = |id: &NodeId| {
+            entry.undelivered == 0
+                && broadcast.is_none_or(|broadcast| broadcast.spread.has_all(*id))
+        };
         let from = entry.reducer.filter(has_inputs).filter(|_| self.is_exact(part))?;
         let (workers, holders) = (cluster.workers(), cluster.replicas().holders(part.blob));
         let spread = cluster.spread(holders.iter().copied());
@@ -65,12 +73,13 @@ impl Stage {
                 && spread.would_gain_from(workers[*id].port)
                 && earlier.iter().all(|copy| (copy.worker, copy.blob) != (*id, part.blob))
         };
-        let to = readers(cluster, &cx.job.program, &base_part).find(is_suited)?;
+        let to = sites::readers(cluster, &cx.job.program, &stored).find(is_suited)?;
 
         let segments = entry.segments.iter().map(|it| (it.map_output, it.bytes));
         let mut lacking =
             Vec::from_iter(segments.filter(|it| self.outputs.holder(it.0) != Some(to)));
-        lacking.extend(broadcast.segment_of(partition).filter(|_| !broadcast.spread.has_all(to)));
+        let missed = broadcast.filter(|broadcast| !broadcast.spread.has_all(to));
+        lacking.extend(missed.and_then(|broadcast| broadcast.segment_of(partition)));
         let bytes = lacking.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         if bytes > part.bytes / 2 || cluster.replicas().is_copying(part.blob) {
             return None;
@@ -80,10 +89,8 @@ impl Stage {
             let item = Item::Segment { job: cx.job.id, map_output, partition, bytes };
             cx.transfer(Purpose::OutputCopy, from, to, item);
         }
-        let task = ReduceTask {
-            expected: Some(part.hash),
-            ..self.last_task(cx.cluster, partition, part.blob)
-        };
+        let task =
+            ReduceTask { expected: Some(part.hash), ..self.last_task(cx, partition, part.blob) };
         let state = CopyState::Receiving(lacking.iter().map(|it| it.0).collect(), Box::new(task));
         let copy = ComputedCopy { worker: to, blob: part.blob, state };
         self.computed_copies.entry(partition).or_default().push(copy);

@@ -128,6 +128,7 @@ impl Stage {
                         let reason = format!(
                             "waiting for room on another machine, to hold a copy of a part of {bytes}"
                         );
+                        cx.note_lack_of_room(&reason);
                         cx.wait_for(Need::Room, reason);
                     }
                 }
@@ -149,31 +150,36 @@ impl Stage {
         let Some(reducer) = entry.reducer.filter(|_| self.wave(partition).is_complete) else {
             return;
         };
-        if entry.undelivered > 0 || entry.attempts.running().is_some_and(|it| it.0.digest == digest)
+        if entry.undelivered > 0
+            || !cx.job.goal.is_ready(partition)
+            || entry.attempts.running().is_some_and(|it| it.0.digest == digest)
         {
             return;
         }
-        let base_part = self.base_part(partition);
-        let has_base =
-            base_part.is_none_or(|it| cx.cluster.replicas().is_held_by(it.blob, reducer));
-        if !has_base || !cx.cluster.has_attachments(reducer, &cx.job.program) {
-            return cx.reconcile_in(RETRY_DELAY);
+        let stored = self.stored_input(cx, partition);
+        let has_all =
+            stored.iter().all(|part| cx.cluster.replicas().is_held_by(part.blob, reducer));
+        if !has_all || !cx.cluster.has_attachments(reducer, &cx.job.program) {
+            // A job without input has just begun, and its attachments are about to arrive.
+            let is_brief = !cx.job.goal.has_input() && cx.now() - cx.job.started < RETRY_DELAY;
+            return cx.reconcile_in(if is_brief { Duration::ZERO } else { RETRY_DELAY });
         }
         let wave = self.wave(partition);
         let broadcasts = wave.broadcast.as_ref().map_or(&[][..], |it| &it.parts);
         if !broadcasts.is_empty() && !wave.informed.contains(&reducer) {
             return;
         }
-        let (job, id, began) = (cx.job.id, cx.cluster.fresh_id(), cx.now());
+        let (job, began) = (cx.job.id, cx.now());
         let (task, order) = if self.is_last() {
-            let (blob, task) = (BlobId(id), self.last_task(cx.cluster, partition, BlobId(id)));
+            let blob = cx.cluster.new_part_id(cx.job.flow(), partition);
+            let task = self.last_task(cx, partition, blob);
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))
         } else {
-            let (output, step) = (MapOutputId(id), StageStep::Reduce(partition));
+            let (output, step) = (MapOutputId(cx.cluster.fresh_id()), StageStep::Reduce(partition));
             let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
             let broadcasts = broadcasts.iter().copied().filter(|it| it.0 == partition).collect();
-            let base = BaseInput { part: base_part, ..BaseInput::default() };
+            let base = BaseInput { part: self.base_part(partition), ..BaseInput::default() };
             let task =
                 StageTask { output, stage: self.index, step, inputs, broadcasts, base, digest };
             (TaskId::Stage(output), FromLeader::RunStage(job, task))
@@ -187,30 +193,34 @@ impl Stage {
         Some(self.wave(partition).broadcast.as_ref()?.base.as_ref()?.parts()[partition as usize])
     }
 
+    /// The blobs that a partition's reducer must have in its store.
+    pub(super) fn stored_input(&self, cx: &Context, partition: Partition) -> Vec<BasePart> {
+        let mut blobs = cx.job.goal.blobs_to_read(cx.cluster.meta(), partition);
+        blobs.extend(self.base_part(partition));
+        blobs
+    }
+
     /// The task that makes a partition's part.
-    pub(super) fn last_task(
-        &self,
-        cluster: &Cluster,
-        partition: Partition,
-        blob: BlobId,
-    ) -> ReduceTask {
+    pub(super) fn last_task(&self, cx: &Context, partition: Partition, blob: BlobId) -> ReduceTask {
         let (wave, segments) = (self.wave(partition), &self.partitions[partition].segments);
         let settled =
             wave.broadcast.as_ref().and_then(|it| Some(it.base.as_ref()?.settled().clone()));
+        let cohort = cx.job.goal.task(cx.cluster.meta(), partition);
         ReduceTask {
             partition,
             map_outputs: segments.iter().map(|segment| segment.map_output).collect(),
-            labels: self.labels.clone(),
+            labels: if cohort.is_some() { Default::default() } else { self.labels.clone() },
             broadcast: wave.broadcast.as_ref().and_then(|it| Some(it.segment_of(partition)?.0)),
             is_direct: wave.forwards(),
             base: BaseInput {
                 settled: settled.unwrap_or_default(),
                 part: self.base_part(partition),
             },
-            cohort: None,
+            cohort,
             blob,
             expected: None,
-            may_compress: cluster.topology().full_rate() <= MAX_COMPRESSED_PORT_RATE,
+            may_compress: cx.job.goal.step().is_none()
+                && cx.cluster.topology().full_rate() <= MAX_COMPRESSED_PORT_RATE,
             digest: self.digest(partition),
         }
     }
@@ -242,7 +252,16 @@ impl Stage {
         self.partitions.ids().any(|it| self.partitions.attempts_mut(it).discard(TaskId::Stage(id)))
     }
 
+    /// The review of a version has come, for which all ranges but the first were waiting.
+    pub fn reviewed(&mut self, cx: &mut Context, review: Review) {
+        cx.job.goal.take_review(review);
+        self.partitions.ids().for_each(|partition| self.advance(cx, partition));
+    }
+
     pub fn reduced(&mut self, cx: &mut Context, part: Part) {
+        if !cx.job.goal.accepts_parts() {
+            return cx.cluster.keep_blob(part.blob, part.bytes, part.hash, cx.job.flow());
+        }
         let Some(entry) = self.partitions.get(part.partition) else { return };
         if entry.attempts.parts().any(|known| known == part) {
             self.copies_computed += u32::from(self.computed_copies.contains_key(&part.partition));

@@ -8,8 +8,9 @@ use super::attempts::BroadcastPart;
 use super::partitions::SegmentState;
 use crate::cluster::workers::Usage;
 use crate::job::context::Context;
-use crate::job::policy::base;
 use crate::job::policy::placement::{self, Placement};
+use crate::job::policy::sites;
+use crate::job::waits::Need;
 use crate::tuning::{RETRY_CUT_EVERY, RETRY_DELAY};
 use sluice_protocol::*;
 use sluice_slots::{NodeId, Outcome, Route};
@@ -182,7 +183,7 @@ impl Stage {
             view.reducers = sizes.len() as u32;
         }
         let placed = match &cx.job.base {
-            Some(base) => base::place(&view, base, sizes.iter().map(|it| it.0).collect()),
+            Some(_) => sites::place(&view, sizes.iter().map(|it| it.0).collect()),
             None => placement::for_wave(&view, sizes, is_closed),
         };
         for (partition, worker) in placed {
@@ -211,7 +212,7 @@ impl Stage {
     pub(super) fn move_away(&mut self, cx: &mut Context, partition: Partition) {
         let attempts = self.partitions.attempts_mut(partition);
         if std::mem::replace(&mut attempts.has_failed_a_reducer, true) {
-            cx.give_up_base("two holders of a part have failed to reduce it");
+            cx.do_without_stored("two holders of a part have failed to reduce it");
         }
         self.prefer_another(cx, partition);
     }
@@ -226,16 +227,37 @@ impl Stage {
         let Some(base) = cx.job.base.clone() else { return };
         let is_removed = cx.cluster.meta().base(base.job).is_none();
         for (partition, part) in self.partitions.ids().zip(base.parts()) {
-            let has_reader = base::readers(cx.cluster, &cx.job.program, part).next().is_some();
+            let has_reader = sites::readers(cx.cluster, &cx.job.program, &[*part]).next().is_some();
             if (has_reader && !is_removed) || self.is_reduced(cx.cluster, partition) {
                 continue;
             }
-            match !is_removed && base::is_available(cx.cluster, &cx.job.program, part) {
+            match !is_removed && sites::is_available(cx.cluster, &cx.job.program, part) {
                 true => cx.reconcile_in(RETRY_DELAY),
                 false => {
                     return cx.give_up_base(format!("no worker can read its part {partition}"));
                 }
             }
+        }
+    }
+
+    /// Has the blobs of a store's range brought together, if they are still needed and no worker has all.
+    pub fn check_ranges(&self, cx: &mut Context) {
+        let Some(store) = cx.job.goal.step().map(|step| step.store) else { return };
+        for range in self.partitions.ids() {
+            let blobs = sites::blobs(cx.job, cx.cluster, range);
+            if blobs.is_empty()
+                || self.is_reduced(cx.cluster, range)
+                || sites::readers(cx.cluster, &cx.job.program, &blobs).next().is_some()
+            {
+                continue;
+            }
+            cx.cluster.gather_for(store, range, &cx.job.program);
+            cx.reconcile_in(RETRY_DELAY);
+            let reason = format!("waiting for a worker that has range {range} of the cohort store");
+            if !blobs.iter().all(|blob| sites::is_available(cx.cluster, &cx.job.program, blob)) {
+                cx.do_without_stored(&reason);
+            }
+            cx.wait_for(Need::Range, reason);
         }
     }
 
@@ -253,10 +275,10 @@ impl Stage {
             {
                 self.place(cx, partition, None);
             } else if self.wants_reduce(cx.cluster, partition)
-                && base::is_holding_up(&self.view(cx.job, cx.cluster), partition)
+                && sites::is_holding_up(&self.view(cx.job, cx.cluster), partition)
             {
                 cx.set_seems_hung(reducer, true);
-                cx.give_up_base("every holder of a part seems to hang");
+                cx.do_without_stored("every holder of a part seems to hang");
                 // Those that have moved before would otherwise stay until they time out.
                 for other in self.partitions.ids() {
                     let is_stuck =

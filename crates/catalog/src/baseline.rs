@@ -1,0 +1,109 @@
+//! The earlier job since which a job tells its [changes](sluice_protocol::Changes).
+//!
+//! A version of the same cohort store is compared by its members. An ordinary output is compared by its
+//! [provenance](crate::Provenance), from which each label gets the digest that a store would give her.
+
+use crate::access::Caller;
+use crate::bases::FileKeys;
+use crate::cohort::MemberKey;
+use crate::{MetaState, Provenance, hash_of};
+use sluice_protocol::{
+    Action, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, Labelling, Members, Refusal,
+    Resource, Since,
+};
+use std::collections::BTreeMap;
+
+/// The [identity](sluice_protocol::Member::identity) of the file with this key, under these labels.
+pub fn identity(key: &[u8], labelling: &Labelling) -> u64 {
+    hash_of(&(key, &labelling.labels, &labelling.premises)).id().0
+}
+
+/// What is still known of a job's samples.
+enum Known<'a> {
+    Members(&'a Members),
+    Provenance(&'a Provenance),
+}
+
+impl MetaState {
+    /// Stands for a job's one data set and the options that decide its rows, if it could tell its changes.
+    pub fn lineage(&self, spec: &JobSpec) -> Option<ContentHash> {
+        let (CohortUse::Fit(cohort), [Input::Dataset(name)]) = (&spec.cohort, &spec.inputs[..])
+        else {
+            return None;
+        };
+        let options = (&spec.program.kind, cohort.key, cohort.summary_key);
+        Some(hash_of(&(self.datasets.get(name)?.id(), options)))
+    }
+
+    fn known_of(&self, earlier: JobId, spec: &JobSpec) -> Option<Known<'_>> {
+        let version = self.store_for(spec).and_then(|store| {
+            store.versions().get(&earlier).or(store.head().filter(|head| head.job == Some(earlier)))
+        });
+        let members = version.map(|version| Known::Members(&version.members));
+        members.or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
+    }
+
+    /// Refuses a job that names an earlier one with which it cannot be compared.
+    pub fn check_since(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let Some(Since::Job(earlier)) = spec.changes else { return Ok(()) };
+        let caller =
+            Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
+        caller.check(self, Action::Read, &Resource::Job(earlier))?;
+        self.jobs.get(&earlier).ok_or_else(|| MetaState::no_job(earlier))?;
+        self.known_of(earlier, spec).map(drop).ok_or_else(|| {
+            Refusal::invalid(format!(
+                "the samples of job {earlier} cannot be compared with this job's; give --since a job \
+                 over the same data set, with the same filters, whose output is kept"
+            ))
+        })
+    }
+
+    /// What an unfinished job's changes are counted from, if it tells them, and a warning if that is not
+    /// the job that its user expects. `keys` are those of its files.
+    pub fn baseline(
+        &self,
+        job: JobId,
+        spec: &JobSpec,
+        keys: impl FnOnce() -> FileKeys,
+    ) -> Result<(Option<Baseline>, Option<String>), Refusal> {
+        let candidates = match spec.changes {
+            None => return Ok((None, None)),
+            Some(Since::Job(earlier)) => self.check_since(spec).map(|()| vec![earlier])?,
+            Some(Since::LastDelivered) => self.delivered_before(job, spec),
+        };
+        let found =
+            candidates.iter().find_map(|&earlier| Some((earlier, self.known_of(earlier, spec)?)));
+        let since = found.as_ref().map(|(earlier, _)| earlier);
+        let warning = candidates.first().filter(|last| Some(*last) != since).map(|last| {
+            let instead = since.map_or("every sample is new".into(), |job| format!("the changes are those since job {job}"));
+            format!("the samples of job {last}, which was delivered last, are no longer known, so {instead}")
+        });
+        let baseline = match found {
+            None => Baseline::Empty,
+            Some((earlier, Known::Members(members))) => Baseline::Version(earlier, members.clone()),
+            Some((earlier, Known::Provenance(provenance))) => {
+                let (files, mut digests) = (self.input_of(job, spec)?, BTreeMap::<_, u64>::new());
+                for (place, old_key, labelling) in provenance.files_among(&keys()) {
+                    let key = place.and_then(|place| MemberKey::of(files[place]));
+                    let identity =
+                        identity(key.as_ref().map_or(&old_key.0[..], |key| &key.0), labelling);
+                    for label in &labelling.labels {
+                        let digest = digests.entry(label.clone()).or_default();
+                        *digest = digest.wrapping_add(identity);
+                    }
+                }
+                Baseline::Output(earlier, digests.into())
+            }
+        };
+        Ok((Some(baseline), warning))
+    }
+
+    /// The user's jobs of the same lineage whose outputs were delivered, the newest first.
+    fn delivered_before(&self, job: JobId, spec: &JobSpec) -> Vec<JobId> {
+        let lineage = self.lineage(spec);
+        let earlier = self.jobs.range(..job).rev();
+        let alike = earlier
+            .filter(|(_, record)| record.lineage == lineage && record.spec.user == spec.user);
+        alike.map(|(job, _)| *job).filter(|job| self.was_delivered(*job)).collect()
+    }
+}

@@ -1,0 +1,165 @@
+//! Whether a user's job runs on its data set's cohort store.
+//!
+//! The same rules judge a submission, a forecast and each step of a night. A job that asks for its changes
+//! is refused or fails for the reason given here. Any other runs without the store, and reports the reason.
+//! So no reason names a file.
+
+use crate::cluster::Cluster;
+use sluice_catalog::cohort::{Coverage, Store, StoreChange, StoreId};
+use sluice_catalog::{Entry, MetaState, dataset_names};
+use sluice_protocol::{CohortUse, DataFile, Input, JobId, JobSpec, Members, Refusal, Reuse};
+use std::sync::Arc;
+
+pub(in crate::job) fn bytes_of(files: &[&DataFile]) -> u64 {
+    files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
+}
+
+/// Whether the job is that of the data set's owner, or of an operator.
+pub(super) fn may_write(spec: &JobSpec, owner: &str) -> bool {
+    spec.program.folders.is_none() || spec.user == owner
+}
+
+/// The job's data set, if its options and its input leave it free to use a store.
+pub(super) fn dataset<'a>(cluster: &'a Cluster, spec: &JobSpec) -> Result<&'a Entry, Refusal> {
+    let has_own_plan =
+        spec.stages.or(spec.waves).or(spec.reducers).is_some() || spec.partition_bytes.is_some();
+    let copies = cluster.store_copies().confirmed_at();
+    let reason = match (&spec.cohort, &spec.inputs[..]) {
+        (CohortUse::Never, _) => format!("`{}` jobs have no cohort store", spec.program.kind),
+        (CohortUse::Unfit(reason), _) => reason.clone(),
+        _ if has_own_plan => "the cohort store has a plan of its own; leave out --stages, --waves, --reducers and --partition-size".into(),
+        _ if spec.reuse != Reuse::All && spec.changes.is_none() => "--reuse rules the cohort store out".into(),
+        _ if spec.copies.confirmed_at() > copies => format!("the cohort store has only {copies} copies; leave out --copies"),
+        (CohortUse::Fit(_), [Input::Dataset(name)]) => {
+            if cluster.meta().store_room.is_none() { cluster.store_room(0)?; }
+let entry = cluster.meta().entry(name)?;
+            if !entry.is_growing() {
+                return cluster.meta().editable(name);
+            }
+            format!("{name} is still being adopted, and a cohort store needs its files' hashes; `sluice data ls` says what it waits for")
+        }
+        _ => "only a job over one data set has a cohort store; make one of the files with `sluice data adopt` or `sluice data put`".into(),
+    };
+    Err(Refusal::invalid(reason))
+}
+
+/// What the store has of a job's input, if the job can run on it. The files of `stale` members are lacking.
+pub(in crate::job) fn coverage<'a>(
+    cluster: &'a Cluster,
+    job: Option<JobId>,
+    spec: &JobSpec,
+    stale: &Members,
+) -> Result<Coverage<'a>, Refusal> {
+    let (meta, entry) = (cluster.meta(), dataset(cluster, spec)?);
+    let (store, name) = (meta.store_for(spec), &entry.dataset.name);
+    let coverage = match store {
+        Some(store) => without(meta, store, job, stale),
+        None if spec.changes.is_none() => {
+            return Err(Refusal::not_found(format!(
+                "{name} has no cohort store for these options yet"
+            )));
+        }
+        None => nothing_of(entry, job),
+    };
+    let (lacking, files) = (coverage.lacking.len(), coverage.files);
+    if lacking == 0 && spec.reuse != Reuse::None {
+        return Ok(coverage);
+    }
+    if !may_write(spec, &entry.owner) {
+        let lacking = if spec.reuse == Reuse::None { files } else { lacking };
+        return Err(Refusal::forbidden(format!(
+            "{lacking} of {files} files would have to be added to the cohort store of {name}, which only \
+             its owner or an operator may do; ask {} to run this job first",
+            entry.owner
+        )));
+    }
+    if spec.changes.is_none() && bytes_of(&coverage.lacking) > coverage.input_bytes / 2 {
+        return Err(Refusal::conflict(format!(
+            "the cohort store of {name} lacks most of the input"
+        )));
+    }
+    check_appending(cluster, spec, store, &coverage).map(|()| coverage)
+}
+
+/// What a store that has yet to be made has of a data set.
+pub(super) fn nothing_of(entry: &Entry, job: Option<JobId>) -> Coverage<'_> {
+    let lacking = entry.files_for(job);
+    let (files, input_bytes) = (lacking.len(), bytes_of(&lacking));
+    Coverage { members: Members::default(), lacking, files, input_bytes }
+}
+
+fn without<'a>(
+    meta: &'a MetaState,
+    store: &Store,
+    job: Option<JobId>,
+    stale: &Members,
+) -> Coverage<'a> {
+    let mut coverage = meta.coverage(store, job);
+    if coverage.members.intersects(stale) {
+        coverage.lacking.extend(meta.files_of_members(store, job, stale));
+        coverage.members = coverage.members.difference(stale);
+    }
+    coverage
+}
+
+/// Refuses to add the lacking files if any has no hash, or if there is no room for all of them.
+pub(super) fn check_appending(
+    cluster: &Cluster,
+    spec: &JobSpec,
+    store: Option<&Store>,
+    coverage: &Coverage,
+) -> Result<(), Refusal> {
+    let unhashed = coverage.lacking.iter().filter(|file| file.hash.is_none()).count();
+    if unhashed > 0 {
+        return Err(Refusal::invalid(format!(
+            "a cohort store takes only files that the cluster has hashed, and {unhashed} are not; let a \
+             lazy adoption finish, or adopt them again without --trust-copies"
+        )));
+    }
+    let lacking_bytes = bytes_of(&coverage.lacking);
+    let stored_bytes = coverage.input_bytes.saturating_sub(lacking_bytes);
+    // The files that are stored already tell best how large the records of the others will be.
+    let ratio = match store.filter(|_| stored_bytes >= lacking_bytes / 16 && stored_bytes > 0) {
+        Some(store) => {
+            let shares = store.batches().iter().map(|batch| {
+                let used = batch.members.intersection(&coverage.members).len();
+                batch.bytes as f64 * used as f64 / batch.members.len() as f64
+            });
+            shares.sum::<f64>() / stored_bytes as f64
+        }
+        None => cluster.selectivity_of(spec).shuffle,
+    };
+    cluster.store_room((lacking_bytes as f64 * ratio) as u64)
+}
+
+/// The files that a job would read if it were accepted now, unless it would run without a store. One
+/// that asks for its changes is then refused.
+pub(in crate::job) fn files_to_read<'a>(
+    cluster: &'a Cluster,
+    spec: &JobSpec,
+) -> Result<Option<Coverage<'a>>, Refusal> {
+    let coverage = coverage(cluster, None, spec, &Members::default());
+    if spec.changes.is_none() {
+        return Ok(coverage.ok());
+    }
+    let (meta, coverage) = (cluster.meta(), coverage.map_err(for_changes)?);
+    if meta.store_for(spec).is_none() {
+        let opening = StoreChange::Open(Arc::new(spec.clone())).of(StoreId(u64::MAX));
+        meta.check(&opening).map_err(for_changes)?;
+    }
+    meta.check_since(spec).map(|()| Some(coverage))
+}
+
+pub(super) fn for_changes(refusal: Refusal) -> Refusal {
+    Refusal { reason: format!("changes cannot be delivered: {}", refusal.reason), ..refusal }
+}
+
+/// Has the stores that a job may write to forget what they have of its files, which it reads afresh.
+pub(in crate::job) fn retire_members(cluster: &mut Cluster, job: JobId, spec: &JobSpec) {
+    let meta = cluster.meta();
+    let stores = dataset_names(&spec.inputs).flat_map(|name| meta.stores_of(name));
+    let retire =
+        |store: &Store| StoreChange::Retire(meta.coverage(store, Some(job)).members).of(store.id);
+    let changes = Vec::from_iter(stores.filter(|store| may_write(spec, &store.owner)).map(retire));
+    changes.into_iter().for_each(|change| cluster.propose(change, None));
+}

@@ -1,0 +1,244 @@
+//! Jobs that run on a [cohort store](sluice_protocol::CohortSpec), and the work that keeps stores in order.
+//!
+//! Both are made of [steps](super::goal::Step): appends, versions and merges. A step runs like any job,
+//! under a number of its own that no user sees. It never changes what it was begun with. If that no longer
+//! fits the store, it is stopped, and another is begun.
+//!
+//! | module | decides |
+//! |---|---|
+//! | [`choice`] | whether a user's job runs on a store |
+//! | [`night`] | the next step of such a job |
+//! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
+//! | [`merging`] | which batches are merged |
+//! | [`steps`] | what each step is begun with |
+//!
+//! Only a step's commit is replicated, and the catalog checks that when it is applied. A new leader has the
+//! workers drop the steps of the old one, and goes on from the store as it is. That costs one round of
+//! files at most, whose runs the workers have usually kept.
+//!
+//! A store has one append at a time, so that no file is shuffled twice.
+
+pub(super) mod choice;
+mod merging;
+mod night;
+mod steps;
+mod upkeep;
+
+pub(super) use night::complete_report;
+pub(super) use steps::suppose;
+
+use super::context::{Conclusion, Phase};
+use super::goal::{Goal, Step, Work};
+use super::{RunningJob, report};
+use crate::cluster::Cluster;
+use night::{Next, Night};
+use sluice_catalog::cohort::{StoreChange, StoreId};
+use sluice_catalog::{Change, JobRecord};
+use sluice_protocol::{JobId, JobReport, Refusal, Review, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use upkeep::Upkeep;
+
+/// All that run, steps and ordinary jobs alike.
+type Running = BTreeMap<JobId, RunningJob>;
+
+#[derive(Default)]
+pub(super) struct Cohorts {
+    nights: BTreeMap<JobId, Night>,
+    pub upkeep: Upkeep,
+    /// The steps whose changes to a store are on their way into the log. Each keeps its blobs until then.
+    committing: Vec<(JobId, Arc<StoreChange>)>,
+    /// The night whose append was committed last. No night with other labels may undo that before it goes on.
+    goes_first: Option<JobId>,
+    /// Whether something has happened that may let a step begin.
+    pub is_due: bool,
+    /// When to look next for steps that no longer fit their stores.
+    review_at: Time,
+    /// The jobs that are to go on without a store, and why.
+    pub turned_away: Vec<(JobId, String)>,
+}
+
+impl Cohorts {
+    /// The users' jobs that run on stores.
+    pub fn nights(&self) -> impl Iterator<Item = JobId> + Clone {
+        self.nights.keys().copied()
+    }
+
+    /// Takes a user's job up, unless it is [turned away](Cohorts::turned_away) at once.
+    pub fn begin(
+        &mut self,
+        cluster: &mut Cluster,
+        running: &mut Running,
+        job: JobId,
+        record: &JobRecord,
+        is_inherited: bool,
+    ) {
+        self.nights.insert(job, Night::new(cluster, job, record, is_inherited));
+        self.advance_night(cluster, running, job);
+    }
+
+    /// What a night waits for, and its report.
+    pub fn progress(
+        &self,
+        cluster: &Cluster,
+        running: &Running,
+        job: JobId,
+    ) -> Option<(Option<String>, JobReport)> {
+        Some(self.nights.get(&job)?.progress(cluster, step_of(running, job)))
+    }
+
+    /// Commits the steps that are done, and begins those that are due. Says whether it has begun any.
+    pub fn advance(&mut self, cluster: &mut Cluster, running: &mut Running) -> bool {
+        let is_done = |job: &RunningJob| {
+            matches!(job.core.phase, Phase::Concluded(_)) || relabelled(&job.core.goal).is_some()
+        };
+        for id in steps_where(running, |_, job| is_done(job)) {
+            self.conclude(cluster, running, id);
+        }
+        if !std::mem::take(&mut self.is_due) {
+            return false;
+        }
+        if cluster.now() >= self.review_at {
+            self.review_at = cluster.now() + Duration::from_secs(1);
+            for id in steps_where(running, |step, job| steps::is_outdated(cluster, step, job)) {
+                self.close(cluster, running, id);
+            }
+        }
+        let newest = running.keys().next_back().copied();
+        for job in Vec::from_iter(self.goes_first.take().into_iter().chain(self.nights())) {
+            self.advance_night(cluster, running, job);
+        }
+        self.upkeep.advance(cluster, running, !self.nights.is_empty());
+        running.keys().next_back().copied() > newest
+    }
+
+    fn advance_night(&mut self, cluster: &mut Cluster, running: &mut Running, job: JobId) {
+        let Some(night) = self.nights.get_mut(&job) else { return };
+        while step_of(running, job).is_none() {
+            match night.advance(cluster, running) {
+                Next::Wait => return,
+                Next::Run(step) => _ = running.insert(step.core.id, *step),
+                Next::Displace(id) => {
+                    running.remove(&id).into_iter().for_each(|fill| fill.close(cluster))
+                }
+                Next::DoWithout(why) => {
+                    self.nights.remove(&job);
+                    return self.turned_away.push((job, why));
+                }
+            }
+        }
+    }
+
+    fn conclude(&mut self, cluster: &mut Cluster, running: &mut Running, id: JobId) {
+        let Some(job) = running.get_mut(&id) else { return };
+        let _span = job.span.clone().entered();
+        let phase = std::mem::replace(&mut job.core.phase, Phase::Ending);
+        let Some(step) = job.core.goal.step() else { return };
+        let night = job.core.goal.night().and_then(|night| self.nights.get_mut(&night));
+        match (phase, night) {
+            (Phase::Concluded(Conclusion::Commit(output)), night) => {
+                return match (step.commit(output, &job.stages.map), night) {
+                    (StoreChange::Head(version), Some(night)) => {
+                        night.commit(cluster, job, step.store, version)
+                    }
+                    (change, _) => {
+                        let change = Arc::new(change);
+                        self.committing.push((id, change.clone()));
+                        cluster.propose(Change::Store(step.store, change), None);
+                    }
+                };
+            }
+            (Phase::Concluded(Conclusion::Fail(reason)), Some(night)) if !night.is_optional() => {
+                return night.fail(cluster, Some(job), reason);
+            }
+            (Phase::Concluded(Conclusion::Fail(reason)), night) => {
+                tracing::warn!(reason, "a step on the cohort store has failed");
+                match night {
+                    Some(night) => night.note_failure(),
+                    None => self.upkeep.note_failure(cluster, step),
+                }
+            }
+            (_, Some(night)) => {
+                night.relabel(relabelled(&job.core.goal).cloned().unwrap_or_default())
+            }
+            (_, None) => self.upkeep.note_failure(cluster, step),
+        }
+        self.close(cluster, running, id);
+    }
+
+    /// Ends a step, and leaves to its night what that must know of it.
+    fn close(&mut self, cluster: &mut Cluster, running: &mut Running, id: JobId) {
+        let Some(step) = running.remove(&id) else { return };
+        self.is_due = true;
+        match step.core.goal.night().and_then(|night| self.nights.get_mut(&night)) {
+            Some(night) => night.end_step(cluster, step),
+            None => step.close(cluster),
+        }
+    }
+
+    /// Follows a change that the catalog has made or refused.
+    pub fn applied(
+        &mut self,
+        cluster: &mut Cluster,
+        running: &mut Running,
+        change: &Change,
+        verdict: &Result<(), Refusal>,
+    ) {
+        self.upkeep.follow(cluster, running, change);
+        if let Change::Store(..) | Change::Remove(_) | Change::Expire(_) = change {
+            (self.is_due, self.review_at) = (true, Time(0));
+        }
+        let Change::Store(_, change) = change else { return };
+        let Some(at) = self.committing.iter().position(|(_, own)| own == change) else { return };
+        let (id, _) = self.committing.remove(at);
+        let Some((job, step)) = running.get(&id).and_then(|job| Some((job, job.core.goal.step()?)))
+        else {
+            return;
+        };
+        if let Err(refusal) = verdict {
+            tracing::warn!(%refusal, "a step on the cohort store came too late");
+        }
+        match (verdict, job.core.goal.night()) {
+            (Ok(()), Some(night)) => self.goes_first = Some(night),
+            (Err(_), Some(night)) => {
+                self.nights.get_mut(&night).into_iter().for_each(Night::note_setback)
+            }
+            (Ok(()), None) => self.upkeep.note_success(step, &report::report(job, cluster)),
+            (Err(_), None) => self.upkeep.note_failure(cluster, step),
+        }
+        self.close(cluster, running, id);
+    }
+
+    /// A user's job has ended. If it was a night, returns the step that ends with it.
+    pub fn end(&mut self, running: &mut Running, job: JobId) -> Option<RunningJob> {
+        self.nights.remove(&job)?;
+        let id = step_of(running, job)?.core.id;
+        self.committing.iter().all(|(other, _)| *other != id).then(|| running.remove(&id))?
+    }
+}
+
+/// The step that a night is at.
+pub(super) fn step_of(running: &Running, night: JobId) -> Option<&RunningJob> {
+    running.values().find(|job| job.core.goal.night() == Some(night))
+}
+
+/// The chosen steps, among those whose end has yet to be proposed.
+fn steps_where(running: &Running, is_chosen: impl Fn(&Step, &RunningJob) -> bool) -> Vec<JobId> {
+    let open = running.values().filter(|job| !matches!(job.core.phase, Phase::Ending));
+    let chosen = open.filter(|job| job.core.goal.step().is_some_and(|step| is_chosen(step, job)));
+    chosen.map(|job| job.core.id).collect()
+}
+
+fn append_to(running: &Running, store: StoreId) -> Option<&RunningJob> {
+    let appends = |step: &Step| step.store == store && matches!(step.work, Work::Append(_));
+    running.values().find(|job| job.core.goal.step().is_some_and(appends))
+}
+
+fn relabelled(goal: &Goal) -> Option<&sluice_protocol::Members> {
+    if let Some(Review::Relabelled(members)) = &goal.version()?.review {
+        Some(members)
+    } else {
+        None
+    }
+}

@@ -1,0 +1,380 @@
+//! A *night*: a user's job that runs on a cohort store.
+//!
+//! ```text
+//! open the store ─► append a round of the files that lack a member ─► make the version ─► commit
+//!                     ▲   while any are left │                             │
+//!                     └──────────────────────┴──── some need other labels ─┘
+//! ```
+//!
+//! Each step is chosen from the catalog as it then is, so it does not matter which job or which leader has
+//! done the ones before. The user sees one job, whose report adds the steps up.
+
+use super::steps::{self, Order};
+use super::{Running, append_to, choice};
+use crate::cluster::Cluster;
+use crate::job::goal::Sponsor;
+use crate::job::report::trace::Trace;
+use crate::job::{RunningJob, report};
+use crate::tuning::MAX_TRIES;
+use rustc_hash::FxHashMap;
+use sluice_catalog::bases::FileKeys;
+use sluice_catalog::cohort::{Coverage, NewVersion, Store, StoreChange, StoreId, Version};
+use sluice_catalog::duplicates::describe;
+use sluice_catalog::{Change, Ending, JobRecord};
+use sluice_protocol::{
+    BaseReport, DataFile, JobId, JobReport, JobSpec, MAX_HEADER_BYTES, Members, Refusal, Reread,
+    Reuse, StoreReport, TaskWarnings, Time, equal_inputs,
+};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(super) struct Night {
+    job: JobId,
+    spec: Arc<JobSpec>,
+    /// When this leader took it up, and how long after its submission that was.
+    started: Time,
+    queued_for: Duration,
+    state: State,
+    /// Whether its files' members have yet to be retired, as `--reuse none` asks.
+    must_retire: bool,
+    /// The members that it would label otherwise.
+    stale: Members,
+    /// How many of its steps were in vain.
+    setbacks: u32,
+    /// What its steps have reported, and how many files they have read.
+    so_far: JobReport,
+    read_files: u32,
+    warnings: TaskWarnings,
+    /// Its history, which each step takes along.
+    trace: Trace,
+}
+
+/// What it does between two steps.
+enum State {
+    /// It is inherited, and the workers have yet to say what they hold.
+    Recovering,
+    Ready,
+    /// It waits for this append, which is another job's.
+    Behind(JobId),
+    /// Its end is proposed.
+    Ending,
+}
+
+pub(super) enum Next {
+    Wait,
+    Run(Box<RunningJob>),
+    /// Stop this append, for which nobody waits.
+    Displace(JobId),
+    /// Go on as an ordinary job, for this reason.
+    DoWithout(String),
+}
+
+impl Night {
+    pub fn new(cluster: &Cluster, job: JobId, record: &JobRecord, is_inherited: bool) -> Night {
+        let has_store =
+            cluster.meta().store_for(&record.spec).is_some() || record.spec.changes.is_some();
+        Night {
+            job,
+            spec: record.spec.clone(),
+            started: cluster.now(),
+            queued_for: Duration::from_millis(
+                cluster.unix_ms().saturating_sub(record.submitted_unix_ms),
+            ),
+            state: if is_inherited && has_store { State::Recovering } else { State::Ready },
+            must_retire: record.spec.reuse == Reuse::None,
+            stale: Members::default(),
+            setbacks: 0,
+            so_far: JobReport::default(),
+            read_files: 0,
+            warnings: TaskWarnings::default(),
+            trace: Trace::new(is_inherited),
+        }
+    }
+
+    /// Whether it can do without the store.
+    pub fn is_optional(&self) -> bool {
+        self.spec.changes.is_none()
+    }
+
+    /// What to do, now that it has no step.
+    pub fn advance(&mut self, cluster: &mut Cluster, running: &Running) -> Next {
+        match self.next_step(cluster, running) {
+            Ok(next) => next,
+            Err(refusal) if self.is_optional() => Next::DoWithout(refusal.reason),
+            Err(refusal) => {
+                self.fail(cluster, None, choice::for_changes(refusal).reason);
+                Next::Wait
+            }
+        }
+    }
+
+    fn next_step(&mut self, cluster: &mut Cluster, running: &Running) -> Result<Next, Refusal> {
+        let (job, spec) = (self.job, &self.spec.clone());
+        if self.must_wait(cluster, running)? {
+            return Ok(Next::Wait);
+        }
+        let (meta, entry) = (cluster.meta(), choice::dataset(cluster, spec)?);
+        let coverage = choice::coverage(cluster, Some(job), spec, &self.stale)?;
+        self.count(&coverage);
+        self.so_far.absent = entry.absent_for(Some(job));
+        let Some(store) = meta.store_for(spec) else {
+            let opening = StoreChange::Open(spec.clone()).of(StoreId(cluster.fresh_id()));
+            cluster.meta().check(&opening)?;
+            cluster.propose(opening, None);
+            return Ok(Next::Wait);
+        };
+        if std::mem::take(&mut self.must_retire) {
+            choice::retire_members(cluster, job, spec);
+            return Ok(Next::Wait);
+        }
+
+        let id = store.id;
+        let mut step = if coverage.lacking.is_empty() {
+            if spec.refuses_equal_inputs {
+                refuse_equal_files(store, entry.files_for(Some(job)))?;
+            }
+            let (baseline, warning) = meta.baseline(job, spec, || file_keys(cluster, job, spec))?;
+            self.so_far.warnings = Vec::from_iter(warning);
+            let members = coverage.members;
+            self.order(id).version(cluster, members, baseline)
+        } else if let Some(other) = append_to(running, id) {
+            if other.core.goal.is_background() && !other.core.is_over() {
+                return Ok(Next::Displace(other.core.id));
+            }
+            self.state = State::Behind(other.core.id);
+            return Ok(Next::Wait);
+        } else {
+            let files = steps::round(&coverage.lacking);
+            self.order(id).append(cluster, files)
+        };
+        step.core.queued_for = self.elapsed(cluster);
+        step.core.trace = std::mem::take(&mut self.trace);
+        Ok(Next::Run(Box::new(steps::launch(cluster, step))))
+    }
+
+    fn must_wait(&mut self, cluster: &Cluster, running: &Running) -> Result<bool, Refusal> {
+        match self.state {
+            State::Ending => return Ok(true),
+            State::Recovering if !cluster.is_settled() => {
+                return choice::dataset(cluster, &self.spec).map(|_| true);
+            }
+            State::Behind(other) if let Some(other) = running.get(&other) => {
+                return match self.is_optional() && report::waiting_for(other, cluster).is_some() {
+                    true => Err(Refusal::conflict(
+                        "another job that adds to the cohort store is held up",
+                    )),
+                    false => Ok(true),
+                };
+            }
+            _ => self.state = State::Ready,
+        }
+        if self.setbacks >= MAX_TRIES {
+            return Err(Refusal::failed(
+                "the cohort store has failed it; the leader's log says how",
+            ));
+        }
+        let store = cluster.meta().store_for(&self.spec).map(|store| store.id);
+        Ok(cluster.proposed().any(|change| match change {
+            Change::Store(id, change) => match **change {
+                StoreChange::Open(_) => store.is_none() && !self.is_optional(),
+                StoreChange::Retire(_) => store == Some(*id),
+                _ => false,
+            },
+            _ => false,
+        }))
+    }
+
+    fn order(&self, store: StoreId) -> Order<'_> {
+        let (job, is_optional, so_far) = (self.job, self.is_optional(), self.so_far.clone().into());
+        Order { store, spec: &self.spec, sponsor: Sponsor::Night { job, is_optional, so_far } }
+    }
+
+    /// A version has found that these members will not do.
+    pub fn relabel(&mut self, members: Members) {
+        self.stale = self.stale.union(&members);
+        self.note_setback();
+    }
+
+    pub fn note_setback(&mut self) {
+        self.setbacks += 1;
+    }
+
+    /// A step of an optional night has failed. If the fault is the input's, the ordinary job will say so.
+    pub fn note_failure(&mut self) {
+        self.setbacks = MAX_TRIES;
+    }
+
+    pub fn commit(
+        &mut self,
+        cluster: &mut Cluster,
+        step: &RunningJob,
+        store: StoreId,
+        version: Arc<Version>,
+    ) {
+        let owner = cluster.meta().stores.get(&store).map(|store| &store.owner);
+        let moves_head = owner.is_some_and(|owner| choice::may_write(&self.spec, owner));
+        self.end(
+            cluster,
+            Some(step),
+            Ending::Version(NewVersion { store, version, moves_head }.into()),
+        );
+    }
+
+    pub fn fail(&mut self, cluster: &mut Cluster, step: Option<&RunningJob>, reason: String) {
+        self.end(cluster, step, Ending::Failed(reason));
+    }
+
+    fn end(&mut self, cluster: &mut Cluster, step: Option<&RunningJob>, ending: Ending) {
+        let mut report =
+            Box::new(JobReport { remaining_s: None, ..self.progress(cluster, step).1 });
+        step.inspect(|step| self.take_leave_of(cluster, step));
+        report.warnings.extend(self.warnings.lines());
+        let (job, unix_ms) = (self.job, cluster.unix_ms());
+        cluster.propose(
+            Change::End { job, ending, report, unix_ms, provenance: None, profile: None },
+            None,
+        );
+        self.state = State::Ending;
+    }
+
+    // What it says of itself.
+
+    fn elapsed(&self, cluster: &Cluster) -> Duration {
+        cluster.now() - self.started + self.queued_for
+    }
+
+    /// Counts all that the store has as mapped, and as reused unless this job has read it.
+    fn count(&mut self, coverage: &Coverage) {
+        let report = &mut self.so_far;
+        let read_bytes = report.mapped_bytes.saturating_sub(report.reused_bytes);
+        let (files, lacking_files) = (coverage.files as u32, coverage.lacking.len() as u32);
+        report.input_bytes = coverage.input_bytes;
+        report.mapped_bytes =
+            coverage.input_bytes.saturating_sub(choice::bytes_of(&coverage.lacking));
+        report.reused_bytes = report.mapped_bytes.saturating_sub(read_bytes);
+        report.reused_files = (files - lacking_files).saturating_sub(self.read_files);
+        let new_files = match report.store {
+            Some(StoreReport::Used { new_files, lacking_files: before }) => {
+                new_files + lacking_files.saturating_sub(before)
+            }
+            _ => lacking_files,
+        };
+        report.store = Some(StoreReport::Used { new_files, lacking_files });
+    }
+
+    fn take_leave_of(&mut self, cluster: &mut Cluster, step: &RunningJob) {
+        step.core.warnings.lines().for_each(|line| self.warnings.add(&line));
+        if step.core.goal.has_input() {
+            step.stages.map.record_reread(&step.core, cluster);
+        }
+    }
+
+    /// Closes a step that is not its last.
+    pub fn end_step(&mut self, cluster: &mut Cluster, step: RunningJob) {
+        self.take_leave_of(cluster, &step);
+        self.so_far = report::report(&step, cluster);
+        self.read_files +=
+            step.view(cluster).input.file_count() as u32 - step.stages.map.kept().reused_files();
+        step.close(cluster);
+        self.trace = step.core.trace;
+        self.trace.waves.clear();
+        self.trace.ledger.begin_another_round();
+    }
+
+    /// What it waits for, and its report.
+    pub fn progress(
+        &self,
+        cluster: &Cluster,
+        step: Option<&RunningJob>,
+    ) -> (Option<String>, JobReport) {
+        let (waiting_for, report) = match step {
+            Some(step) => (report::waiting_for(step, cluster), report::report(step, cluster)),
+            None => (
+                None,
+                JobReport { elapsed_s: self.elapsed(cluster).as_secs_f64(), ..self.so_far.clone() },
+            ),
+        };
+        let in_this_round = step.map(|step| step.view(cluster).input.file_count() as u32);
+        let filling = match (&report.store, &self.state) {
+            (_, State::Behind(_)) => {
+                Some("waiting for another job to add its files to the cohort store".into())
+            }
+            (Some(StoreReport::Used { lacking_files, .. }), _)
+                if in_this_round.is_some_and(|files| files < *lacking_files) =>
+            {
+                Some(format!("waiting for the cohort store to take in {lacking_files} more files"))
+            }
+            _ => None,
+        };
+        (waiting_for.or(filling), report)
+    }
+}
+
+/// Turns the report of a night's step into that of the night.
+pub(in crate::job) fn complete_report(job: &RunningJob, step: JobReport) -> JobReport {
+    let Some(Sponsor::Night { so_far, .. }) = job.core.goal.step().map(|step| &step.sponsor) else {
+        return step;
+    };
+    let (so_far, version) = (JobReport::clone(so_far), job.core.goal.version());
+    let findings = version.and_then(|version| version.findings());
+    let base = findings.zip(version.and_then(|version| version.earlier.as_ref()?.job));
+    let findings = findings.filter(|_| job.core.is_over()).cloned().unwrap_or_default();
+    // The later rounds are taken to go as fast as this one.
+    let later_bytes =
+        so_far.input_bytes.saturating_sub(so_far.mapped_bytes).saturating_sub(step.input_bytes);
+    let later_rounds = later_bytes as f64 / step.input_bytes.max(1) as f64;
+    let running_s = step.elapsed_s - job.core.queued_for.as_secs_f64();
+    JobReport {
+        remaining_s: step.remaining_s.map(|left_s| left_s + (running_s + left_s) * later_rounds),
+        bound_s: None,
+        mapped_s: step.mapped_s.filter(|_| later_bytes == 0),
+        input_bytes: so_far.input_bytes,
+        mapped_bytes: so_far.mapped_bytes.saturating_add(step.mapped_bytes),
+        reused_bytes: so_far.reused_bytes.saturating_add(step.reused_bytes),
+        reused_files: so_far.reused_files + step.reused_files,
+        remapped_bytes: so_far.remapped_bytes.saturating_add(step.remapped_bytes),
+        shuffle_bytes: so_far.shuffle_bytes.saturating_add(step.shuffle_bytes),
+        flushed_bytes: so_far.flushed_bytes.saturating_add(step.flushed_bytes),
+        delivered_bytes: so_far.delivered_bytes.saturating_add(step.delivered_bytes),
+        map_outputs: so_far.map_outputs + step.map_outputs,
+        mappers: so_far.mappers.max(step.mappers),
+        base: base.map(|(findings, earlier)| BaseReport {
+            job: earlier,
+            settled_labels: findings.settled_labels as u32,
+            labels: findings.labels as u32,
+            computed_copies: job.stages.last().map_or(0, |stage| stage.copies_computed),
+        }),
+        counters: findings.counters,
+        warnings: [findings.warnings, so_far.warnings].concat(),
+        absent: so_far.absent,
+        store: so_far.store,
+        ..step
+    }
+}
+
+/// Small files of equal content are accepted, since they may have no records. An append sees only its own.
+fn refuse_equal_files(store: &Store, files: Vec<&DataFile>) -> Result<(), Refusal> {
+    let has_records =
+        |file| store.member_of(file).is_some_and(|member| !store.blank.contains(member));
+    let mut seen = FxHashMap::default();
+    for file in files.into_iter().filter(|file| file.bytes <= MAX_HEADER_BYTES) {
+        if let Some(twin) =
+            seen.insert(&file.hash, file).filter(|twin| has_records(twin) && has_records(file))
+        {
+            let [one, other] = [twin, file].map(|file| describe((Some(&store.dataset), file)));
+            return Err(Refusal::invalid(equal_inputs(&one, &other)));
+        }
+    }
+    Ok(())
+}
+
+/// The keys by which an ordinary output knows the job's files.
+fn file_keys(cluster: &Cluster, job: JobId, spec: &JobSpec) -> FileKeys {
+    let files = cluster.meta().input_of(job, spec).unwrap_or_default();
+    let keeping = cluster.keeping_of(job, spec).into_iter().flatten();
+    FileKeys::of(
+        files.into_iter().zip(keeping).map(|(file, keeping)| {
+            (file, keeping.keys_of(file, file.identity()), Reread::default())
+        }),
+    )
+}

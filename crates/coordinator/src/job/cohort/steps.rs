@@ -1,0 +1,206 @@
+//! Begins the three kinds of step, and tells when one no longer fits its store.
+
+use super::choice;
+use crate::cluster::Cluster;
+use crate::cluster::kept::Keeping;
+use crate::job::RunningJob;
+use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
+use crate::job::policy::sites;
+use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
+use sluice_catalog::cohort::{BatchId, MemberKey, Store, StoreId, Version};
+use sluice_protocol::{
+    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, Members, Refusal, Reuse, ReviewOrder,
+};
+use sluice_slots::{Flow, IDLE_PRIORITY};
+use std::sync::Arc;
+
+/// The numbers of steps lie above those of all users' jobs.
+const FIRST_STEP: u64 = 1 << 63;
+
+/// What every step is begun with.
+pub(super) struct Order<'a> {
+    pub store: StoreId,
+    /// The job whose code and rights it runs with.
+    pub spec: &'a JobSpec,
+    pub sponsor: Sponsor,
+}
+
+/// The first of these files, as many as make one batch.
+pub(super) fn round(lacking: &[&DataFile]) -> Vec<DataFile> {
+    // Rounds of one size leave no small last batch to be merged.
+    let most = lacking.len().div_ceil(lacking.len().div_ceil(MAX_BATCH_MEMBERS).max(1));
+    let mut bytes = 0u64;
+    let fits = |file: &&&DataFile| {
+        let before = bytes;
+        bytes = bytes.saturating_add(file.bytes);
+        before < MAX_ROUND_BYTES
+    };
+    // A member stands for the file's hash, so only copies that are proved to have it are read.
+    let proved = |file: &&DataFile| DataFile { unproved: Default::default(), ..(*file).clone() };
+    lacking.iter().take(most).take_while(fits).map(proved).collect()
+}
+
+impl Order<'_> {
+    /// Makes a batch of these files, each of which has a hash.
+    pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
+        let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
+        self.build(cluster, files, |cluster, flow, store| {
+            Work::Append(Append::new(cluster.begin_append(flow, store, keys.len()).start, keys))
+        })
+    }
+
+    /// Makes the summaries of these members.
+    pub fn version(
+        self,
+        cluster: &mut Cluster,
+        members: Members,
+        baseline: Option<Baseline>,
+    ) -> RunningJob {
+        let (meta, spec) = (cluster.meta(), self.spec);
+        let store = &meta.stores[&self.store];
+        let summary_key = match &spec.cohort {
+            CohortUse::Fit(cohort) => cohort.summary_key,
+            CohortUse::Never | CohortUse::Unfit(_) => unreachable!("such a job has no store"),
+        };
+        let distance = |version: &Version| {
+            version.members.difference(&members).len() + members.difference(&version.members).len()
+        };
+        let kept = store.head().into_iter().chain(store.versions().values().rev());
+        let mut near = Vec::from_iter(kept.filter(|version| {
+            spec.reuse == Reuse::All
+                && version.summary_key == summary_key
+                && distance(version) < members.len()
+        }));
+        near.sort_by_cached_key(|version| distance(version));
+        let earlier = near
+            .into_iter()
+            .find(|version| !is_missed(cluster, spec, store, version, &members))
+            .cloned();
+        let dropped =
+            meta.datasets.get(&store.dataset).into_iter().flat_map(|entry| entry.dropped());
+        let order = ReviewOrder {
+            earlier: earlier.as_ref().map(|version| version.members.clone()).unwrap_or_default(),
+            dropped: dropped.collect(),
+            members,
+            baseline,
+        };
+        self.build(cluster, Vec::new(), |cluster, flow, store| {
+            cluster.begin_store_job(flow, store, &order.members);
+            Work::Version(Box::new(NewSummaries { order, summary_key, earlier, review: None }))
+        })
+    }
+
+    /// Makes one batch of these members, in place of some others.
+    pub fn merge(
+        self,
+        cluster: &mut Cluster,
+        replaced: Vec<BatchId>,
+        members: Members,
+    ) -> RunningJob {
+        self.build(cluster, Vec::new(), |cluster, flow, store| {
+            cluster.begin_store_job(flow, store, &members);
+            Work::Merge { replaced, members }
+        })
+    }
+
+    /// A step that has its flow, and begins when it is [given its plan](launch).
+    fn build(
+        self,
+        cluster: &mut Cluster,
+        files: Vec<DataFile>,
+        work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
+    ) -> RunningJob {
+        let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
+        let (user, priority) = match sponsor {
+            Sponsor::Night { .. } => (spec.user.clone(), spec.priority),
+            // It is charged to nobody's fair share.
+            Sponsor::Fill(_) | Sponsor::Upkeep => ("(upkeep)".into(), IDLE_PRIORITY),
+        };
+        let owner = &cluster.meta().stores[&store].owner;
+        let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
+        let keeping = files.iter().map(keeping).collect();
+        let spec = Arc::new(JobSpec {
+            user,
+            priority,
+            selectivity: spec.selectivity,
+            split_bytes: spec.split_bytes,
+            reuse: spec.reuse,
+            refuses_equal_inputs: spec.refuses_equal_inputs,
+            copies: cluster.store_copies(),
+            ..JobSpec::new(spec.token.clone(), spec.program.clone(), Vec::new())
+        });
+        cluster.open_flow_of(id, &spec);
+        let work = work(cluster, Flow::Job(id), store);
+        let goal = Goal::Store(Box::new(Step { store, sponsor, work }));
+        RunningJob::with_input(cluster, id, spec, goal, files, keeping)
+    }
+}
+
+/// For the forecast of a job that would run on a store: a job of one stage over only the files that it
+/// would append, and the size of the others.
+pub(in crate::job) fn suppose(
+    cluster: &mut Cluster,
+    spec: &JobSpec,
+) -> Result<Option<(RunningJob, u64)>, Refusal> {
+    let Some(coverage) = choice::files_to_read(cluster, spec)? else { return Ok(None) };
+    let entry = choice::dataset(cluster, spec)?;
+    let files = if spec.reuse == Reuse::None { entry.files_for(None) } else { coverage.lacking };
+    let stored_bytes = coverage.input_bytes.saturating_sub(choice::bytes_of(&files));
+    let keeping =
+        files.iter().map(|file| Some(Keeping::in_catalog(&entry.owner, file, true))).collect();
+    let (files, spec) =
+        (files.into_iter().cloned().collect(), JobSpec { stages: Some(1), ..spec.clone() });
+    let job =
+        RunningJob::with_input(cluster, JobId(0), spec.into(), Goal::Output(None), files, keeping);
+    Ok(Some((job, stored_bytes)))
+}
+
+/// Gives a step its plan, which every leader would choose alike, and so needs no place in the log.
+pub(super) fn launch(cluster: &mut Cluster, mut job: RunningJob) -> RunningJob {
+    if let Some(step) = job.core.goal.step() {
+        let bounds = cluster.meta().stores[&step.store].ranges.clone();
+        let reducers = bounds.partitions().min(cluster.workers().len().max(1) as u32);
+        let keeps_files_apart = job.core.goal.has_input();
+        let plan =
+            JobPlan { bounds, keeps_files_apart, ..JobPlan::simple(Default::default(), reducers) };
+        job.set_plan(cluster, Arc::new(plan));
+    }
+    job
+}
+
+/// Whether building on an earlier version would hold up one of these members, whose own batches can be read.
+fn is_missed(
+    cluster: &Cluster,
+    spec: &JobSpec,
+    store: &Store,
+    earlier: &Version,
+    members: &Members,
+) -> bool {
+    let is_there = |blob| sites::is_available(cluster, &spec.program, blob);
+    let left = earlier.members.difference(members);
+    let further = store.batches_of(&left).map(|batch| &batch.blobs).chain([&earlier.summaries]);
+    further.flat_map(|blobs| blobs.iter().enumerate()).any(|(range, blob)| {
+        !is_there(blob) && store.batches_of(members).all(|batch| is_there(&batch.blobs[range]))
+    })
+}
+
+/// Whether something that a step was begun with is gone.
+pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> bool {
+    let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
+    match &step.work {
+        Work::Append(_) => !store.is_attached(),
+        Work::Merge { replaced, .. } => {
+            store.batches().iter().filter(|batch| replaced.contains(&batch.id())).count()
+                < replaced.len()
+        }
+        Work::Version(version) => {
+            let is_gone = |earlier: &Arc<Version>| {
+                !store.kept_versions().any(|kept| kept.is(earlier))
+                    || is_missed(cluster, &job.core.spec, store, earlier, &version.order.members)
+            };
+            !store.is_attached()
+                || !version.all_members().difference(store.held()).is_empty()
+                || version.earlier.as_ref().is_some_and(is_gone)
+        }
+    }
+}

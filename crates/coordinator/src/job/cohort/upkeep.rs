@@ -1,0 +1,322 @@
+//! The work on cohort stores that nobody waits for.
+//!
+//! Each store takes one such step at a time, the first of these that is due:
+//!
+//! 1. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
+//! 2. A batch is rewritten without the members that nothing needs, which erases them.
+//! 3. It is *filled* with the files that an ordinary job has counted, and then gets its head.
+//! 4. Small batches are [merged](super::merging).
+//!
+//! A step begins when no job has run and no output has been delivered for a moment. A cluster may never be
+//! that idle, so only a fill waits for ever. It also stands still whenever a user's job runs.
+//!
+//! The wish for a fill is not replicated. If a leader takes it along, the next ordinary job renews it.
+
+use super::steps::{self, Order};
+use super::{Running, append_to, choice, merging, steps_where};
+use crate::cluster::Cluster;
+use crate::job::RunningJob;
+use crate::job::context::Phase;
+use crate::job::goal::{Sponsor, Step, Work};
+use crate::job::policy::sites;
+use crate::tuning::{
+    FIRST_PAUSE, IDLE_BEFORE_UPKEEP, MAX_SMALL_BATCHES, MAX_TRIES, MAX_UPKEEP_DELAY,
+};
+use sluice_catalog::Change;
+use sluice_catalog::cohort::{Batch, BatchId, Coverage, Store, StoreChange, StoreId};
+use sluice_protocol::{
+    CohortUse, JobId, JobReport, JobSpec, Members, Program, Refusal, Reuse, Time,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(in crate::job) struct Upkeep {
+    /// When a user's job last ran, or an output was last being delivered.
+    last_busy: Time,
+    /// When to go over the stores next.
+    look_at: Time,
+    fills: Vec<Fill>,
+    stores: BTreeMap<StoreId, Tended>,
+}
+
+/// A committed job whose store is to be filled.
+struct Fill {
+    job: JobId,
+    spec: Arc<JobSpec>,
+    /// Whether the store has been told to take its spec, and so to keep the attachments.
+    is_opened: bool,
+}
+
+#[derive(Default)]
+struct Tended {
+    /// Since when a step has been due.
+    due_since: Option<Time>,
+    /// How many steps have failed in a row, and until when it is therefore left alone.
+    failures: u32,
+    rests_until: Time,
+}
+
+/// What a store needs, if it is not a fill.
+enum Chore {
+    MoveHead,
+    Merge(Vec<BatchId>, Members),
+}
+
+impl Upkeep {
+    pub fn note_busy(&mut self, now: Time) {
+        self.last_busy = now;
+    }
+
+    /// An ordinary job has committed. Its store is filled, if a later night is likely to gain by that.
+    pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) {
+        let CohortUse::Fit(cohort) = &spec.cohort else { return };
+        if !cohort.is_worth_filling || spec.inputs.len() != 1 {
+            return;
+        }
+        let spec = Arc::new(JobSpec { reuse: Reuse::All, ..spec.clone() });
+        if choice::dataset(cluster, &spec).is_ok_and(|entry| choice::may_write(&spec, &entry.owner))
+        {
+            self.fills.retain(|fill| fill.spec.inputs != spec.inputs);
+            self.fills.push(Fill { job, spec, is_opened: false });
+        }
+    }
+
+    /// Stops the appends of fills whose files may have left their data sets, or may no longer be read.
+    /// Unlike a user's job, a fill has no claim on them.
+    pub(super) fn follow(&mut self, cluster: &mut Cluster, running: &mut Running, change: &Change) {
+        let is_upset = |step: &Step, job: &RunningJob| match change {
+            _ if !matches!((&step.sponsor, &step.work), (Sponsor::Fill(_), Work::Append(_))) => {
+                false
+            }
+            Change::Edit(edit) => {
+                cluster
+                    .meta()
+                    .stores
+                    .get(&step.store)
+                    .is_none_or(|store| store.dataset == edit.added.name)
+                    && (edit.edit.replace || !edit.edit.remove.is_empty())
+            }
+            Change::Unshare(_) | Change::Recall(_) => job.core.program.folders.is_some(),
+            Change::Reread(_) => true,
+            _ => false,
+        };
+        for id in steps_where(running, is_upset) {
+            running.remove(&id).into_iter().for_each(|job| job.close(cluster));
+        }
+    }
+
+    pub(super) fn note_failure(&mut self, cluster: &Cluster, step: &Step) {
+        let tended = self.stores.entry(step.store).or_default();
+        let pause = FIRST_PAUSE * (1 << tended.failures.min(10));
+        (tended.failures, tended.rests_until) =
+            (tended.failures + 1, cluster.now() + pause.min(MAX_UPKEEP_DELAY));
+        if let Sponsor::Fill(job) = step.sponsor
+            && tended.failures >= MAX_TRIES
+        {
+            self.fills.retain(|fill| fill.job != job);
+            tended.failures = 0;
+        }
+    }
+
+    pub(super) fn note_success(&mut self, step: &Step, report: &JobReport) {
+        self.stores.entry(step.store).or_default().failures = 0;
+        self.look_at = Time(0);
+        let what = match (&step.work, &step.sponsor) {
+            (Work::Append(_), _) => "a cohort store has taken in a batch",
+            (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
+            (Work::Version(_), Sponsor::Fill(job)) => {
+                self.fills.retain(|fill| fill.job != *job);
+                "a cohort store is full"
+            }
+            (Work::Version(_), _) => "a cohort store has moved its head",
+        };
+        let (store, took_s, sent_bytes) =
+            (step.store.0, report.elapsed_s, report.bytes.values().sum::<u64>());
+        tracing::info!(store, took_s, sent_bytes, written_bytes = report.output_bytes, "{what}");
+    }
+
+    /// Has fills stand still or go on, and begins the steps that are due.
+    pub(super) fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        running: &mut Running,
+        has_nights: bool,
+    ) {
+        let now = cluster.now();
+        if has_nights || running.values().any(|job| !job.core.goal.is_background()) {
+            self.last_busy = now;
+        }
+        let is_idle = now - self.last_busy >= IDLE_BEFORE_UPKEEP;
+        for RunningJob { core, .. } in running.values_mut() {
+            match core.phase {
+                Phase::Running
+                    if !is_idle && core.goal.is_background() && core.goal.has_input() =>
+                {
+                    core.phase = Phase::Yielding
+                }
+                Phase::Yielding if is_idle => {
+                    (core.phase, core.waits) = (Phase::Running, Default::default());
+                    core.reconcile_by(now);
+                }
+                _ => {}
+            }
+        }
+        if now < self.look_at || !cluster.is_settled() {
+            return;
+        }
+        let is_changing = |change: &Change| matches!(change, Change::Store(..));
+        if cluster.proposed().any(is_changing)
+            || cluster.workers().schedulable(now).next().is_none()
+        {
+            return;
+        }
+        self.look_at = now + IDLE_BEFORE_UPKEEP / 4;
+        self.stores.retain(|store, _| cluster.meta().stores.contains_key(store));
+        for store in Vec::from_iter(cluster.meta().stores.keys().copied()) {
+            if self.is_free(running, store, now) {
+                let step = self.tend(cluster, store, is_idle);
+                running.extend(step.map(|step| (step.core.id, steps::launch(cluster, step))));
+            }
+        }
+        if is_idle {
+            let mut fills = std::mem::take(&mut self.fills);
+            fills.retain_mut(|fill| {
+                let outcome = self.fill(cluster, running, fill);
+                outcome.inspect_err(|why| tracing::info!(job = fill.job.0, %why, "its cohort store is not filled")).is_ok()
+            });
+            self.fills = fills;
+        }
+    }
+
+    fn is_free(&self, running: &Running, store: StoreId, now: Time) -> bool {
+        let mut goals =
+            running.values().map(|job| &job.core.goal).filter(|goal| goal.is_background());
+        !goals.any(|goal| goal.step().is_some_and(|step| step.store == store))
+            && self.stores.get(&store).is_none_or(|tended| now >= tended.rests_until)
+    }
+
+    fn tend(&mut self, cluster: &mut Cluster, id: StoreId, is_idle: bool) -> Option<RunningJob> {
+        let (store, tended) = (&cluster.meta().stores[&id], self.stores.entry(id).or_default());
+        let program = runnable(cluster, &store.spec.program);
+        let since = tended.due_since.take().unwrap_or(cluster.now());
+        // A batch that is lost must not hold up the others.
+        let is_there = |blob| sites::is_available(cluster, &program, blob);
+        let mut batches = Vec::from_iter(store.batches().iter().map(|batch| &**batch));
+        batches.retain(|batch| tended.failures == 0 || batch.blobs.iter().all(is_there));
+        let chore = next_chore(store, &batches)?;
+        tended.due_since = Some(since);
+        let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
+        let chore = match chore {
+            chore if is_idle || cluster.now() - since > MAX_UPKEEP_DELAY => chore,
+            _ if small.count() > MAX_SMALL_BATCHES => merge_of(store, &tier_to_merge(&batches)?),
+            _ => return None,
+        };
+        // Another revision may summarize otherwise under these options.
+        let can_move = program == store.spec.program && tended.failures < MAX_TRIES;
+        let spec = &JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
+        let order = Order { store: id, spec, sponsor: Sponsor::Upkeep };
+        let change = match chore {
+            Chore::MoveHead if store.current().is_empty() || !can_move => StoreChange::DropHead,
+            Chore::MoveHead => {
+                let members = store.current().clone();
+                return Some(order.version(cluster, members, None));
+            }
+            Chore::Merge(replaced, members) if members.is_empty() => {
+                StoreChange::Merge { replaced, members, blobs: Vec::new() }
+            }
+            Chore::Merge(replaced, members) => {
+                return Some(order.merge(cluster, replaced, members));
+            }
+        };
+        cluster.propose(change.of(id), None);
+        self.look_at = Time(0);
+        None
+    }
+
+    /// Takes a fill's next step, if it can be taken now. After a refusal it never can.
+    fn fill(
+        &mut self,
+        cluster: &mut Cluster,
+        running: &mut Running,
+        fill: &mut Fill,
+    ) -> Result<(), Refusal> {
+        let (meta, spec) = (cluster.meta(), &*fill.spec);
+        let store = meta.store_for(spec);
+        let is_busy =
+            |id| !self.is_free(running, id, cluster.now()) || append_to(running, id).is_some();
+        if store.is_some_and(|store| is_busy(store.id)) {
+            return Ok(());
+        }
+        let entry = choice::dataset(cluster, spec)?;
+        let is_same =
+            meta.jobs.get(&fill.job).is_some_and(|record| record.lineage == meta.lineage(spec));
+        if !is_same || (fill.is_opened && store.is_none()) {
+            return Err(Refusal::not_found("it has been removed"));
+        }
+        meta.withdrawn_input(JobId(u64::MAX), spec)
+            .map_or(Ok(()), |why| Err(Refusal::forbidden(why)))?;
+        // A lazy adoption hashes its files when the workers are idle.
+        if entry
+            .dataset
+            .files
+            .iter()
+            .any(|file| file.hash.is_none() && !file.unproved.copies.is_empty())
+        {
+            return Ok(());
+        }
+        let coverage = store
+            .map_or_else(|| choice::nothing_of(entry, None), |store| meta.coverage(store, None));
+        if !coverage.lacking.is_empty() {
+            choice::check_appending(cluster, spec, store, &coverage)?;
+        }
+        let (store, Coverage { members, lacking, .. }) = (store.map(|store| store.id), coverage);
+        let files = steps::round(&lacking);
+        let Some(store) = store.filter(|_| fill.is_opened) else {
+            let store = store.unwrap_or_else(|| StoreId(cluster.fresh_id()));
+            cluster.propose(StoreChange::Open(fill.spec.clone()).of(store), None);
+            (fill.is_opened, self.look_at) = (true, Time(0));
+            return Ok(());
+        };
+        let order = Order { store, spec, sponsor: Sponsor::Fill(fill.job) };
+        let step = match files.is_empty() {
+            true => order.version(cluster, members, None),
+            false => order.append(cluster, files),
+        };
+        running.insert(step.core.id, steps::launch(cluster, step));
+        Ok(())
+    }
+}
+
+/// A store's program, in a revision that the workers have. It may have been written before an upgrade.
+fn runnable(cluster: &Cluster, program: &Program) -> Program {
+    let workers = cluster.workers().schedulable(cluster.now());
+    let revisions = workers.filter_map(|(_, worker)| worker.revision_of(&program.kind));
+    let revision = revisions.max_by_key(|revision| (*revision == program.revision, *revision));
+    Program { revision: revision.unwrap_or(program.revision), ..program.clone() }
+}
+
+fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
+    if store.head_is_stale() {
+        return Some(Chore::MoveHead);
+    }
+    let unneeded = store.unneeded();
+    let is_void = |batch: &&Batch| batch.members.difference(&unneeded).is_empty();
+    let void = store.batches_of(&unneeded).map(|batch| &**batch).find(is_void);
+    let to_erase =
+        void.or_else(|| readable.iter().copied().find(|batch| batch.members.intersects(&unneeded)));
+    Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
+}
+
+fn tier_to_merge<'a>(batches: &[&'a Batch]) -> Option<Vec<&'a Batch>> {
+    let sizes = Vec::from_iter(batches.iter().map(|batch| batch.members.len()));
+    Some(merging::next_merge(&sizes)?.into_iter().map(|place| batches[place]).collect())
+}
+
+fn merge_of(store: &Store, batches: &[&Batch]) -> Chore {
+    let members = batches.iter().fold(Members::default(), |all, batch| all.union(&batch.members));
+    Chore::Merge(
+        batches.iter().map(|batch| batch.id()).collect(),
+        members.difference(&store.unneeded()),
+    )
+}

@@ -1,0 +1,243 @@
+//! What a running job is for: a user's ordinary output, or one step on a [cohort store](super::cohort).
+//!
+//! A step is a plain job of one stage, whose partitions are the store's ranges. So the same rules count
+//! its records once, and only a [`VerifiedOutput`] commits it. All that differs is answered here: what a
+//! reduce reads besides its segments, what it is told, and what becomes of the parts.
+
+use super::commit::VerifiedOutput;
+use super::input::MapStage;
+use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
+use sluice_catalog::{MetaState, baseline, hash_of};
+use sluice_protocol::{
+    BasePart, Baseline, CohortStep, CohortTask, ContentHash, Findings, JobId, JobReport, LEDGER,
+    Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, SummaryOrder,
+};
+use std::sync::Arc;
+
+pub(super) enum Goal {
+    /// The parts are the job's output. If its kind has cohort stores, this says why it uses none.
+    Output(Option<String>),
+    Store(Box<Step>),
+}
+
+pub(super) struct Step {
+    pub store: StoreId,
+    pub sponsor: Sponsor,
+    pub work: Work,
+}
+
+/// Who wants a step.
+pub(super) enum Sponsor {
+    /// A user's job, with its report from before the step. An optional one can do without the store.
+    Night { job: JobId, is_optional: bool, so_far: Box<JobReport> },
+    /// Nobody waits for it. It fills the store with the files that this job has counted.
+    Fill(JobId),
+    /// Nobody waits for it. It merges or erases.
+    Upkeep,
+}
+
+pub(super) enum Work {
+    Append(Append),
+    Version(Box<NewSummaries>),
+    Merge { replaced: Vec<BatchId>, members: Members },
+}
+
+pub(super) struct Append {
+    first: MemberId,
+    files: Vec<MemberKey>,
+    /// What the files were to become when the input was last complete, and a hash of that.
+    members: Arc<Vec<Member>>,
+    digest: u64,
+}
+
+pub(super) struct NewSummaries {
+    pub order: ReviewOrder,
+    pub summary_key: ContentHash,
+    /// The version whose summaries are brought up to date.
+    pub earlier: Option<Arc<Version>>,
+    /// What the ledger's task has found. It follows from the order, so the first answer is final.
+    pub review: Option<Review>,
+}
+
+impl Goal {
+    pub fn step(&self) -> Option<&Step> {
+        if let Goal::Store(step) = self { Some(step) } else { None }
+    }
+
+    /// The user's job that a step is taken for.
+    pub fn sponsor(&self) -> Option<JobId> {
+        match self.step()?.sponsor {
+            Sponsor::Night { job, .. } | Sponsor::Fill(job) => Some(job),
+            Sponsor::Upkeep => None,
+        }
+    }
+
+    /// The same, if that job waits for it.
+    pub fn night(&self) -> Option<JobId> {
+        self.sponsor().filter(|_| !self.is_background())
+    }
+
+    /// Whether nobody waits for it.
+    pub fn is_background(&self) -> bool {
+        self.step().is_some_and(|step| !matches!(step.sponsor, Sponsor::Night { .. }))
+    }
+
+    /// Whether it should rather fail than wait for the store.
+    pub fn is_dispensable(&self) -> bool {
+        self.step()
+            .is_some_and(|step| !matches!(step.sponsor, Sponsor::Night { is_optional: false, .. }))
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.step().is_none_or(|step| matches!(step.work, Work::Append(_)))
+    }
+
+    pub fn version(&self) -> Option<&NewSummaries> {
+        if let Work::Version(version) = &self.step()?.work { Some(version) } else { None }
+    }
+
+    /// The store's blobs that a partition's reducer must have. A merge may change them at any time.
+    pub fn blobs_to_read(&self, meta: &MetaState, range: Partition) -> Vec<BasePart> {
+        let Some(step) = self.step() else { return Vec::new() };
+        match &step.work {
+            Work::Append(_) => Vec::new(),
+            Work::Merge { members, .. } => step.blobs_of(meta, members, range),
+            Work::Version(version) => {
+                let mut blobs = step.blobs_of(meta, &version.all_members(), range);
+                blobs.extend(version.earlier_summary(range));
+                blobs
+            }
+        }
+    }
+
+    /// Whether all is known that a partition's reduce must be told, once the input is complete.
+    pub fn is_ready(&self, range: Partition) -> bool {
+        range == LEDGER || self.version().is_none_or(|version| version.findings().is_some())
+    }
+
+    /// Whether a part may count. If the review was lost on its way, the ledger's part is made again.
+    pub fn accepts_parts(&self) -> bool {
+        self.version().is_none_or(|version| version.findings().is_some())
+    }
+
+    pub fn take_review(&mut self, review: Review) {
+        if let Goal::Store(step) = self
+            && let Work::Version(version) = &mut step.work
+        {
+            version.review.get_or_insert(review);
+        }
+    }
+
+    /// Takes in what the files have given, now that all of them are in map outputs.
+    pub fn take_input(&mut self, input: &MapStage) {
+        if let Goal::Store(step) = self
+            && let Work::Append(append) = &mut step.work
+        {
+            let member = |((id, key), labelling): ((MemberId, &MemberKey), Labelling)| Member {
+                id,
+                identity: baseline::identity(&key.0, &labelling),
+                labels: labelling.labels,
+            };
+            let files = (append.first..).zip(&append.files).zip(input.labellings());
+            append.members = Arc::new(files.map(member).collect());
+            append.digest = hash_of(&append.members).id().0;
+        }
+    }
+
+    /// Names whatever its reduces are told that can change their results while the job runs.
+    pub fn digest(&self) -> Option<u64> {
+        match self.step() {
+            Some(Step { work: Work::Append(append), .. }) => Some(append.digest),
+            _ => None,
+        }
+    }
+
+    /// What the reduce of a partition that [is ready](Goal::is_ready) does, if not the usual.
+    pub fn task(&self, meta: &MetaState, range: Partition) -> Option<Box<CohortTask>> {
+        let (step, read) = match &self.step()?.work {
+            Work::Append(append) => {
+                (CohortStep::Append(append.members.clone()), Members::default())
+            }
+            Work::Merge { members, .. } => (CohortStep::Merge(members.clone()), members.clone()),
+            Work::Version(version) if range == LEDGER => {
+                (CohortStep::Review(version.order.clone()), version.all_members())
+            }
+            Work::Version(version) => {
+                let Findings { touched, fresh, .. } = version.findings()?;
+                let order = SummaryOrder {
+                    members: version.order.members.clone(),
+                    earlier: version.earlier_summary(range),
+                    touched: touched.clone(),
+                    fresh: fresh.clone(),
+                };
+                let read = touched.members.union(&fresh.as_ref().unwrap_or(touched).members);
+                (CohortStep::Summarize(order), read)
+            }
+        };
+        Some(Box::new(CohortTask { step, batches: self.step()?.blobs_of(meta, &read, range) }))
+    }
+}
+
+impl Step {
+    fn blobs_of(&self, meta: &MetaState, members: &Members, range: Partition) -> Vec<BasePart> {
+        meta.stores.get(&self.store).map_or(Vec::new(), |store| store.blobs_of(members, range))
+    }
+
+    /// What its parts do to the store. A user's version enters the catalog with her job's end instead.
+    pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
+        let blobs = output.into_blobs();
+        match &self.work {
+            Work::Append(Append { first, files, .. }) => {
+                let blank = (0..files.len() as u32).filter(|file| !input.has_records(*file));
+                let blank = blank.map(|file| first + file).collect();
+                StoreChange::Append { first: *first, files: files.clone(), blank, blobs }
+            }
+            Work::Merge { replaced, members } => {
+                StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
+            }
+            Work::Version(version) => {
+                let ReviewOrder { members, baseline, .. } = &version.order;
+                StoreChange::Head(Arc::new(Version {
+                    job: if let Sponsor::Night { job, .. } = self.sponsor {
+                        Some(job)
+                    } else {
+                        None
+                    },
+                    members: members.clone(),
+                    summary_key: version.summary_key,
+                    summaries: blobs,
+                    names_withdrawn: match baseline {
+                        None | Some(Baseline::Empty) => false,
+                        Some(Baseline::Version(_, had)) => !had.difference(members).is_empty(),
+                        Some(Baseline::Output(..)) => true,
+                    },
+                }))
+            }
+        }
+    }
+}
+
+impl Append {
+    pub fn new(first: MemberId, files: Vec<MemberKey>) -> Append {
+        Append { first, files, members: Arc::default(), digest: 0 }
+    }
+}
+
+impl NewSummaries {
+    pub fn findings(&self) -> Option<&Findings> {
+        if let Some(Review::Sound(findings)) = &self.review { Some(findings) } else { None }
+    }
+
+    /// Every member that any of its tasks may read.
+    pub fn all_members(&self) -> Members {
+        let all = self.order.members.union(&self.order.earlier);
+        match &self.order.baseline {
+            Some(Baseline::Version(_, members)) => all.union(members),
+            _ => all,
+        }
+    }
+
+    fn earlier_summary(&self, range: Partition) -> Option<BasePart> {
+        Some(self.earlier.as_ref().filter(|_| range != LEDGER)?.summaries[range as usize])
+    }
+}

@@ -1,0 +1,290 @@
+//! What is promised of a cohort store.
+//!
+//! - P1: a batch has each byte of its files once, and a version stands for exactly the files that its job
+//!   was accepted with. That holds for as long as it is kept, whatever becomes of its batches.
+//! - P3: every blob is confirmed on two machines, and keeps its copies.
+//! - In the end no disk and no trash has anything of a file that neither the data set nor a version has.
+
+use super::tasks::{Held, MappedFile, Records, sum_of, totals};
+use super::{DATASET, READER};
+use crate::bases::labels_in;
+use crate::world::World;
+use rustc_hash::FxHashMap;
+use sluice_coordinator::cohort::{Store, StoreChange, Version};
+use sluice_coordinator::{Change, Ending};
+use sluice_protocol::{
+    BasePart, Baseline, BlobId, CohortStep, CohortUse, FromLeader, JobId, Member, MemberId,
+    Partition, ReviewOrder,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+#[derive(Default)]
+pub(crate) struct Stores {
+    /// The options of every job that a worker was told of, and the files that one was told to read.
+    pub(super) options: BTreeMap<JobId, String>,
+    files: BTreeMap<(JobId, u32), MappedFile>,
+    /// The job that made each blob, its range and its content.
+    pub(super) blobs: FxHashMap<BlobId, (JobId, Partition, Held)>,
+    /// What each member was last made of, whether or not that was committed.
+    members: FxHashMap<MemberId, Rc<(Member, MappedFile)>>,
+    /// The files that each user's job over the cohort must count.
+    expected: BTreeMap<JobId, BTreeSet<MappedFile>>,
+    /// The jobs whose versions are committed, and not removed.
+    kept: BTreeSet<JobId>,
+}
+
+impl Stores {
+    pub(super) fn kept(&self) -> impl Iterator<Item = JobId> {
+        self.kept.iter().copied()
+    }
+
+    /// Whether a job labels a file of the cohort otherwise than most do. Its content never changes.
+    pub fn is_renamed(&self, job: JobId, file: u32) -> Option<bool> {
+        self.files.get(&(job, file)).map(|file| file.is_renamed)
+    }
+
+    /// The records of an append's files.
+    pub(super) fn records_of(&mut self, job: JobId, members: &[Member]) -> Records {
+        let record = |(file, member): (u32, &Member)| {
+            let file = &self.files[&(job, file)];
+            let known =
+                self.members.get(&member.id).filter(|known| (&known.0, &known.1) == (member, file));
+            let record = known.cloned().unwrap_or_else(|| Rc::new((member.clone(), file.clone())));
+            self.members.insert(member.id, record.clone());
+            (member.id, record)
+        };
+        (0..).zip(members).map(record).collect()
+    }
+
+    /// The files that a reader of one range of a version would find.
+    fn files_in(&self, store: &Store, version: &Version, range: Partition) -> Vec<&MappedFile> {
+        let mut files = Vec::new();
+        for BasePart { blob, .. } in store.blobs_of(&version.members, range) {
+            let (_, its_range, Held::Batch(records)) = &self.blobs[&blob] else {
+                panic!("P1: {blob} is no batch")
+            };
+            assert_eq!(*its_range, range, "P1: a batch has its ranges out of order");
+            let own = records.iter().filter(|(member, _)| version.members.contains(**member));
+            files.extend(own.map(|(_, record)| &record.1));
+        }
+        files.sort_unstable();
+        files
+    }
+}
+
+impl World {
+    pub(crate) fn note_order_for_stores(&mut self, order: &FromLeader) {
+        let stores = &mut self.checker.stores;
+        let mut note_file = |job: JobId, file, name: &str, bytes| {
+            if name.starts_with("night") {
+                stores
+                    .files
+                    .insert((job, file), MappedFile::new(name, bytes, &stores.options[&job]));
+            }
+        };
+        match order {
+            FromLeader::Map(job, task) => {
+                note_file(*job, task.split.file, &task.name, task.file_bytes)
+            }
+            FromLeader::FindKept(job, queries) => {
+                let files = queries.iter().map(|query| &query.file);
+                files.for_each(|file| note_file(*job, file.file, &file.name, file.file_bytes));
+            }
+            FromLeader::Open(job, program) => {
+                _ = stores.options.insert(*job, program.options.clone())
+            }
+            FromLeader::Plan(job, plan) if plan.keeps_files_apart => {
+                _ = self.checker.plans.insert(*job, plan.clone())
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a job fails only because its user may not write to the store.
+    pub(crate) fn is_turned_away(&self, job: JobId, reason: &str) -> bool {
+        self.quorum.meta.jobs[&job].spec.user == READER && reason.contains("only its owner")
+    }
+
+    /// Follows a change that the catalog has just made.
+    pub(crate) fn check_stores(&mut self, change: &Change) {
+        match change {
+            Change::Submit { spec, .. } if spec.cohort != CohortUse::Never => {
+                let job = self.quorum.meta.job_of(spec).expect("it was accepted");
+                let files = self.checker.versions.files[DATASET].iter();
+                let files = files
+                    .map(|file| MappedFile::new(&file.name, file.bytes, &spec.program.options));
+                self.checker.stores.expected.entry(job).or_insert_with(|| files.collect());
+            }
+            Change::End { job, ending: Ending::Version(new), .. }
+                if !self.checker.ended.contains(job) =>
+            {
+                assert!(
+                    self.quorum.meta.version_of(*job).is_some(),
+                    "the version of job {job} was refused"
+                );
+                self.check_version(&new.version, Some(*job));
+                self.checker.stores.kept.insert(*job);
+            }
+            Change::End { .. } => {}
+            Change::Remove(name) | Change::Expire(name) => {
+                self.checker.stores.kept.retain(|job| *name != format!("job-{job}"));
+            }
+            Change::Store(_, change) => match &**change {
+                StoreChange::Append { blobs, .. } => self.check_append(blobs),
+                StoreChange::Merge { replaced, blobs, .. } => {
+                    self.check_confirmed(blobs.iter().map(|part| part.blob));
+                    self.marks.note(if replaced.len() > 1 {
+                        "batches were merged"
+                    } else {
+                        "members were erased"
+                    });
+                }
+                StoreChange::Head(version) => self.check_version(version, None),
+                _ => {}
+            },
+            _ => return,
+        }
+        self.check_kept_versions();
+    }
+
+    fn check_append(&mut self, blobs: &[BasePart]) {
+        let (stores, blobs) =
+            (&self.checker.stores, Vec::from_iter(blobs.iter().map(|part| part.blob)));
+        let (job, _, ledger @ Held::Batch(records)) = &stores.blobs[&blobs[0]] else {
+            panic!("P1: it is no batch")
+        };
+        assert!(
+            blobs.iter().all(|blob| stores.blobs[blob].2 == *ledger),
+            "P1: two ranges have other members"
+        );
+        for (member, file) in records.values().map(|record| &**record) {
+            assert_eq!(
+                member.labels,
+                labels_in(&file.name).into_iter().collect(),
+                "P1: a member has the wrong labels"
+            );
+        }
+        let job = *job;
+        self.checker
+            .other_inputs
+            .insert(job, records.values().map(|record| record.1.bytes).collect());
+        self.check_output(job, &blobs);
+        self.check_confirmed(blobs.into_iter());
+        self.marks.note("a batch was appended");
+    }
+
+    /// Checks the summaries of a user's version, or of a head that the store has made for itself.
+    fn check_version(&mut self, version: &Version, job: Option<JobId>) {
+        self.check_confirmed(version.summaries.iter().map(|part| part.blob));
+        let (stores, ledger) =
+            (&self.checker.stores, &self.checker.parts[&version.summaries[0].blob]);
+        let Some(CohortStep::Review(ReviewOrder { baseline, earlier, .. })) =
+            ledger.cohort.as_ref().map(|task| &task.step)
+        else {
+            panic!("P1: a version was not reviewed")
+        };
+        let store = self.quorum.meta.stores.values().next().expect("a version has a store");
+        let now = match job {
+            Some(job) => totals(stores.expected[&job].iter()),
+            None => totals(stores.files_in(store, version, 0).into_iter()),
+        };
+        let asks = job.is_some_and(|job| self.quorum.meta.jobs[&job].spec.changes.is_some());
+        assert_eq!(baseline.is_some(), asks, "only a job that asks for its changes has them");
+        let fresh = baseline.as_ref().map(|baseline| {
+            let before = match baseline {
+                Baseline::Empty => BTreeMap::new(),
+                Baseline::Version(since, _) | Baseline::Output(since, _) => {
+                    totals(stores.expected[since].iter())
+                }
+            };
+            BTreeSet::from_iter(
+                now.keys().filter(|label| before.get(*label) != now.get(*label)).cloned(),
+            )
+        });
+        let sum = sum_of(&now);
+        for (range, BasePart { blob, .. }) in (0..).zip(&version.summaries) {
+            let (_, its_range, Held::Summary(summary)) = &stores.blobs[blob] else {
+                panic!("P1: {blob} is no summary")
+            };
+            assert_eq!(
+                (*its_range, &summary.members),
+                (range, &version.members),
+                "P1: a summary is another's"
+            );
+            assert!(
+                range == 0 || summary.sum == sum,
+                "P1: range {range} of {job:?} has the wrong sums"
+            );
+            assert!(
+                range == 0 || summary.fresh == fresh,
+                "{job:?} calls {:?} fresh, not {fresh:?}",
+                summary.fresh
+            );
+        }
+        self.marks.note(match (job, baseline) {
+            (None, _) => "a store made its own head",
+            (_, None) => "a whole output came from a store",
+            (_, Some(Baseline::Empty)) => "changes had no baseline",
+            (_, Some(Baseline::Version(..))) => "changes were told since a version",
+            (_, Some(Baseline::Output(..))) => "changes were told since an ordinary output",
+        });
+        self.marks.note(if earlier.is_empty() {
+            "summaries were made afresh"
+        } else {
+            "summaries were brought up to date"
+        });
+    }
+
+    fn check_kept_versions(&mut self) {
+        let (meta, stores) = (&self.quorum.meta, &self.checker.stores);
+        for job in &stores.kept {
+            let (store, version) = meta.version_of(*job).expect("P2: a version was taken back");
+            // At full size, one range stands for all.
+            for range in 0..if self.checks_invariants { store.range_count() } else { 1 } {
+                let found = stores.files_in(store, version, range);
+                assert!(
+                    found.iter().copied().eq(&stores.expected[job]),
+                    "P1: job {job} has {found:?}"
+                );
+            }
+        }
+        let blobs = meta.stores.values().flat_map(|store| {
+            let summaries = store.kept_versions().flat_map(|version| &version.summaries);
+            store.batches().iter().flat_map(|batch| &batch.blobs).chain(summaries)
+        });
+        if !stores.expected.is_empty() {
+            self.checker
+                .promised
+                .insert("the cohort store".into(), blobs.map(|part| part.blob).collect());
+        }
+    }
+
+    /// Describes what a cluster at rest should have erased or merged.
+    pub(crate) fn leftover_in_stores(&self) -> Option<String> {
+        let (stores, files) = (&self.checker.stores, self.checker.versions.files.get(DATASET)?);
+        let counted = stores.kept.iter().flat_map(|job| &stores.expected[job]);
+        let counted = counted.map(|file| (&file.name, file.bytes));
+        let needed =
+            BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.bytes)).chain(counted));
+        for (node, worker) in
+            self.nodes.iter().filter_map(|node| Some((node, node.worker.as_ref()?)))
+        {
+            for blob in worker.disk.blobs.iter().chain(&worker.disk.trash) {
+                let records: Vec<_> = match stores.blobs.get(blob) {
+                    Some((.., Held::Batch(records))) => records.values().collect(),
+                    Some((.., Held::Summary(summary))) => {
+                        summary.members.iter().map(|member| &stores.members[&member]).collect()
+                    }
+                    None => continue,
+                };
+                let mut files = records.into_iter().map(|record| &record.1);
+                if let Some(file) = files.find(|file| !needed.contains(&(&file.name, file.bytes))) {
+                    return Some(format!("{} still has {file:?} in blob {blob}", node.name));
+                }
+            }
+        }
+        let most = self.quorum.meta.stores.values().map(|store| store.batches().len()).max()?;
+        (most > 8).then(|| format!("a few dozen members are still in {most} batches"))
+    }
+}

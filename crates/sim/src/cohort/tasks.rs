@@ -1,0 +1,215 @@
+//! The tasks of a cohort store, on records that exist only as numbers.
+//!
+//! A file's records are a hash of its name, its length and its labelling. A summary adds up a hash of each
+//! label's total, so it comes out right only if a touched label is taken out and put in whole. A task knows
+//! nothing but what the blobs that it was given hold.
+
+use crate::bases::labels_in;
+use crate::world::World;
+use sluice_protocol::{
+    BasePart, Baseline, CohortStep, CohortTask, Failure, Findings, JobId, Member, MemberId,
+    Members, Partition, ReduceTask, Review, ReviewOrder, Subset, SummaryOrder, ToLeader,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A file as some job has mapped it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MappedFile {
+    pub name: String,
+    pub bytes: u64,
+    pub is_renamed: bool,
+}
+
+pub(super) type Records = BTreeMap<MemberId, Rc<(Member, MappedFile)>>;
+
+/// What a blob of a store holds.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Held {
+    Batch(Records),
+    Summary(Summary),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Summary {
+    pub members: Members,
+    pub sum: u64,
+    /// The labels that were added or have changed, if its job tells them.
+    pub fresh: Option<BTreeSet<String>>,
+}
+
+impl MappedFile {
+    pub fn new(name: &str, bytes: u64, options: &str) -> MappedFile {
+        MappedFile {
+            name: name.into(),
+            bytes,
+            is_renamed: labels_in(name).iter().any(|label| label == options),
+        }
+    }
+}
+
+/// For each label, the sum of the numbers that come with her.
+fn by_label<'a>(all: impl Iterator<Item = (&'a MappedFile, u64)>) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for (file, number) in all {
+        for label in labels_in(&file.name) {
+            let sum = sums.entry(label).or_default();
+            *sum = sum.wrapping_add(number);
+        }
+    }
+    sums
+}
+
+/// What stands for each label's records in these files.
+pub(super) fn totals<'a>(files: impl Iterator<Item = &'a MappedFile>) -> BTreeMap<String, u64> {
+    let seed = |file: &MappedFile| 2 * file.bytes + u64::from(file.is_renamed);
+    by_label(files.map(|file| (file, xxh3_64_with_seed(file.name.as_bytes(), seed(file)))))
+}
+
+pub(super) fn sum_of(totals: &BTreeMap<String, u64>) -> u64 {
+    totals
+        .iter()
+        .map(|(label, total)| xxh3_64_with_seed(label.as_bytes(), *total))
+        .fold(0, u64::wrapping_add)
+}
+
+fn of<'a>(
+    records: &'a Records,
+    members: &Members,
+) -> impl Iterator<Item = &'a Rc<(Member, MappedFile)>> {
+    members.iter().map(|member| records.get(&member).expect("P1: a task lacks a member's batch"))
+}
+
+/// The totals of some labels, in those of their members that a version has.
+fn totals_of(records: &Records, labels: &Subset, version: &Members) -> BTreeMap<String, u64> {
+    let mut totals =
+        totals(of(records, &labels.members.intersection(version)).map(|record| &record.1));
+    totals.retain(|label, _| !labels.except.contains(label));
+    totals
+}
+
+fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
+    let is_stale = |file: &MappedFile| *file != MappedFile::new(&file.name, file.bytes, options);
+    let stale = of(records, &order.members).filter(|record| is_stale(&record.1));
+    let stale = Members::from_iter(stale.map(|record| record.0.id));
+    if !stale.is_empty() {
+        return Review::Relabelled(stale);
+    }
+    let digests = |members: &Members| {
+        by_label(of(records, members).map(|record| (&record.1, record.0.identity)))
+    };
+    let subset = |members: &Members, chosen: &BTreeMap<String, u64>| {
+        let (mut ids, mut except) = (Vec::new(), BTreeSet::new());
+        for (member, file) in of(records, members).map(|record| &**record) {
+            let (meant, others): (Vec<_>, Vec<_>) =
+                labels_in(&file.name).into_iter().partition(|label| chosen.contains_key(label));
+            if !meant.is_empty() {
+                ids.push(member.id);
+                except.extend(others);
+            }
+        }
+        Subset { members: ids.into_iter().collect(), except }
+    };
+    let both = order.members.union(&order.earlier);
+    let touched = digests(&both.difference(&order.members.intersection(&order.earlier)));
+    let fresh = order.baseline.as_ref().map(|baseline| {
+        let before = match baseline {
+            Baseline::Empty => BTreeMap::new(),
+            Baseline::Version(_, members) => digests(members),
+            Baseline::Output(_, digests) => BTreeMap::clone(digests),
+        };
+        let mut now = digests(&order.members);
+        now.retain(|label, digest| before.get(label) != Some(digest));
+        subset(&order.members, &now)
+    });
+    Review::Sound(
+        Findings { touched: subset(&both, &touched), fresh, ..Findings::default() }.into(),
+    )
+}
+
+fn summarize(records: &Records, earlier: &Summary, order: &SummaryOrder) -> Summary {
+    let [old, new] = [&earlier.members, &order.members]
+        .map(|members| sum_of(&totals_of(records, &order.touched, members)));
+    let fresh = order
+        .fresh
+        .as_ref()
+        .map(|fresh| totals_of(records, fresh, &order.members).into_keys().collect());
+    Summary {
+        members: order.members.clone(),
+        sum: earlier.sum.wrapping_sub(old).wrapping_add(new),
+        fresh,
+    }
+}
+
+impl World {
+    /// Makes the content of one blob of a store.
+    pub(crate) fn reduce_range(
+        &mut self,
+        node: usize,
+        job: JobId,
+        task: &ReduceTask,
+    ) -> Result<(), Failure> {
+        let Some(CohortTask { step, batches }) = task.cohort.as_deref() else { return Ok(()) };
+        let mut records = Records::new();
+        for batch in batches {
+            let Held::Batch(members) = self.read_stored(node, task.partition, batch)? else {
+                panic!("P1: a summary was read as a batch")
+            };
+            for (id, record) in members {
+                assert!(
+                    records.insert(*id, record.clone()).is_none(),
+                    "P1: a member is in two batches"
+                );
+            }
+        }
+        let held = match step {
+            CohortStep::Append(members) => {
+                Held::Batch(self.checker.stores.records_of(job, members))
+            }
+            CohortStep::Merge(members) => {
+                Held::Batch(members.iter().zip(of(&records, members).cloned()).collect())
+            }
+            CohortStep::Review(order) => {
+                let review = review(&records, order, &self.checker.stores.options[&job]);
+                let is_sound = matches!(review, Review::Sound(_));
+                self.marks.note(if is_sound {
+                    "a version was sound"
+                } else {
+                    "members were relabelled"
+                });
+                self.report(node, ToLeader::Reviewed(job, task.blob, review));
+                let members = if is_sound { order.members.clone() } else { Members::default() };
+                Held::Summary(Summary { members, ..Summary::default() })
+            }
+            CohortStep::Summarize(order) => {
+                let earlier = order
+                    .earlier
+                    .map(|earlier| self.read_stored(node, task.partition, &earlier).cloned());
+                match earlier.transpose()?.unwrap_or(Held::Summary(Summary::default())) {
+                    Held::Summary(earlier) => Held::Summary(summarize(&records, &earlier, order)),
+                    Held::Batch(_) => panic!("P1: a batch was read as a summary"),
+                }
+            }
+        };
+        let made = (job, task.partition, held);
+        let first = self.checker.stores.blobs.entry(task.blob).or_insert_with(|| made.clone());
+        assert_eq!(*first, made, "a copy of blob {} was computed from other input", task.blob);
+        Ok(())
+    }
+
+    fn read_stored(
+        &mut self,
+        node: usize,
+        range: Partition,
+        part: &BasePart,
+    ) -> Result<&Held, Failure> {
+        if !self.worker(node).disk.blobs.contains(&part.blob) {
+            self.marks.note("a task found a blob of its store gone");
+            return Err(Failure::LostBlob(part.blob));
+        }
+        let (_, its_range, held) = &self.checker.stores.blobs[&part.blob];
+        assert_eq!(*its_range, range, "P1: a blob of another range was read");
+        Ok(held)
+    }
+}
