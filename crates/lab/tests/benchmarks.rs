@@ -62,6 +62,13 @@ fn a_congested_job_is_encrypted_metered_and_delivered() {
 }
 
 #[test]
+fn a_client_with_slow_storage_reads_little_of_its_output() {
+    let figures = bench("slow-client", &format!("{SMALL_CONGESTED} --min-alt-reads 1"));
+    let share = number(&figures, "client_read_bytes") / number(&figures, "vcf_bytes");
+    assert!(share > 0.0 && share < 0.2, "{figures}");
+}
+
+#[test]
 fn files_that_were_never_seen_are_counted_and_their_copies_compared() {
     let figures = bench("first-night", SMALL_CONGESTED);
     assert_eq!(figures["adopt_s"], 0.0);

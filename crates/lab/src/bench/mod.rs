@@ -110,6 +110,7 @@ impl Options {
             Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8),
             Name::CongestedLossLate => disturbed::congested_loss(&self, scratch, 0.98),
             Name::CongestedSick => disturbed::congested_sick(&self, scratch),
+            Name::SlowClient => nightly::slow_client(&self, scratch),
             Name::FirstNight => nightly::first_night(&self, scratch),
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),

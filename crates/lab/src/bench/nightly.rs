@@ -3,7 +3,7 @@
 use super::trial::{INPUT, Outcome, Trial, Watch, sizes};
 use super::{Figures, Options, is_right};
 use crate::rivals::Policy;
-use crate::{Node, Shape};
+use crate::{Fault, Node, Shape};
 use anyhow::{Context, Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::json;
@@ -147,6 +147,24 @@ pub fn first_night(options: &Options, scratch: &Path) -> Result<Figures> {
     let after =
         json!({ "proved_s": proved_s, "read_bytes_until_proved": proved_s.and(Some(read_bytes)) });
     Ok(nightly.judge(&trial, &outcome)?.with(after))
+}
+
+/// Shows what a delivery costs where the client has one port to shared storage, as on real machines.
+pub fn slow_client(options: &Options, scratch: &Path) -> Result<Figures> {
+    ensure!(!options.skip_delivery, "this benchmark is about the delivery");
+    let nightly = Nightly::new(options, scratch)?;
+    let (trial, clients) =
+        (nightly.prepare("timed")?, (0..nightly.shape.clients).map(Node::Client));
+    for client in clients.clone() {
+        trial.lab.fault(Fault::ReadRate(client, Some(nightly.shape.port_rate)))?;
+    }
+    let (outcome, ()) = nightly.time(&trial, |_| Ok(()))?;
+    let of_delivery = json!({
+        "delivery_s": outcome.time_s() - outcome.job.wall_s,
+        "client_read_bytes": trial.lab.usage(clients)?.read_bytes,
+        "vcf_bytes": trial.output().join("variants.vcf.gz").metadata()?.len(),
+    });
+    Ok(nightly.judge(&trial, &outcome)?.with(of_delivery))
 }
 
 pub fn tight(options: &Options, scratch: &Path) -> Result<Figures> {

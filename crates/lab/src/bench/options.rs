@@ -42,6 +42,8 @@ pub enum Name {
     CongestedSick,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
+    /// The same as `congested`, but the client reads shared storage no faster than its port carries.
+    SlowClient,
     /// The same as `congested`, but the cluster has never seen the files, and nothing is untimed.
     FirstNight,
     /// `congested`'s data on ports of 20 Mbit/s with all workers up, and then again with 2% of the
@@ -90,6 +92,7 @@ impl Name {
             | Name::CongestedLoss
             | Name::CongestedLossLate
             | Name::CongestedSick
+            | Name::SlowClient
             | Name::FirstNight => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
             Name::OneCopy => Benchmark::ONE_COPY,
