@@ -58,9 +58,12 @@ pub struct Writer<'a> {
     pub host: Option<&'a Host>,
     /// When it may write.
     pub gate: &'a dyn Gate,
+    /// How much of an upload it may hold, to send that side by side. It always holds one chunk.
+    pub buffer_bytes: u64,
 }
 
 impl Writer<'_> {
     /// A user's own process.
-    pub const CLIENT: Writer<'static> = Writer { host: None, gate: &OpenGate };
+    pub const CLIENT: Writer<'static> =
+        Writer { host: None, gate: &OpenGate, buffer_bytes: 32 << 20 };
 }

@@ -27,6 +27,8 @@ use tokio::runtime::{Builder, Runtime};
 const SCHEME: &str = "s3://";
 /// Each bucket has its own pool of connections, which is kept between requests.
 const MAX_CACHED_BUCKETS: usize = 64;
+/// A delivery leaves up to two fragments for each part, and each takes a request to delete.
+const DELETIONS_AT_ONCE: usize = 128;
 
 /// The metadata by which an object is known to have been delivered by Sluice.
 const MARK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("sluice"));
@@ -364,7 +366,11 @@ impl Object {
         let keys = urls.into_iter().map(|url| Ok(Object::parse(&url)?.key));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         self.call(async |Object { store, .. }| {
-            let mut deletions = store.delete_stream(stream::iter(keys).map(Ok).boxed());
+            let delete = |key: Key| {
+                let store = store.clone();
+                async move { store.delete(&key).await }
+            };
+            let mut deletions = stream::iter(keys).map(delete).buffer_unordered(DELETIONS_AT_ONCE);
             while let Some(deleted) = deletions.next().await {
                 if !matches!(deleted, Err(Error::NotFound { .. })) {
                     deleted?;

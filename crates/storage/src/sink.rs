@@ -25,8 +25,9 @@ use std::sync::{Mutex, PoisonError};
 
 /// Every write to a file waits until it is durable, so the writes are large.
 const FILE_CHUNK_BYTES: u64 = 4 << 20;
-/// So many fragments are read side by side, since each read waits for a round trip.
-const FRAGMENTS_AT_ONCE: usize = 16;
+/// One step makes so many requests to S3 side by side. Each waits for a round trip, and one connection
+/// carries far less than a port.
+const REQUESTS_AT_ONCE: usize = 16;
 const MAX_REMEMBERED_TICKETS: usize = 1024;
 
 /// The tickets that have been seen, so that a delivery's later parts save a round trip.
@@ -42,6 +43,8 @@ pub struct Sink<'a> {
     /// Where the part begins in the file.
     offset: u64,
     written: Written,
+    /// The earlier buffers of an upload, which are sent together.
+    unsent: Vec<Unsent<'a>>,
 }
 
 enum Place<'a> {
@@ -50,9 +53,9 @@ enum Place<'a> {
     /// With its greatest length.
     Fragment(&'a MultipartUpload, u64),
     /// The buffer is this one chunk.
-    Gathered(Object, &'a MultipartUpload, u32),
+    Gathered(&'a MultipartUpload, u32),
     /// With the number of the buffer's chunk, and the lengths from that one on.
-    Chunks(Object, &'a MultipartUpload, u32, &'a [u64]),
+    Chunks(&'a MultipartUpload, u32, &'a [u64]),
 }
 
 impl<'a> Sink<'a> {
@@ -73,7 +76,8 @@ impl<'a> Sink<'a> {
                 check_chunks(upload, &[], *first, lengths)?;
                 check_chunks(upload, &[], 0, &[*head_bytes.max(tail_bytes)])?;
                 let end = |bytes| (bytes > 0).then_some(Place::Fragment(upload, bytes));
-                let chunks = Place::Chunks(admit(writer, upload)?, upload, *first, lengths);
+                admit(writer, upload)?;
+                let chunks = Place::Chunks(upload, *first, lengths);
                 let chunks = (!lengths.is_empty()).then_some(chunks);
                 later.extend([end(*tail_bytes), chunks, end(*head_bytes)].into_iter().flatten());
                 (later.pop().unwrap_or(Place::Fragment(upload, 0)), Vec::new())
@@ -81,11 +85,20 @@ impl<'a> Sink<'a> {
             Target::Upload(upload, UploadAs::Gathered((number, fragments))) => {
                 let bytes = fragments.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes));
                 check_chunks(upload, fragments, *number, &[bytes])?;
-                let place = Place::Gathered(admit(writer, upload)?, upload, *number);
+                admit(writer, upload)?;
+                let place = Place::Gathered(upload, *number);
                 (place, gather(writer, upload, fragments)?)
             }
         };
-        Ok(Sink { writer, place, later, buffer, offset, written: Written::default() })
+        Ok(Sink {
+            writer,
+            place,
+            later,
+            buffer,
+            offset,
+            written: Written::default(),
+            unsent: Vec::new(),
+        })
     }
 
     /// Writes what is left.
@@ -100,7 +113,7 @@ impl<'a> Sink<'a> {
             _ if self.buffer.is_empty() => {}
             _ => self.write_buffer()?,
         }
-        Ok(self.written)
+        self.send().map(|()| self.written)
     }
 
     /// How much the buffer holds when it is full.
@@ -114,55 +127,108 @@ impl<'a> Sink<'a> {
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        let Sink { writer, place, later, buffer, offset, written } = self;
+        let Sink { writer, place, later, buffer, offset, written, unsent } = self;
         let bytes = buffer.len() as u64;
-        // An access whose lease runs out is made again, so it must leave the buffer as it was.
-        let mut done_bytes = 0;
-        writer.gate.pass(StorageAccess::Write, bytes, &mut |lease| {
-            let mut content =
-                || if lease.is_needed() { buffer.clone() } else { std::mem::take(buffer) };
-            match place {
-                Place::File(file, offset) => {
-                    while let rest @ [_, ..] = &buffer[done_bytes..] {
-                        let piece = &rest[..rest.len().min(lease.next_piece_bytes()?)];
-                        file.write_all_at(piece, *offset).map_err(unwritable)?;
-                        *offset += piece.len() as u64;
-                        done_bytes += piece.len();
-                    }
-                }
-                Place::Fragment(upload, room) => {
-                    let mut content = content();
-                    let (offset, hash) =
-                        (*offset + written.bytes - bytes, ContentHash::of(&content));
-                    let fragment = Fragment { offset, bytes, hash };
-                    key_of(upload, &fragment).mask(&mut content);
-                    object_of(upload, &fragment)?.under(lease).write(content)?;
-                    match written.fragment {
-                        None => written.fragment = Some(fragment),
-                        Some(_) => written.second_fragment = Some(fragment),
-                    }
-                    *room = 0;
-                }
-                Place::Gathered(object, upload, number) => {
-                    let etag = object.under(lease).write_chunk(&upload.id, *number, content())?;
-                    written.chunks.push((*number, etag));
-                }
-                Place::Chunks(object, upload, number, lengths) => {
-                    let etag = object.under(lease).write_chunk(&upload.id, *number, content())?;
-                    written.chunks.push((*number, etag));
-                    (*number, *lengths) = (*number + 1, &lengths[1..]);
-                }
+        let (upload, role) = match place {
+            Place::File(file, offset) => {
+                write_to_file(*writer, file, *offset, buffer)?;
+                *offset += bytes;
+                buffer.clear();
+                return Ok(());
             }
-            Ok(())
-        })?;
-        buffer.clear();
+            Place::Fragment(upload, room) => {
+                let (offset, hash) = (*offset + written.bytes - bytes, ContentHash::of(buffer));
+                let fragment = Fragment { offset, bytes, hash };
+                key_of(upload, &fragment).mask(buffer);
+                match written.fragment {
+                    None => written.fragment = Some(fragment),
+                    Some(_) => written.second_fragment = Some(fragment),
+                }
+                *room = 0;
+                (*upload, Role::Fragment(fragment))
+            }
+            Place::Gathered(upload, number) => (*upload, Role::Chunk(*number)),
+            Place::Chunks(upload, number, lengths) => {
+                (*number, *lengths) = (*number + 1, &lengths[1..]);
+                (*upload, Role::Chunk(*number - 1))
+            }
+        };
+        unsent.push(Unsent { upload, role, content: std::mem::take(buffer) });
         if matches!(place, Place::Fragment(..) | Place::Chunks(.., []))
             && let Some(next) = later.pop()
         {
             *place = next;
         }
+        let held_bytes: u64 = self.unsent.iter().map(|unsent| unsent.content.len() as u64).sum();
+        let has_room = held_bytes + self.capacity() <= self.writer.buffer_bytes;
+        if has_room && self.unsent.len() < REQUESTS_AT_ONCE { Ok(()) } else { self.send() }
+    }
+
+    fn send(&mut self) -> Result<()> {
+        let writer = self.writer;
+        let chunks = side_by_side(self.unsent.drain(..), |unsent| unsent.send(writer))?;
+        self.written.chunks.extend(chunks.into_iter().flatten());
         Ok(())
     }
+}
+
+/// A chunk or a fragment that waits in memory.
+struct Unsent<'a> {
+    upload: &'a MultipartUpload,
+    role: Role,
+    content: Vec<u8>,
+}
+
+enum Role {
+    Chunk(u32),
+    Fragment(Fragment),
+}
+
+impl Unsent<'_> {
+    /// Returns the number and the ETag of a chunk.
+    fn send(self, writer: Writer<'_>) -> Result<Option<(u32, String)>> {
+        let (Unsent { upload, role, mut content }, mut chunk) = (self, None);
+        writer.gate.pass(StorageAccess::Write, content.len() as u64, &mut |lease| {
+            // An access whose lease runs out is made again, so it must leave the content as it was.
+            let content =
+                if lease.is_needed() { content.clone() } else { std::mem::take(&mut content) };
+            match role {
+                Role::Fragment(fragment) => {
+                    object_of(upload, &fragment)?.under(lease).write(content)
+                }
+                Role::Chunk(number) => {
+                    let object = Object::parse(&upload.url)?.under(lease);
+                    chunk = Some((number, object.write_chunk(&upload.id, number, content)?));
+                    Ok(())
+                }
+            }
+        })?;
+        Ok(chunk)
+    }
+}
+
+fn write_to_file(writer: Writer<'_>, file: &File, offset: u64, content: &[u8]) -> Result<()> {
+    // An access whose lease runs out goes on from here.
+    let mut done_bytes = 0;
+    writer.gate.pass(StorageAccess::Write, content.len() as u64, &mut |lease| {
+        while let rest @ [_, ..] = &content[done_bytes..] {
+            let piece = &rest[..rest.len().min(lease.next_piece_bytes()?)];
+            file.write_all_at(piece, offset + done_bytes as u64).map_err(unwritable)?;
+            done_bytes += piece.len();
+        }
+        Ok(())
+    })
+}
+
+/// Makes a request for each item, each on a thread of its own.
+fn side_by_side<T: Send, A: Send>(
+    items: impl IntoIterator<Item = T>,
+    request: impl Fn(T) -> Result<A> + Sync,
+) -> Result<Vec<A>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| request(item))));
+        threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
+    })
 }
 
 impl Write for Sink<'_> {
@@ -301,13 +367,8 @@ fn gather(writer: Writer<'_>, upload: &MultipartUpload, fragments: &[Fragment]) 
         Ok(content)
     };
     let mut joined = Vec::new();
-    for fragments in fragments.chunks(FRAGMENTS_AT_ONCE) {
-        std::thread::scope(|scope| {
-            let reads = Vec::from_iter(fragments.iter().map(|it| scope.spawn(|| read(it))));
-            let mut contents =
-                reads.into_iter().map(|it| it.join().expect("reading does not panic"));
-            contents.try_for_each(|content| content.map(|it| joined.extend(it)))
-        })?;
+    for fragments in fragments.chunks(REQUESTS_AT_ONCE) {
+        side_by_side(fragments, read)?.into_iter().for_each(|content| joined.extend(content));
     }
     Ok(joined)
 }
@@ -318,17 +379,17 @@ pub fn open_to_workers(upload: &MultipartUpload) -> Result<()> {
     ticket(upload)?.write(Vec::new())
 }
 
-fn admit(writer: Writer<'_>, upload: &MultipartUpload) -> Result<Object> {
+fn admit(writer: Writer<'_>, upload: &MultipartUpload) -> Result<()> {
     let refuse = |why| Err(Failure::Fatal(format!("{}: this upload {why}", upload.url)));
     if upload.prefix().is_none() {
         return refuse("is not Sluice's");
     }
-    let object = Object::admit(&upload.url, writer.host, StorageAccess::Write)?;
+    Object::admit(&upload.url, writer.host, StorageAccess::Write)?;
     Object::admit(&upload.scratch, writer.host, StorageAccess::Write)?;
     if writer.host.is_some() && !has_ticket(upload)? {
         return refuse("was not opened to the workers");
     }
-    Ok(object)
+    Ok(())
 }
 
 fn has_ticket(upload: &MultipartUpload) -> Result<bool> {
