@@ -9,7 +9,7 @@ PATH=$PATH:/usr/sbin:/sbin
 needed=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 
 # Each entry is COMMAND:PACKAGE, or /PATH:PACKAGE for a package without a command.
-to_build=(cc:build-essential make:make cmake:cmake gzip:gzip python3:python3)
+to_build=(cc:build-essential make:make gzip:gzip python3:python3)
 to_use_pip=(python3:python3 /usr/share/doc/python3-venv:python3-venv)
 to_test=(
     samtools:samtools bcftools:bcftools bgzip:tabix bwa:bwa plink2:plink2 jellyfish:jellyfish

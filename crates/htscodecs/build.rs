@@ -1,8 +1,6 @@
-//! Compiles htscodecs from the source that the `hts-sys` crate ships.
+//! Compiles the copy of htscodecs in `vendor`.
 //!
-//! `hts-sys` compiles it too, but without the vector decoders unless the whole program requires
-//! AVX2. Here each of those gets its own flags, and htscodecs chooses one at run time. Nothing that
-//! `hts-sys` compiled is linked.
+//! Each vector decoder gets its own flags, and htscodecs chooses one at run time.
 
 use std::env;
 use std::error::Error;
@@ -20,15 +18,23 @@ const X86_64: [(&str, &[&str], &[&str]); 3] = [
 ];
 const AARCH64: [(&str, &[&str], &[&str]); 1] = [("neon", &[], &[])];
 
+/// Without the last two, htscodecs would not ask an x86 processor which vectors it has.
+const MACROS: [&str; 4] = [
+    "HAVE_LIBBZ2",
+    "HAVE_BUILTIN_PREFETCH",
+    "HAVE_DECL___CPUID_COUNT",
+    "HAVE_DECL___GET_CPUID_MAX",
+];
+
 fn main() -> Result<(), Box<dyn Error>> {
-    let source = PathBuf::from(env::var("DEP_HTS_ROOT")?).join("htslib/htscodecs/htscodecs");
+    let source = PathBuf::from("vendor");
     let out = PathBuf::from(env::var("OUT_DIR")?);
     let vector_decoders: &[_] = match env::var("CARGO_CFG_TARGET_ARCH")?.as_str() {
         "x86_64" => &X86_64,
         "aarch64" => &AARCH64,
         _ => &[],
     };
-    let macros = vector_decoders.iter().flat_map(|decoder| decoder.2).chain(&["HAVE_LIBBZ2"]);
+    let macros = vector_decoders.iter().flat_map(|decoder| decoder.2).chain(&MACROS);
     let config = String::from_iter(macros.map(|name| format!("#define {name} 1\n")));
     std::fs::write(out.join("config.h"), config)?;
 
@@ -56,5 +62,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     build.files(PORTABLE.map(|name| source.join(format!("{name}.c")))).try_compile("htscodecs")?;
     println!("cargo::rerun-if-changed=build.rs");
+    println!("cargo::rerun-if-changed=vendor");
     Ok(())
 }

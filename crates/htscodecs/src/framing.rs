@@ -3,12 +3,21 @@
 
 use crate::Codec;
 
-/// The flags that begin a stream of [`Codec::RansNx16`] or [`Codec::Arithmetic`].
-const ORDER_1: u8 = 0x01;
+// The flags that begin a stream of `Codec::RansNx16` or `Codec::Arithmetic`.
+
+/// A symbol's frequencies depend on the symbol before it.
+pub const ORDER_1: u8 = 0x01;
+/// rANS has 32 states, not 4.
+pub const STATES_32: u8 = 0x04;
+/// The bytes are dealt out to several streams.
 pub const STRIPED: u8 = 0x08;
+/// The content's size is left out.
 pub const NO_SIZE: u8 = 0x10;
+/// The symbols are not compressed.
 pub const STORED: u8 = 0x20;
-const RUNS: u8 = 0x40;
+/// Runs of a symbol are stored by their lengths.
+pub const RUNS: u8 = 0x40;
+/// Several bytes of the content share a symbol.
 pub const PACKED: u8 = 0x80;
 
 /// More than any table of frequencies or of runs needs beyond the size of its data.

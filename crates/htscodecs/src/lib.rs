@@ -6,7 +6,7 @@
 //!
 //! [htscodecs]: https://github.com/samtools/htscodecs
 
-mod framing;
+pub mod framing;
 mod models;
 mod names;
 #[cfg(test)]
@@ -43,6 +43,13 @@ pub const FQZCOMP_MODEL_BYTES: usize = 70 << 20;
 const PADDING_BYTES: usize = 1024;
 
 unsafe extern "C" {
+    fn rans_compress(input: *mut u8, bytes: c_uint, size: *mut c_uint, flags: c_int) -> *mut u8;
+    fn rans_compress_4x16(
+        input: *mut u8,
+        bytes: c_uint,
+        size: *mut c_uint,
+        flags: c_int,
+    ) -> *mut u8;
     fn rans_uncompress(input: *mut u8, bytes: c_uint, out_bytes: *mut c_uint) -> *mut u8;
     fn rans_uncompress_to_4x16(
         input: *mut u8,
@@ -125,6 +132,24 @@ impl Decoder {
                 take(result, decoded, out).filter(|()| out.len() == size)
             },
         }
+    }
+}
+
+/// Encodes `content` with one of the two rANS codecs, so that other decoders can be tested against
+/// this library. `flags` is the first byte that the stream should have, of which the encoder drops
+/// what does not pay.
+pub fn encode_rans(codec: Codec, flags: u8, content: &[u8]) -> Option<Vec<u8>> {
+    let encode = match codec {
+        _ if !(1..1 << 30).contains(&content.len()) => return None,
+        Codec::Rans4x8 => rans_compress,
+        Codec::RansNx16 => rans_compress_4x16,
+        _ => return None,
+    };
+    let (mut padded, mut stream, mut size) = ([content, &[0; PADDING_BYTES]].concat(), vec![], 0);
+    // SAFETY: `padded` has so many bytes. The result is null, or `size` bytes from `malloc`.
+    unsafe {
+        let result = encode(padded.as_mut_ptr(), content.len() as c_uint, &mut size, flags.into());
+        take(result, size as usize, &mut stream).map(|()| stream)
     }
 }
 

@@ -11,13 +11,6 @@ struct FqzSlice {
 }
 
 unsafe extern "C" {
-    fn rans_compress(input: *mut u8, bytes: c_uint, size: *mut c_uint, flags: c_int) -> *mut u8;
-    fn rans_compress_4x16(
-        input: *mut u8,
-        bytes: c_uint,
-        size: *mut c_uint,
-        flags: c_int,
-    ) -> *mut u8;
     fn arith_compress(input: *mut u8, bytes: c_uint, size: *mut c_uint, flags: c_int) -> *mut u8;
     fn fqz_compress(
         version: c_int,
@@ -53,8 +46,9 @@ fn encode(codec: Codec, flags: u8, content: &[u8]) -> Vec<u8> {
     // SAFETY: each pointer is to as many values as its count says, and the result is from `malloc`.
     unsafe {
         let result = match codec {
-            Codec::Rans4x8 => rans_compress(input, bytes as c_uint, &mut size, flags),
-            Codec::RansNx16 => rans_compress_4x16(input, bytes as c_uint, &mut size, flags),
+            Codec::Rans4x8 | Codec::RansNx16 => {
+                return encode_rans(codec, flags as u8, &content).unwrap();
+            }
             Codec::Arithmetic => arith_compress(input, bytes as c_uint, &mut size, flags),
             Codec::Names => {
                 tok3_encode_names(input, bytes as c_int, flags, flags / 8, &mut size, null_mut())
