@@ -76,8 +76,15 @@ fn check_flagged(codec: Codec, mut stream: &[u8], size: usize, is_stripe: bool) 
 }
 
 /// A variable-length integer: seven bits a byte, the highest first.
+#[inline(always)]
 pub fn uint7(stream: &mut &[u8]) -> Option<usize> {
-    let length = stream.iter().take(5).position(|byte| *byte < 0x80)? + 1;
-    let bytes = stream.split_off(..length)?;
-    Some(bytes.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
+    let mut value = 0;
+    for _ in 0..5 {
+        let byte = *stream.split_off_first()?;
+        value = value << 7 | usize::from(byte & 0x7f);
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
 }

@@ -14,6 +14,7 @@ mod samples;
 mod split_guesser;
 mod split_reader;
 
+pub use cram::check_rans;
 pub use header::{Header, HeaderCache};
 pub use index_chunks::{IndexChunks, ProvedFiles};
 pub use samples::{Group, ReadGroup, Samples};

@@ -49,10 +49,23 @@ impl ReadBuilder {
 
     /// Returns the read. The caller fills in its name, flags and position.
     pub fn finish(&mut self) -> Read<'_> {
-        pack(&self.codes, &mut self.packed);
-        self.qualities.resize(self.codes.len(), u8::MAX);
-        // The kernel is faster if it can load whole vectors in place.
-        self.qualities.extend_from_slice(&[0; LANES]);
+        self.finish_with(None)
+    }
+
+    /// The same for a read whose qualities may lie elsewhere.
+    #[inline(always)]
+    pub fn finish_with<'a>(&'a mut self, qualities: Option<Qualities<'a>>) -> Read<'a> {
+        // Whole vectors are packed faster than the last few bases would be.
+        let length = self.codes.len();
+        self.codes.extend_from_slice(&[0; 32]);
+        pack(&self.codes[..length.next_multiple_of(32)], &mut self.packed);
+        self.codes.truncate(length);
+        let qualities = qualities.unwrap_or_else(|| {
+            self.qualities.resize(length, u8::MAX);
+            // The kernel is faster if it can load whole vectors in place.
+            self.qualities.extend_from_slice(&[0; LANES]);
+            Qualities::Bytes(&self.qualities)
+        });
         if !self.long_cigar.is_empty() {
             // A CRAM record is decoded with an empty `M` on each side of a clip.
             self.cigar.retain(|operation| *operation != [0; 4]);
@@ -66,7 +79,7 @@ impl ReadBuilder {
             cigar: &self.cigar,
             length: self.codes.len(),
             packed: &self.packed,
-            qualities: Qualities::Bytes(&self.qualities),
+            qualities,
             group: GroupTag::Missing,
         };
         read.take_long_cigar(&self.long_cigar);

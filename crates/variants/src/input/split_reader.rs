@@ -68,6 +68,25 @@ impl<'a> SplitReader<'a> {
         Ok(&self.read_at_least(offset, bytes)?[..bytes])
     }
 
+    /// Fills `out` with the bytes from `offset` on, or fails because the file is truncated.
+    pub fn read_into(&self, offset: u64, out: &mut [u8]) -> Result<()> {
+        if offset + out.len() as u64 > self.split.file_bytes {
+            return Err(self.truncated(self.split.file_bytes));
+        }
+        let skip = offset.checked_sub(self.start).map_or(usize::MAX, |skip| skip as usize);
+        let held = self.buffer.get(skip..self.filled).unwrap_or_default();
+        let mut filled = held.len().min(out.len());
+        out[..filled].copy_from_slice(&held[..filled]);
+        while filled < out.len() {
+            let at = offset + filled as u64;
+            match self.split.file.read_at(at, &mut out[filled..])? {
+                0 => return Err(self.truncated(at)),
+                read => filled += read,
+            }
+        }
+        Ok(())
+    }
+
     /// What the last read returned, which began at `offset`.
     pub fn last_read(&self, offset: u64) -> &[u8] {
         &self.buffer[(offset - self.start) as usize..self.filled]

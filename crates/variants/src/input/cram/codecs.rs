@@ -7,8 +7,19 @@ use std::io::Read;
 /// The largest dictionary of the `xz` program is 64 MiB.
 const MAX_LZMA_KIB: u32 = 80 << 10;
 
+const RANS_4X8: u8 = 4;
+const RANS_NX16: u8 = 5;
 const FQZCOMP: u8 = 7;
 const NAMES: u8 = 8;
+
+/// A block's codec, if that is a kind of rANS.
+pub fn rans(block: &Block<'_>) -> Option<Codec> {
+    match block.method {
+        RANS_4X8 => Some(Codec::Rans4x8),
+        RANS_NX16 => Some(Codec::RansNx16),
+        _ => None,
+    }
+}
 
 /// About how much memory decompressing a block takes, besides the block and its content.
 pub fn working_bytes(block: &Block<'_>) -> usize {
@@ -45,8 +56,8 @@ impl Decompressor {
             }
             2 => read_all(&mut bzip2::bufread::BzDecoder::new(data), out)?,
             3 => read_all(&mut lzma_rust2::XzReader::new_mem_limit(data, true, MAX_LZMA_KIB), out)?,
-            4 => decode(Codec::Rans4x8, out)?,
-            5 => decode(Codec::RansNx16, out)?,
+            RANS_4X8 => decode(Codec::Rans4x8, out)?,
+            RANS_NX16 => decode(Codec::RansNx16, out)?,
             6 => decode(Codec::Arithmetic, out)?,
             FQZCOMP => decode(Codec::Fqzcomp, out)?,
             NAMES => decode(Codec::Names, out)?,

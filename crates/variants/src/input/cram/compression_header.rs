@@ -6,20 +6,18 @@ use crate::reference::code;
 use rustc_hash::FxHashMap;
 
 /// The tags that counting needs.
-pub const NEEDED_TAGS: [[u8; 3]; 2] = [*b"RGZ", *b"CGB"];
+const NEEDED_TAGS: [[u8; 3]; 2] = [*b"RGZ", *b"CGB"];
 
 pub struct CompressionHeader {
     pub preserves_names: bool,
     /// Whether read names are decoded with the records. They are needed to find mates. If not, they
     /// can be decoded alone, from the blocks that [have them](CompressionHeader::has_names).
     pub reads_names: bool,
-    /// Whether the other tags, and read names that are not needed, share no block with what counting
-    /// needs. If so, they are not decoded.
-    pub skips_extras: bool,
     pub positions_are_deltas: bool,
     /// The code of the read's base, indexed by that of the reference's and the substitution code.
     pub substitution_matrix: [[u8; 4]; 16],
-    /// The lists of tags that a record may have. A tag is its name and its type.
+    /// The lists of tags that a record may have. A tag is its name and its type. Tags that counting
+    /// does not need are left out, unless they or the read names share a block with what it needs.
     pub tag_dictionary: Vec<Vec<[u8; 3]>>,
     pub tags: FxHashMap<[u8; 3], Encoding>,
     /// The encoding of each data series, indexed by [`CompressionHeader::slot`].
@@ -28,6 +26,8 @@ pub struct CompressionHeader {
     pub blocks: Vec<i32>,
     /// How many of them, from the first on, the records need.
     needed_blocks: usize,
+    /// How many series and tags take from each of them.
+    users: Vec<usize>,
 }
 
 impl CompressionHeader {
@@ -47,6 +47,14 @@ impl CompressionHeader {
         &self.series[CompressionHeader::slot(*name)]
     }
 
+    /// The index of the external block that holds a series as it is, and nothing else.
+    pub fn own_block(&self, name: &[u8; 2]) -> Option<usize> {
+        match *self.series(name) {
+            Encoding::External(block) if self.users[block] == 1 => Some(block),
+            _ => None,
+        }
+    }
+
     pub fn needs(&self, block: i32) -> bool {
         self.blocks[..self.needed_blocks].contains(&block)
     }
@@ -60,7 +68,6 @@ impl CompressionHeader {
         let mut compression = CompressionHeader {
             preserves_names: true,
             reads_names: true,
-            skips_extras: false,
             positions_are_deltas: true,
             substitution_matrix: [[code(b'N'); 4]; 16],
             tag_dictionary: Vec::new(),
@@ -68,6 +75,7 @@ impl CompressionHeader {
             series: std::iter::repeat_with(Encoding::default).take(32 * 32).collect(),
             blocks: Vec::new(),
             needed_blocks: 0,
+            users: Vec::new(),
         };
         let mut cursor = Cursor(bytes);
         let mut map = cursor.length_prefixed()?;
@@ -108,8 +116,15 @@ impl CompressionHeader {
         }
         compression.needed_blocks = if apart { needed_blocks } else { compression.blocks.len() };
         if apart {
-            (compression.skips_extras, compression.reads_names) = (true, counts_mates_once);
+            compression.reads_names = counts_mates_once;
             compression.blocks.truncate(blocks_with_names);
+            for list in &mut compression.tag_dictionary {
+                list.retain(|tag| NEEDED_TAGS.contains(tag));
+            }
+        }
+        compression.users = vec![0; compression.blocks.len()];
+        for encoding in compression.series.iter().chain(compression.tags.values()) {
+            encoding.count_uses(&mut compression.users);
         }
         Some(compression)
     }

@@ -32,6 +32,7 @@ impl<'a> Cursor<'a> {
         if first < 0x80 { Some(first.into()) } else { self.long_itf8(first) }
     }
 
+    #[inline]
     fn long_itf8(&mut self, first: u8) -> Option<i32> {
         let more = first.leading_ones().min(4);
         let start = u32::from(first & 0xff >> (more + 1).min(4));
@@ -56,8 +57,12 @@ impl<'a> Cursor<'a> {
         (0..self.size()?).map(|_| self.itf8()).collect()
     }
 
-    fn skip_ltf8(&mut self) -> Option<()> {
-        self.byte().and_then(|first| self.bytes(first.leading_ones() as usize)).map(drop)
+    /// An LTF-8 integer, which is like ITF-8 but has up to 64 bits.
+    fn ltf8(&mut self) -> Option<u64> {
+        let first = self.byte()?;
+        let start = u64::from(first) & 0xff >> first.leading_ones();
+        let rest = self.bytes(first.leading_ones() as usize)?;
+        Some(rest.iter().fold(start, |value, byte| value << 8 | u64::from(*byte)))
     }
 
     /// Reads a CRC-32 and checks it against all bytes from `start` up to it.
@@ -86,7 +91,7 @@ impl AlignmentSpan {
             length: cursor.itf8()?,
             records: cursor.size()?,
         };
-        cursor.skip_ltf8().map(|()| span)
+        cursor.ltf8().map(|_| span)
     }
 
     /// The positions covered, 0-based.
@@ -101,6 +106,8 @@ pub struct Container {
     pub header_bytes: usize,
     pub body_bytes: usize,
     pub span: AlignmentSpan,
+    /// How many bases it claims to have.
+    pub bases: usize,
     /// Where in the body each slice begins.
     pub slices: Vec<i32>,
 }
@@ -110,7 +117,7 @@ impl Container {
         let mut cursor = Cursor(bytes);
         let body_bytes = cursor.u32_le()? as usize;
         let span = AlignmentSpan::parse(&mut cursor)?;
-        cursor.skip_ltf8()?;
+        let bases = cursor.ltf8()? as usize;
         cursor.size()?;
         // This is tried at every byte of a split's start, so nothing is allocated before the
         // checksum.
@@ -118,7 +125,13 @@ impl Container {
         (0..cursor.size()?).try_for_each(|_| cursor.itf8().map(drop))?;
         cursor.checksum(bytes)?;
         let slices = slices.itf8_array()?;
-        Some(Container { header_bytes: bytes.len() - cursor.0.len(), body_bytes, span, slices })
+        Some(Container {
+            header_bytes: bytes.len() - cursor.0.len(),
+            body_bytes,
+            span,
+            bases,
+            slices,
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -167,6 +180,11 @@ pub struct Slice<'a> {
 }
 
 impl<'a> Slice<'a> {
+    /// The positions that its MD5 covers, if it has one.
+    pub fn hashed_positions(&self) -> Option<Range<u64>> {
+        (self.md5 != [0; 16] && self.span.contig >= 0).then(|| self.span.positions())
+    }
+
     pub fn parse(bytes: &'a [u8], max_bytes: usize) -> Option<Slice<'a>> {
         let mut rest = Cursor(bytes);
         let header = Block::header(&mut rest, max_bytes)?;

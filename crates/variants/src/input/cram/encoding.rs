@@ -8,7 +8,7 @@ pub struct Streams<'a> {
     core: &'a [u8],
     core_bits: usize,
     /// In the order of [`CompressionHeader::blocks`].
-    external: Vec<Cursor<'a>>,
+    pub external: Vec<Cursor<'a>>,
     /// The limit on an array's length. An array of a constant consumes no input, so nothing else
     /// would bound it.
     pub max_bytes: usize,
@@ -26,7 +26,13 @@ impl<'a> Streams<'a> {
         Streams { core, core_bits: 0, external, max_bytes }
     }
 
+    /// Reads up to 32 bits of the core block.
     fn bits(&mut self, count: u32) -> Option<u32> {
+        if let Some(word) = self.core.get(self.core_bits / 8..)?.first_chunk() {
+            let word = u64::from_be_bytes(*word) << (self.core_bits % 8);
+            self.core_bits += count as usize;
+            return Some(word.unbounded_shr(64 - count) as u32);
+        }
         (0..count).try_fold(0, |value, _| {
             let bit = self.core.get(self.core_bits / 8)? >> (7 - self.core_bits % 8) & 1;
             self.core_bits += 1;
@@ -119,6 +125,17 @@ impl Encoding {
             Encoding::Huffman(symbols) => symbols.is_empty(),
             Encoding::ByteArrayLen(parts) => parts.iter().all(|part| part.avoids(blocks)),
             other => matches!(other, Encoding::Absent | Encoding::Constant(_)),
+        }
+    }
+
+    /// Adds one to `users` for each time that this takes from one of those external blocks.
+    pub fn count_uses(&self, users: &mut [usize]) {
+        match self {
+            Encoding::External(block) | Encoding::ByteArrayStop(_, block) => {
+                users.get_mut(*block).into_iter().for_each(|users| *users += 1)
+            }
+            Encoding::ByteArrayLen(parts) => parts.iter().for_each(|part| part.count_uses(users)),
+            _ => {}
         }
     }
 
