@@ -11,7 +11,7 @@ use std::fmt::Write as _;
 use std::fs::File;
 use std::io::{self, Write};
 
-const BLOCK_BYTES: usize = 0xff00;
+pub const BLOCK_BYTES: usize = 0xff00;
 const BLOCK_HEADER: [u8; 16] = [31, 139, 8, 4, 0, 0, 0, 0, 0, 255, 6, 0, b'B', b'C', 2, 0];
 /// A sample whose lanes were merged into one file has this many, each a read group.
 const MERGED_LANES: usize = 4;
@@ -137,6 +137,11 @@ impl Header {
         if !read.cigar.is_empty() {
             aligner_tags(read, reference, out);
         }
+        if let Some(bases) = read.mate_bases {
+            out.extend(b"MCZ");
+            decimal(bases, out);
+            out.extend(b"M\0");
+        }
         out.extend(b"RGZ");
         out.extend(self.flow_cell.as_bytes());
         out.extend([b'.', b'0' + lane as u8, 0]);
@@ -218,6 +223,18 @@ fn bin(first: u32, last: u32) -> u16 {
     level.map_or(0, |(shift, offset)| (offset + (first >> shift)) as u16)
 }
 
+/// The BGZF block of a text that has been deflated.
+pub fn block(deflated: &[u8], text: &[u8]) -> Vec<u8> {
+    let last = (BLOCK_HEADER.len() + 2 + deflated.len() + 8 - 1) as u16;
+    let trailer = [crc32fast::hash(text), text.len() as u32].map(u32::to_le_bytes);
+    [&BLOCK_HEADER[..], &last.to_le_bytes(), deflated, trailer.as_flattened()].concat()
+}
+
+/// The empty block that ends a file.
+pub fn end_marker() -> Vec<u8> {
+    block(&[3, 0], &[])
+}
+
 /// One BAM file, or some of its blocks.
 pub struct Writer<W = File> {
     file: W,
@@ -253,21 +270,13 @@ impl<W: Write> Writer<W> {
 
     pub fn finish(mut self) -> io::Result<()> {
         self.flush()?;
-        self.file.write_all(&[&BLOCK_HEADER[..], &[27, 0, 3, 0], &[0; 8]].concat())
+        self.file.write_all(&end_marker())
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let mut block = vec![0; 1 << 16];
-        let deflated = self
-            .compressor
-            .deflate_compress(&self.pending, &mut block[18..])
-            .map_err(io::Error::other)?;
-        block.truncate(18 + deflated);
-        block.extend(crc32fast::hash(&self.pending).to_le_bytes());
-        block.extend((self.pending.len() as u32).to_le_bytes());
-        let last = block.len() as u16 - 1;
-        block[..16].copy_from_slice(&BLOCK_HEADER);
-        block[16..18].copy_from_slice(&last.to_le_bytes());
+        let mut deflated = vec![0; 1 << 16];
+        let bytes = self.compressor.deflate_compress(&self.pending, &mut deflated);
+        let block = block(&deflated[..bytes.map_err(io::Error::other)?], &self.pending);
         self.pending.clear();
         self.bytes += block.len() as u64;
         self.file.write_all(&block)

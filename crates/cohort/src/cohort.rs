@@ -31,6 +31,9 @@ fn bytes_per_read(platform: Platform) -> f64 {
         Platform::Binned => 83.0,
         Platform::Unbinned => 130.0,
         Platform::Nanopore => 150.0,
+        Platform::Novaseq => 56.0,
+        Platform::Novaseq250 => 45.0,
+        Platform::Hifi => 60.0,
     }
 }
 
@@ -202,9 +205,9 @@ impl Study {
             let is_haploid = self.shape.population == Population::Strains;
             let second = if is_haploid { first.clone() } else { contig.haplotype(rng) };
             genotypes += &genotypes::lines(sample, contig, [&first, &second]);
-            let placements = match self.shape.platform {
-                Platform::Nanopore => nanopore::place(contig, coverage, rng),
-                _ => place(contig, coverage, rng),
+            let placements = match self.shape.platform.paired_bases() {
+                None => nanopore::place(self.shape.platform, contig, coverage, rng),
+                Some(read_bases) => place(contig, coverage, read_bases, rng),
             };
             for placement in placements {
                 let haplotype = [&first, &second][usize::from(placement.haplotype)];

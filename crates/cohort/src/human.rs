@@ -6,7 +6,7 @@
 use crate::bam::{self, Header};
 use crate::cohort::REFERENCE;
 use crate::genome::{self, Contig, FASTA_LINE, Genome};
-use crate::library::place;
+use crate::library::{READ_BASES, place};
 use crate::pileup::{Pileup, table};
 use crate::sequencer::Sequencer;
 use crate::{Cohort, Platform, Shape, Truth, stream, truth};
@@ -178,7 +178,7 @@ impl Human {
             let haplotypes = [contig.haplotype(rng), contig.haplotype(rng)];
             let (mut blocks, mut pileup) = (Vec::new(), Pileup::new(piece));
             let mut writer = bam::Writer::new(&mut blocks, &[])?;
-            for placement in place(contig, 1.0, rng) {
+            for placement in place(contig, 1.0, READ_BASES, rng) {
                 let haplotype = &haplotypes[usize::from(placement.haplotype)];
                 let read = sequencer.sequence(contig, haplotype, placement, rng);
                 pileup.add(read, 0, &contig.bases);

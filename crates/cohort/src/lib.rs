@@ -7,6 +7,7 @@
 
 mod bam;
 mod cohort;
+mod deflater;
 mod genome;
 mod genotypes;
 mod growth;
@@ -23,6 +24,7 @@ mod text;
 mod truth;
 
 pub use cohort::{Cohort, NextNight};
+pub use deflater::Deflater;
 pub use growth::{Growth, GrowthShape};
 pub use human::{Assay, Human};
 pub use records::Records;

@@ -39,21 +39,26 @@ pub struct Placement {
 }
 
 /// The reads of one sample on one contig, ascending by position.
-pub fn place(contig: &Contig, coverage: f64, rng: &mut SmallRng) -> Vec<Placement> {
+pub fn place(
+    contig: &Contig,
+    coverage: f64,
+    read_bases: usize,
+    rng: &mut SmallRng,
+) -> Vec<Placement> {
     let lengths = Normal::<f64>::new(420.0, 90.0).expect("the deviation is finite");
-    let pairs = coverage * (1.0 - DUPLICATE_SHARE) * WINDOW as f64 / (2 * READ_BASES) as f64;
+    let pairs = coverage * (1.0 - DUPLICATE_SHARE) * WINDOW as f64 / (2 * read_bases) as f64;
     let mut reads = Vec::new();
     for (index, window) in contig.windows.iter().enumerate() {
         let count = rng.sample(Poisson::new(pairs * window.depth).expect("the mean is positive"));
         for _ in 0..count as usize {
             let start = index * WINDOW + rng.random_range(0..WINDOW);
-            let length = (rng.sample(lengths) as usize).max(READ_BASES);
+            let length = (rng.sample(lengths) as usize).max(read_bases);
             if start + length > contig.bases.len() {
                 continue;
             }
             let unsure = rng.random_bool(if window.repeat { 0.7 } else { 0.01 });
             let mapq = if unsure { rng.random_range(0..90u8).saturating_sub(35) } else { 60 };
-            let mut pair = pair(start as u32, length as u32, mapq, rng);
+            let mut pair = pair(start as u32, length as u32, read_bases, mapq, rng);
             loop {
                 let cluster = rng.random();
                 reads.extend(pair.map(|read| Placement { cluster, ..read }));
@@ -68,7 +73,13 @@ pub fn place(contig: &Contig, coverage: f64, rng: &mut SmallRng) -> Vec<Placemen
     reads
 }
 
-fn pair(start: u32, length: u32, mapq: u8, rng: &mut SmallRng) -> [Placement; 2] {
+fn pair(
+    start: u32,
+    length: u32,
+    read_bases: usize,
+    mapq: u8,
+    rng: &mut SmallRng,
+) -> [Placement; 2] {
     use flag::*;
     let (one, other) = if rng.random() { (FIRST, SECOND) } else { (SECOND, FIRST) };
     let both = Placement {
@@ -90,7 +101,7 @@ fn pair(start: u32, length: u32, mapq: u8, rng: &mut SmallRng) -> [Placement; 2]
         _ => PROPER,
     };
     let (flags, last, fragment) =
-        (PAIRED | oddity, start + length - READ_BASES as u32, length as i32);
+        (PAIRED | oddity, start + length - read_bases as u32, length as i32);
     [
         Placement { mate_position: last, fragment, flags: flags | MATE_REVERSE | one, ..both },
         Placement { position: last, fragment: -fragment, flags: flags | REVERSE | other, ..both },

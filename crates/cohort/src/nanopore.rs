@@ -2,7 +2,9 @@
 //!
 //! Qualities wander between 1 and 50, and a base is wrong as often as its quality says, which comes
 //! to about 5%. A third of the errors are substitutions, and the rest are indels of a base or two.
+//! HiFi reads are made in the same way, but are more even in length and have far better qualities.
 
+use crate::Platform;
 use crate::genome::{Change, Contig, Variant, mutate, random_base};
 use crate::library::{Placement, flag};
 use crate::sequencer::{Op, Read};
@@ -17,10 +19,18 @@ const MEAN_QUALITY: f32 = 20.0;
 const QUALITY_SPREAD: f32 = 8.0;
 /// The correlation between the qualities of neighbouring bases.
 const QUALITY_MEMORY: f32 = 0.8;
+const HIFI_BINS: [u8; 7] = [3, 10, 17, 22, 27, 35, 40];
 
 /// The reads of one sample on one contig, ascending by position.
-pub fn place(contig: &Contig, coverage: f64, rng: &mut SmallRng) -> Vec<Placement> {
-    let lengths = LogNormal::from_mean_cv(MEAN_BASES, 0.9).expect("the parameters are positive");
+pub fn place(
+    platform: Platform,
+    contig: &Contig,
+    coverage: f64,
+    rng: &mut SmallRng,
+) -> Vec<Placement> {
+    let (mean, spread) =
+        if platform == Platform::Hifi { (15_000.0, 0.2) } else { (MEAN_BASES, 0.9) };
+    let lengths = LogNormal::from_mean_cv(mean, spread).expect("the parameters are positive");
     let (mut reads, mut wanted) = (Vec::new(), coverage * contig.bases.len() as f64);
     while wanted > 0.0 {
         let length =
@@ -44,6 +54,7 @@ pub fn place(contig: &Contig, coverage: f64, rng: &mut SmallRng) -> Vec<Placemen
 /// Fills in a read that has only its placement. `errors` gives, for each quality, the chance of an
 /// error in 2²⁴.
 pub fn sequence(
+    platform: Platform,
     read: &mut Read,
     reference: &[u8],
     haplotype: &[&Variant],
@@ -56,7 +67,13 @@ pub fn sequence(
     let (mut level, step) = (0.0, QUALITY_SPREAD * (1.0 - QUALITY_MEMORY.powi(2)).sqrt());
     let mut next_quality = |rng: &mut SmallRng| {
         level = QUALITY_MEMORY * level + step * rng.sample::<f32, _>(StandardNormal);
-        (MEAN_QUALITY + level).clamp(1.0, 50.0) as u8
+        match platform {
+            Platform::Hifi => {
+                let unbinned = (55.0 + 2.25 * level) as u8;
+                HIFI_BINS.into_iter().rfind(|bin| *bin <= unbinned).unwrap_or(HIFI_BINS[0])
+            }
+            _ => (MEAN_QUALITY + level).clamp(1.0, 50.0) as u8,
+        }
     };
     read.qualities.clear();
     // What is left of the adapter aligns nowhere.

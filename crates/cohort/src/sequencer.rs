@@ -3,9 +3,10 @@
 //! Qualities come in the eight bins of a HiSeq X. They vary from read to read, fall towards a
 //! read's end and come in bad stretches; and a base is wrong exactly as often as its quality says.
 //! Unbinned qualities are drawn in the same way, and then spread over the levels around their bin.
+//! A NovaSeq's are better, and are merged into four bins.
 
 use crate::genome::{Change, Contig, Variant, mutate, random_base};
-use crate::library::{Placement, READ_BASES, flag};
+use crate::library::{Placement, flag};
 use crate::{Platform, nanopore};
 use rand::{Rng, RngCore, rngs::SmallRng};
 
@@ -37,6 +38,8 @@ pub struct Read {
     pub cigar: Vec<(Op, usize)>,
     pub bases: Vec<u8>,
     pub qualities: Vec<u8>,
+    /// The length of its mate, if it has an `MC` tag, as reads of recent years do.
+    pub mate_bases: Option<usize>,
 }
 
 impl Read {
@@ -74,7 +77,7 @@ impl Sequencer {
         let lesser: Vec<u8> =
             LESSER_QUALITIES.iter().flat_map(|&(it, weight)| vec![it; weight]).collect();
         let qualities = std::array::from_fn(|grade| {
-            let share = 14 + 7 * grade;
+            let share = if has_four_bins(platform) { 5 + 4 * grade } else { 14 + 7 * grade };
             std::array::from_fn(|draw| {
                 *lesser.get(draw * lesser.len() / share).unwrap_or(&BEST_QUALITY)
             })
@@ -97,14 +100,15 @@ impl Sequencer {
         read.placement = placement;
         read.cigar.clear();
         read.bases.clear();
-        if self.platform == Platform::Nanopore {
-            nanopore::sequence(read, &contig.bases, haplotype, &self.errors, rng);
+        let Some(read_bases) = self.platform.paired_bases() else {
+            nanopore::sequence(self.platform, read, &contig.bases, haplotype, &self.errors, rng);
             return &self.read;
-        }
+        };
+        read.mate_bases = has_four_bins(self.platform).then_some(read_bases);
         if placement.flags & flag::UNMAPPED == 0 {
-            align(read, &contig.bases, haplotype, rng);
+            align(read, &contig.bases, haplotype, read_bases, rng);
         } else {
-            read.bases.resize_with(READ_BASES, || random_base(rng));
+            read.bases.resize_with(read_bases, || random_base(rng));
         }
         self.call(rng);
         &self.read
@@ -112,21 +116,29 @@ impl Sequencer {
 
     fn call(&mut self, rng: &mut SmallRng) {
         let Read { placement, bases, qualities, .. } = &mut self.read;
+        let read_bases = bases.len();
         let second = usize::from(placement.flags & flag::SECOND != 0);
         let trouble = (rng.random::<f64>().powi(4) * 14.0) as usize + 2 * second;
         let reverse = placement.flags & flag::REVERSE != 0;
-        qualities.resize(READ_BASES, 0);
+        qualities.resize(read_bases, 0);
         let mut stumble = 0;
-        for cycle in 0..READ_BASES {
-            let at = if reverse { READ_BASES - 1 - cycle } else { cycle };
+        for cycle in 0..read_bases {
+            let at = if reverse { read_bases - 1 - cycle } else { cycle };
             let draw = rng.next_u64();
             let grade =
-                trouble + cycle * cycle * (6 + trouble) / (READ_BASES * READ_BASES) + stumble;
+                trouble + cycle * cycle * (6 + trouble) / (read_bases * read_bases) + stumble;
             let mut quality = self.qualities[grade.min(GRADES - 1)][usize::from(draw as u8)];
             stumble = usize::from(BEST_QUALITY - quality) / 3;
             if self.platform == Platform::Unbinned {
                 let width = if quality == LESSER_QUALITIES[3].0 { 10 } else { 6 };
                 quality -= ((draw >> 8) as u16 % width) as u8;
+            }
+            if has_four_bins(self.platform) {
+                quality = match quality {
+                    BEST_QUALITY => 37,
+                    30.. => 25,
+                    _ => 11,
+                };
             }
             qualities[at] = quality;
             if ((draw >> 40) as u32) < self.errors[usize::from(quality)] {
@@ -134,23 +146,33 @@ impl Sequencer {
             }
         }
         if rng.random_bool(0.005) {
-            let at = rng.random_range(0..READ_BASES);
+            let at = rng.random_range(0..read_bases);
             (bases[at], qualities[at]) = (b'N', NO_CALL);
         }
     }
 }
 
+fn has_four_bins(platform: Platform) -> bool {
+    matches!(platform, Platform::Novaseq | Platform::Novaseq250)
+}
+
 /// Copies the haplotype into the read. As with an aligner, an indel too near the end becomes a soft
 /// clip.
-fn align(read: &mut Read, reference: &[u8], haplotype: &[&Variant], rng: &mut SmallRng) {
+fn align(
+    read: &mut Read,
+    reference: &[u8],
+    haplotype: &[&Variant],
+    read_bases: usize,
+    rng: &mut SmallRng,
+) {
     let mut clip =
         || if rng.random_bool(CLIPPED_SHARE / 2.0) { rng.random_range(1..60) } else { 0 };
-    let (head, end) = (clip(), READ_BASES - clip());
+    let (head, end) = (clip(), read_bases - clip());
     read.clip(head, rng);
 
     let mut at = read.placement.position as usize;
     let slip = rng.random_bool(SLIPPED_SHARE).then(|| {
-        let position = at + rng.random_range(0..READ_BASES);
+        let position = at + rng.random_range(0..read_bases);
         let change = if rng.random() {
             Change::Deletion(1)
         } else {
@@ -180,9 +202,9 @@ fn align(read: &mut Read, reference: &[u8], haplotype: &[&Variant], rng: &mut Sm
                 read.push(Op::Delete, *length);
                 at += length;
             }
-            _ => return read.clip(READ_BASES, rng),
+            _ => return read.clip(read_bases, rng),
         }
     }
     read.extend(Op::Match, &reference[at..reference.len().min(at + end - read.bases.len())]);
-    read.clip(READ_BASES, rng);
+    read.clip(read_bases, rng);
 }

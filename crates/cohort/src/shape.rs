@@ -1,5 +1,7 @@
 //! What kind of cohort to generate.
 
+use crate::library::READ_BASES;
+
 /// What to generate. Start from [`Shape::new`] or [`Shape::as_delivered`], and replace fields.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -55,6 +57,24 @@ pub enum Platform {
     /// Single reads of about 8,000 bases, with 50 levels of quality and an error in every twenty
     /// bases, most of them indels.
     Nanopore,
+    /// Pairs of 150 bases, with the four bins of a NovaSeq, nearly all of them the best.
+    Novaseq,
+    /// The same, with 250 bases.
+    Novaseq250,
+    /// Single reads of about 15,000 bases, with the seven bins of a Revio and an error in every few
+    /// hundred bases.
+    Hifi,
+}
+
+impl Platform {
+    /// The length of each read, if they come in pairs.
+    pub(crate) fn paired_bases(self) -> Option<usize> {
+        match self {
+            Platform::Binned | Platform::Unbinned | Platform::Novaseq => Some(READ_BASES),
+            Platform::Novaseq250 => Some(250),
+            Platform::Nanopore | Platform::Hifi => None,
+        }
+    }
 }
 
 impl Shape {

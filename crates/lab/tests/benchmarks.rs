@@ -207,6 +207,8 @@ fn small_jobs_run_beside_the_nightly_one() {
 fn the_kernel_is_compared_with_samtools() {
     let figures = bench("kernel", "--size 4MB --samples 2");
     assert!(number(&figures, "mpileup_cpu_s") > 0.0, "{figures}");
+    assert!(number(&figures, "hifi_bcftools_s") > 0.0, "{figures}");
+    assert!(number(&figures, "stored_bytes") > 4.0 * number(&figures, "zlib_bytes"), "{figures}");
 }
 
 #[test]

@@ -1,72 +1,40 @@
 //! Counting CRAM on one core, against the time that samtools takes only to decode it.
-//!
-//! Our side is a whole `sluice run`, to the indexed VCF. The other side is the cheapest `samtools
-//! view` that still decodes every field of every read: it writes nothing, and does not compute the
-//! `MD` and `NM` tags.
 
-use super::one_machine::{Runner, cpu_for_each, measure};
-use super::trial::sizes;
+use super::kinds::{self, DECODE, Kind, SAMTOOLS, Writer};
+use super::one_machine::Runner;
 use super::{Figures, Options};
 use anyhow::Result;
-use clap::ValueEnum;
-use rayon::prelude::*;
 use serde_json::json;
-use sluice_cohort::{Cohort, Platform, Shape};
-use std::path::{Path, PathBuf};
+use sluice_cohort::{Platform, Shape};
+use std::path::Path;
 
-const VERSIONS: [&str; 2] = ["3.0", "3.1"];
-/// No read has this mapping quality, so each is decoded and then dropped.
-const DECODE: [&str; 6] = ["samtools", "view", "-q", "255", "--input-fmt-option", "decode_md=0"];
-/// The two sides take turns this many times, and the median of each counts.
-const TURNS: usize = 3;
+const V3_0: &str = "cram,version=3.0";
+const V3_1: &str = "cram,version=3.1";
+const KINDS: &[Kind] = &[
+    Kind("binned_3_0", Platform::Binned, V3_0, SAMTOOLS),
+    Kind("binned_3_1", Platform::Binned, V3_1, SAMTOOLS),
+    Kind("unbinned_3_0", Platform::Unbinned, V3_0, SAMTOOLS),
+    Kind("unbinned_3_1", Platform::Unbinned, V3_1, SAMTOOLS),
+    Kind("novaseq_3_0", Platform::Novaseq, V3_0, SAMTOOLS),
+    Kind("novaseq_3_1", Platform::Novaseq, V3_1, SAMTOOLS),
+    Kind("hifi_3_0", Platform::Hifi, V3_0, SAMTOOLS),
+    Kind("hifi_3_1", Platform::Hifi, V3_1, SAMTOOLS),
+    Kind("nanopore_3_0", Platform::Nanopore, V3_0, SAMTOOLS),
+    Kind("nanopore_3_1", Platform::Nanopore, V3_1, SAMTOOLS),
+    Kind("novaseq250_3_0", Platform::Novaseq250, V3_0, SAMTOOLS),
+    Kind("htsjdk_3_0", Platform::Novaseq, V3_0, Writer::Htsjdk),
+    Kind("heavy_tags_3_0", Platform::Novaseq, V3_0, Writer::HeavyTags),
+    Kind("no_group_3_0", Platform::Novaseq, V3_0, Writer::Samtools(&["-x", "RG"])),
+    Kind("unsorted_3_0", Platform::Novaseq, V3_0, Writer::Unsorted),
+];
 
 pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
-    let (bytes, samples) = (options.size.unwrap_or(400_000_000), options.samples.unwrap_or(4));
+    let (bytes, samples) = (options.size.unwrap_or(100_000_000), options.samples.unwrap_or(4));
+    let shape = Shape::new(bytes, samples, options.seed);
     let mut runner = Runner::new(options, scratch)?;
-    let (mut figures, mut worst) = (Figures::default(), 0f64);
-    for &platform in Platform::value_variants() {
-        let name = format!("{platform:?}").to_lowercase();
-        let shape = Shape { platform, ..Shape::new(bytes, samples, options.seed) };
-        let cohort = options.cohort(scratch, shape)?;
-        let reference = cohort.reference.display().to_string();
-        for version in VERSIONS {
-            let folder = tempfile::tempdir_in(scratch)?;
-            let files = convert(&cohort, version, folder.path())?;
-            let (mut ours, mut theirs) = ([0.0; TURNS], [0.0; TURNS]);
-            for turn in 0..TURNS {
-                ours[turn] = runner.count(&cohort, &files, 1)?.cpu_s;
-                theirs[turn] = cpu_for_each(&[&DECODE[..], &["-T", &reference]].concat(), &files)?;
-            }
-            let (ours, theirs) = (median(ours), median(theirs));
-            worst = worst.max(ours / theirs);
-            let case = format!("{name}_{}", version.replace('.', "_"));
-            figures = figures.with(json!({
-                format!("{case}_bytes"): sizes(&files)?.iter().sum::<u64>(),
-                format!("{case}_cpu_s"): ours,
-                format!("{case}_samtools_s"): theirs,
-                format!("{case}_ratio"): ours / theirs,
-            }));
-        }
-    }
+    let (figures, worst) = kinds::compare(KINDS, shape, &mut runner, options, scratch)?;
     Ok(figures.with(json!({
         "correct": runner.correct, "samples": samples, "cpu_over_samtools": worst,
-        "samtools": DECODE.join(" ") + " -T REFERENCE FILE",
+        "samtools": format!("{DECODE} REFERENCE FILE"),
     })))
-}
-
-/// Writes the cohort's files into `folder` as CRAM, with samtools' defaults.
-fn convert(cohort: &Cohort, version: &str, folder: &Path) -> Result<Vec<PathBuf>> {
-    let (reference, format) =
-        (cohort.reference.display().to_string(), format!("cram,version={version}"));
-    let convert = |bam: &PathBuf| {
-        let cram = folder.join(bam.file_name().unwrap_or_default()).with_extension("cram");
-        let words = ["samtools", "view", "-T", &reference, "-O", &format, "-o"];
-        measure(None, &words, &[&cram, bam]).map(|_| cram)
-    };
-    cohort.files.par_iter().map(convert).collect()
-}
-
-fn median(mut values: [f64; TURNS]) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values[TURNS / 2]
 }

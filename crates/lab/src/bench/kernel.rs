@@ -1,13 +1,14 @@
 //! The counting code alone, on this machine, against the cost of inflating its input and against
 //! samtools.
 
+use super::kinds::{self, Kind, SAMTOOLS, Writer};
 use super::one_machine::{Runner, cpu_for_each, measure};
 use super::trial::sizes;
 use super::{Figures, Options};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde_json::json;
-use sluice_cohort::{Cohort, Shape};
+use sluice_cohort::{Cohort, Deflater, Platform, Shape};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -16,6 +17,23 @@ const BUDGET_BYTES: u64 = 1 << 30;
 /// The width of an index's smallest bin. Regions are cut at multiples of it, so that samtools reads
 /// little twice.
 const BIN_BASES: u64 = 1 << 14;
+/// Each of these is counted too, at a tenth of the size.
+const KINDS: &[Kind] = &[
+    Kind("novaseq", Platform::Novaseq, "bam", SAMTOOLS),
+    Kind("unbinned", Platform::Unbinned, "bam", SAMTOOLS),
+    Kind("hifi", Platform::Hifi, "bam", SAMTOOLS),
+    Kind("nanopore", Platform::Nanopore, "bam", SAMTOOLS),
+    Kind("novaseq250", Platform::Novaseq250, "bam", SAMTOOLS),
+    Kind("htsjdk", Platform::Novaseq, "bam", Writer::Htsjdk),
+    Kind("heavy_tags", Platform::Novaseq, "bam", Writer::HeavyTags),
+    Kind("no_group", Platform::Novaseq, "bam", Writer::Samtools(&["-x", "RG"])),
+    Kind("unsorted", Platform::Novaseq, "bam", Writer::Unsorted),
+    Kind("level_1", Platform::Novaseq, "bam", Writer::Samtools(&["-1"])),
+    Kind("stored", Platform::Novaseq, "bam", Writer::Samtools(&["-u"])),
+    Kind("zlib", Platform::Novaseq, "bam", Writer::Other(Deflater::Zlib)),
+    Kind("isal", Platform::Novaseq, "bam", Writer::Other(Deflater::Isal)),
+    Kind("small_blocks", Platform::Novaseq, "bam", Writer::Other(Deflater::SmallBlocks)),
+];
 
 pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let (bytes, samples) = (options.size.unwrap_or(1_000_000_000), options.samples.unwrap_or(32));
@@ -38,7 +56,9 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let tenfold =
         options.cohort(scratch, Shape { bytes: 10 * bytes, samples: 10 * samples, ..shape })?;
     let tenfold = count(&tenfold, cores)?;
-    Ok(Figures::default().with(json!({
+    let tenth = Shape::new(bytes / 10, samples.div_ceil(8), options.seed);
+    let (figures, _) = kinds::compare(KINDS, tenth, &mut runner, options, scratch)?;
+    Ok(figures.with(json!({
         "correct": runner.correct, "input_bytes": sizes(&cohort.files)?.iter().sum::<u64>(),
         "samples": samples,
         "cores": cores, "wall_s": many.wall_s, "cpu_s": many.cpu_s, "peak_bytes": many.peak_bytes,

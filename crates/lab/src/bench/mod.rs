@@ -14,6 +14,7 @@ mod forecast;
 mod growing_cohort;
 mod human;
 mod kernel;
+mod kinds;
 mod night;
 mod nightly;
 mod one_machine;

@@ -67,7 +67,7 @@ pub enum Name {
     Forecast,
     /// `variants` on this machine alone, against `bgzip -t` and `samtools mpileup`.
     Kernel,
-    /// `variants` on CRAM 3.0 and 3.1 of three kinds of reads, on one core, against `samtools
+    /// `variants` on CRAM 3.0 and 3.1 of many kinds, on one core, against `samtools
     /// view`.
     Cram,
     /// `variants` on this machine alone, with a reference of human size: a gene panel, an exome and
