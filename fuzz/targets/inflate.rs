@@ -35,10 +35,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let mut take = |offset: usize, block: &[u8]| batch.take(offset as u64, block, room);
         let texts = Vec::from_iter((0..before).map(|at| take(at * sound.len(), sound).unwrap()));
         // The checksum is made to fit whatever the kernel wrote, so that it hides no mistake.
-        let written = &room[before * texts[1].start..][..claimed];
+        let (written, after) = room[before * texts[1].start..].split_at(claimed);
         if take(before * sound.len(), &block(stream, written)).is_some() {
             assert!(length.is_some() && written == &text[..claimed]);
         }
-        take(file.len() - sound.len(), sound).unwrap();
+        assert!(after[texts[1].start - texts[0].end..].starts_with(SOUND_TEXT));
     }
 });

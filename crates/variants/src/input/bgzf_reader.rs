@@ -171,10 +171,17 @@ impl<'a> BgzfReader<'a> {
         if !self.batch.should_begin(offset, self.file.read_exact(offset, length)?) {
             return Ok(());
         }
-        let chunk_end = chunks.end_after(virtual_offset(offset, 0)) >> 16;
-        let limit = chunk_end.min(self.file.split.range.end).min(self.file.split.file_bytes);
-        while let Some(bytes) = BlockBatch::more_input(offset, self.file.last_read(offset), limit) {
-            self.file.read_exact(offset, bytes)?;
+        let split_end = self.file.split.range.end.min(self.file.split.file_bytes);
+        let chunk_end = chunks.end_after(virtual_offset(offset, 0));
+        let mut limit = split_end.min(chunk_end >> 16);
+        self.read_for_batch(offset, limit)?;
+        let is_at_limit = offset + self.file.last_read(offset).len() as u64 == limit;
+        if is_at_limit && limit < split_end && chunk_end > virtual_offset(limit, 0) {
+            // The chunk ends inside one more block.
+            let before = (limit - offset) as usize;
+            let header = &self.file.read_at_least(offset, before + HEADER_BYTES)?[before..];
+            limit = split_end.min(limit + bgzf::block_bytes(header).unwrap_or(0) as u64);
+            self.read_for_batch(offset, limit)?;
         }
         let bytes = self.file.last_read(offset).len().min(limit.saturating_sub(offset) as usize);
         if !self.batch.plan(offset, &self.file.last_read(offset)[..bytes]) {
@@ -189,6 +196,13 @@ impl<'a> BgzfReader<'a> {
         self.room = self.end.max(BLOCK_BYTES);
         self.data.resize(self.data.len().max(self.room + BlockBatch::ROOM_BYTES), 0);
         self.batch.inflate(self.file.last_read(offset), &mut self.data[self.room..]);
+        Ok(())
+    }
+
+    fn read_for_batch(&mut self, offset: u64, limit: u64) -> Result<()> {
+        while let Some(bytes) = BlockBatch::more_input(offset, self.file.last_read(offset), limit) {
+            self.file.read_exact(offset, bytes)?;
+        }
         Ok(())
     }
 
@@ -230,5 +244,64 @@ impl<'a> BgzfReader<'a> {
             "a compressed block is corrupt",
             RESTORE_ADVICE,
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{BgzfReader, FileChunks, SplitReader};
+    use crate::bgzf::{BLOCK_BYTES, END_MARKER, Writer};
+    use crate::simd::Simd;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use sluice_mapreduce::{InputSplit, Workspace};
+    use std::io::Write;
+
+    /// Blocks of many sizes, some of them empty.
+    fn file(rng: &mut StdRng) -> Vec<u8> {
+        let mut file = Vec::new();
+        for _ in 0..120 {
+            let mut writer = Writer::new(&mut file);
+            for _ in 0..rng.random_range(0..9000) {
+                write!(writer, "read {:05}", rng.random_range(0..50) * 1999).unwrap();
+            }
+            writer.finish().unwrap();
+            file.extend(END_MARKER.repeat(usize::from(rng.random_bool(0.1))));
+        }
+        file
+    }
+
+    #[test]
+    fn batches_change_no_byte_position_or_error() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let (sound, workspace) = (file(rng), &Workspace::new("".into(), 16 << 20));
+        let mut has_batched = false;
+        for _ in 0..60 {
+            let mut file = sound.clone();
+            match (rng.random_range(0..3), rng.random_range(0..file.len())) {
+                (0, place) => file[place] ^= 1,
+                (1, place) => file.truncate(place),
+                _ => {}
+            }
+            let whole = InputSplit::whole("s.bam", &file, file.len() as u64, workspace);
+            let split = InputSplit { range: 0..rng.random_range(0..=whole.file_bytes), ..whole };
+            let mut readers = [(); 2].map(|()| BgzfReader::new(SplitReader::new(&split)));
+            readers[0].read_through(FileChunks::whole(split.file_bytes));
+            let mut positions = vec![0];
+            while positions.len() < 500 {
+                let most = if rng.random_bool(0.02) { 30 * BLOCK_BYTES } else { BLOCK_BYTES };
+                let (bytes, back) = (rng.random_range(1..most), rng.random_range(0..400));
+                let seek = positions.iter().rev().take(12).nth(back).copied();
+                let [batched, plain] = readers.each_mut().map(|reader| {
+                    let sought = seek.map_or(Ok(()), |position| reader.seek(position));
+                    let text = sought.and_then(|()| Ok(reader.take(bytes)?[..bytes].to_vec()));
+                    text.map(|text| (text, reader.position())).map_err(|error| error.to_string())
+                });
+                assert!(batched == plain);
+                let Ok((_, position)) = plain else { break };
+                positions.push(position);
+            }
+            has_batched |= readers[0].room > 0;
+        }
+        assert_eq!(has_batched, Simd::chosen() != Simd::PORTABLE);
     }
 }

@@ -32,6 +32,7 @@ use std::ops::Range;
 /// Unless so many lanes have work on average, a library is faster.
 const MIN_BUSY_LANES: f32 = 6.5;
 const MAX_INPUT_BYTES: usize = 768 << 10;
+const MAX_PAUSE_BYTES: u64 = 64 << 20;
 /// Reads end at multiples of this. A worker checks its files in such chunks, and copies a part twice.
 const READ_BYTES: u64 = 64 << 10;
 
@@ -107,8 +108,8 @@ impl BlockBatch {
         if let Some(decoder) = &mut self.decoder {
             let has_paid = decoder.inflate(input, &mut self.streams, room);
             // The pause doubles, so a few odd blocks cost little, and so does a whole file of them.
-            let bytes = self.range.end - self.range.start;
-            self.pause_bytes = if has_paid { 0 } else { 2 * (self.pause_bytes + bytes) };
+            let doubled = 2 * (self.pause_bytes + self.range.end - self.range.start);
+            self.pause_bytes = if has_paid { 0 } else { doubled.min(MAX_PAUSE_BYTES) };
             self.range.end += self.pause_bytes;
         }
     }
