@@ -17,7 +17,7 @@ const BUDGET_BYTES: u64 = 1 << 30;
 /// The width of an index's smallest bin. Regions are cut at multiples of it, so that samtools reads
 /// little twice.
 const BIN_BASES: u64 = 1 << 14;
-/// Each of these is counted too, at a tenth of the size.
+/// Each of these is counted too, at a twentieth of the size.
 const KINDS: &[Kind] = &[
     Kind("novaseq", Platform::Novaseq, "bam", SAMTOOLS),
     Kind("unbinned", Platform::Unbinned, "bam", SAMTOOLS),
@@ -56,8 +56,8 @@ pub(super) fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let tenfold =
         options.cohort(scratch, Shape { bytes: 10 * bytes, samples: 10 * samples, ..shape })?;
     let tenfold = count(&tenfold, cores)?;
-    let tenth = Shape::new(bytes / 10, samples.div_ceil(8), options.seed);
-    let (figures, _) = kinds::compare(KINDS, tenth, &mut runner, options, scratch)?;
+    let smaller = Shape::new(bytes / 20, samples.div_ceil(8), options.seed);
+    let (figures, _) = kinds::compare(KINDS, smaller, &mut runner, options, scratch)?;
     Ok(figures.with(json!({
         "correct": runner.correct, "input_bytes": sizes(&cohort.files)?.iter().sum::<u64>(),
         "samples": samples,

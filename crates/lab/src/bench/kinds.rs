@@ -57,6 +57,7 @@ pub(super) fn compare(
     scratch: &Path,
 ) -> Result<(Figures, f64)> {
     let (mut figures, mut worst) = (Figures::default(), 0f64);
+    let mut piled_up = Vec::new();
     for &Kind(name, platform, format, writer) in kinds {
         let unsorted_share = if writer == Writer::Unsorted { 1.0 } else { 0.0 };
         let shape = options.variation.of(Shape { platform, unsorted_share, ..shape });
@@ -69,12 +70,12 @@ pub(super) fn compare(
         let files = cohort.files.par_iter().map(write).collect::<Result<Vec<_>>>()?;
         let reference = cohort.reference.display().to_string();
         let words = |command: &'static str| Vec::from_iter(command.split(' ').chain([&*reference]));
-        let mut turns = [[0.0; TURNS]; 3];
-        for turn in 0..TURNS {
+        let mut turns = [const { Vec::new() }; 3];
+        for _ in 0..if options.untimed { 1 } else { TURNS } {
             let [ours, decode, count] = &mut turns;
-            ours[turn] = runner.count(&cohort, &files, 1)?.cpu_s;
-            decode[turn] = cpu_for_each(&words(DECODE), &files)?;
-            count[turn] = cpu_for_each(&words(COUNT), &files)?;
+            ours.push(runner.count(&cohort, &files, 1)?.cpu_s);
+            decode.push(cpu_for_each(&words(DECODE), &files)?);
+            count.push(cpu_for_each(&words(COUNT), &files)?);
         }
         let [ours, decode, count] = turns.map(median);
         worst = worst.max(ours / decode);
@@ -85,8 +86,9 @@ pub(super) fn compare(
             format!("{name}_view_count_s"): count,
             format!("{name}_ratio"): ours / decode,
         }));
-        // It takes many times as long as the others, and the writer makes no difference to that.
-        if writer == SAMTOOLS && shape.is_sorted() {
+        // It takes many times as long as the others, whatever the format, so it runs once for each platform.
+        if shape.is_sorted() && !piled_up.contains(&platform) {
+            piled_up.push(platform);
             let pile_up = |file| Ok(measure(None, &words(PILE_UP), &[file])?.cpu_s);
             let cpu_s = files.par_iter().map(pile_up).sum::<Result<f64>>()?;
             figures = figures.with(json!({ format!("{name}_bcftools_s"): cpu_s }));
@@ -124,7 +126,7 @@ impl Writer {
     }
 }
 
-fn median(mut values: [f64; TURNS]) -> f64 {
+fn median(mut values: Vec<f64>) -> f64 {
     values.sort_by(f64::total_cmp);
-    values[TURNS / 2]
+    values[values.len() / 2]
 }
