@@ -82,9 +82,8 @@ impl Decoder {
     /// Makes a lane ready for the next round, unless its stream is finished or given up.
     #[inline]
     fn goes_on(&mut self, lane: usize, stream: &mut Stream, input: &[u8], room: &mut Room) -> bool {
-        let is_within_text = self.lanes.targets[lane] as usize <= stream.text.end;
         stream.progress = match self.lanes.entries[lane] {
-            _ if !is_within_text => Progress::GivenUp,
+            _ if self.lanes.has_overrun(lane, input) => Progress::GivenUp,
             INVALID => Progress::GivenUp,
             ENDED => self.next_block(lane, stream, input, room).unwrap_or(Progress::GivenUp),
             _ => return true,

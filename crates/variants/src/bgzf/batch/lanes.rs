@@ -89,7 +89,13 @@ impl Lanes {
     /// Makes a lane wait, whatever it was doing.
     pub fn stop(&mut self, lane: usize) {
         (self.entries[lane], self.lengths[lane], self.rests[lane]) = (IDLE, 0, 0);
-        self.ends[lane] = self.targets[lane];
+        (self.positions[lane], self.ends[lane]) = (0, self.targets[lane]);
+    }
+
+    /// Whether a lane has run past its text or the input. Every symbol takes it nearer to that.
+    #[inline(always)]
+    pub fn has_overrun(&self, lane: usize, input: &[u8]) -> bool {
+        (self.targets[lane] > self.ends[lane]) | (self.positions[lane] / 8 > input.len() as u32)
     }
 
     /// Makes the copies that the last round has left.
@@ -112,7 +118,7 @@ impl Lanes {
             work.copies += self.queued.1;
             for lane in 0..GROUPS * V::LANES {
                 let has_ended = matches!(self.entries[lane], ENDED | INVALID);
-                stopped += u32::from(has_ended | (self.targets[lane] > self.ends[lane]));
+                stopped += u32::from(has_ended | self.has_overrun(lane, input));
             }
         }
         work
