@@ -48,7 +48,7 @@ impl<'a> Backlog<'a> {
     }
 
     /// As [`Kernel::add`], but the read may wait until [`Backlog::drain`].
-    #[inline]
+    #[inline(never)]
     pub fn add(
         &mut self,
         kernel: &mut Kernel<'_>,

@@ -23,7 +23,8 @@ pub struct Bases<'r, L> {
 macro_rules! with_bytes {
     ($bytes:expr, $at:expr, $length:expr, |$chunk:ident| $body:expr) => {{
         let (at, spare): (usize, [u8; $length]);
-        at = $at;
+        // No read has 2³² bases. Knowing that, the compiler needs only one comparison.
+        at = $at as u32 as usize;
         let $chunk: &[u8; $length] = match $bytes.get(at..at + $length) {
             Some(whole) => whole.try_into().expect("it has that length"),
             None => {
@@ -130,6 +131,11 @@ impl<'r, L: Lanes> Bases<'r, L> {
     /// That all of a few bases are low is rare, so asking this first makes the branch predictable.
     #[inline(always)]
     fn begins_low_run(&self, index: usize) -> bool {
-        !self.low(index) & first_lanes(MIN_TRIM_BASES) == 0
+        match self.qualities {
+            Qualities::Bytes(bytes) => with_bytes!(bytes, index, MIN_TRIM_BASES, |edge| {
+                edge.iter().fold(0, |best, quality| best.max(*quality)) < self.threshold
+            }),
+            Qualities::Low { .. } => !self.low(index) & first_lanes(MIN_TRIM_BASES) == 0,
+        }
     }
 }

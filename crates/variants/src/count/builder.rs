@@ -65,7 +65,8 @@ fn capacity_bytes<T>(log: &Vec<T>) -> usize {
 fn append<T: Copy, const N: usize>(log: &mut Vec<T>, entries: [T; N], count: usize) {
     let length = log.len();
     log.extend(entries);
-    log.truncate(length + count.min(N));
+    // SAFETY: this only shortens the log. `truncate` would compare the lengths again.
+    unsafe { log.set_len(length + count.min(N)) };
 }
 
 pub struct PileupBuilder {
@@ -186,14 +187,14 @@ impl<'a> PileupBuilders<'a> {
     }
 
     /// Tells where the next read begins, while the reads are sorted.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self, window: Window) -> Result<()> {
         if window == self.front {
             return Ok(());
         }
         self.front = window;
         // A file's contigs need not be in the reference's order.
-        self.emit(|other| other.contig != window.contig || other < window)
+        self.emit(&|other| other.contig != window.contig || other < window)
     }
 
     /// The builder of a pileup. A new one gets `usual_length`.
@@ -211,7 +212,7 @@ impl<'a> PileupBuilders<'a> {
     fn switch_to(&mut self, id: PileupId, usual_length: u16) -> Result<()> {
         self.others_bytes += self.builders.get(self.current).map_or(0, PileupBuilder::bytes);
         if self.others_bytes > self.limit_bytes {
-            self.emit(|_| true)?;
+            self.emit(&|_| true)?;
         }
         self.current = *self.indexes.entry(id).or_insert(self.builders.len());
         match self.builders.get(self.current) {
@@ -232,7 +233,7 @@ impl<'a> PileupBuilders<'a> {
 
     /// Emits every pileup, and drops its builder.
     pub fn flush(&mut self) -> Result<()> {
-        self.emit(|_| true)?;
+        self.emit(&|_| true)?;
         self.emit_long_gaps()
     }
 
@@ -264,7 +265,7 @@ impl<'a> PileupBuilders<'a> {
     }
 
     /// Emits the pileups of some windows, and drops their builders.
-    fn emit(&mut self, is_due: impl Fn(Window) -> bool) -> Result<()> {
+    fn emit(&mut self, is_due: &dyn Fn(Window) -> bool) -> Result<()> {
         let (pileup, key, value) = (&mut self.pileup, &mut self.key, &mut self.value);
         let room = &mut self.room;
         for builder in self.builders.extract_if(.., |builder| is_due(builder.id.0)) {

@@ -4,12 +4,12 @@
 //! a gap become holes, so a noisy long read costs no more ends of intervals than a clean one does.
 
 use super::bases::Bases;
-use super::builder::PileupBuilders;
+use super::builder::{PileupBuilder, PileupBuilders};
 use super::interval::Interval;
 use super::lanes::{Lanes, with_lanes};
-use super::read::{Operation, REVERSE, Read};
+use super::read::{Operation, Qualities, Read};
 use crate::options::PileupOptions;
-use crate::reference::PageCache;
+use crate::reference::{Page, PageCache};
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
 use std::hint::select_unpredictable;
@@ -55,7 +55,7 @@ impl<'a> Kernel<'a> {
 
     /// Counts a read that has a [`Read::span`] and begins at `position` of the reference's
     /// `contig`, or only its `share` of the positions from there on.
-    #[inline]
+    #[inline(always)]
     pub fn add(
         &mut self,
         read: &Read<'_>,
@@ -67,33 +67,46 @@ impl<'a> Kernel<'a> {
             return Ok(());
         }
         self.vote(read.length.min(WIDTH as usize) as u16);
-        let (simd, strand) = (self.builders.simd, usize::from(read.flags & REVERSE != 0));
-        let offset = (position % WIDTH) as usize;
+        let (simd, offset) = (self.builders.simd, (position % WIDTH) as usize);
         if share.is_none() && read.is_one_stretch() && offset + read.length <= WIDTH as usize {
             // Most reads are of this kind, and following their CIGAR would come to just this.
             let window = Window::of(contig, position);
             let (page, min_baseq) = (self.pages.get(window)?, self.min_baseq);
             let builder = self.builders.get((window, sample), self.usual_length.0)?;
-            with_lanes!(simd, |lanes| {
-                let bases = &Bases::of(read, min_baseq, lanes);
-                let head = bases.low_head(0..read.length);
-                Interval::open(bases, strand, builder, page, (offset + head, head))
-                    .close_after(read.length - head)
+            // Each arm is compiled for one form of the qualities.
+            with_lanes!(simd, |lanes| match read.qualities {
+                _ if read.length == 0 => {}
+                Qualities::Bytes(_) => add_whole(lanes, read, min_baseq, builder, page, offset),
+                Qualities::Low { .. } => add_whole(lanes, read, min_baseq, builder, page, offset),
             });
             return Ok(());
         }
-        let (mut at, mut end) =
-            (Cursor { contig, sample, strand, position, index: 0, step: 0 }, u32::MAX);
+        let strand = read.strand();
+        self.add_by_cigar(
+            read,
+            Cursor { contig, sample, strand, position, index: 0, step: 0 },
+            share,
+        )
+    }
+
+    #[inline(never)]
+    fn add_by_cigar(
+        &mut self,
+        read: &Read<'_>,
+        mut at: Cursor,
+        share: Option<Range<u32>>,
+    ) -> Result<()> {
+        let mut end = u32::MAX;
         read.tidy_cigar(&mut self.cigar);
         if let Some(share) = share {
             if share.is_empty() {
                 return Ok(());
             }
-            clip_cigar(&mut self.cigar, share.start - position);
+            clip_cigar(&mut self.cigar, share.start - at.position);
             truncate_cigar(&mut self.cigar, share.end - share.start);
             (at.position, end) = (share.start, share.end);
         }
-        with_lanes!(simd, |lanes| self.follow_cigar(lanes, read, at, end))
+        with_lanes!(self.builders.simd, |lanes| self.follow_cigar(lanes, read, at, end))
     }
 
     /// Counts all of the CIGAR, but no entry of a gap from `end` on.
@@ -205,6 +218,22 @@ impl<'a> Kernel<'a> {
             (usual, lead) => (usual, lead - 1),
         };
     }
+}
+
+/// Counts a read that is one stretch of bases within one window.
+#[inline(always)]
+fn add_whole(
+    lanes: impl Lanes,
+    read: &Read<'_>,
+    min_baseq: u8,
+    builder: &mut PileupBuilder,
+    page: &Page,
+    offset: usize,
+) {
+    let bases = &Bases::of(read, min_baseq, lanes);
+    let head = bases.low_head(0..read.length);
+    let interval = Interval::open(bases, read.strand(), builder, page, (offset + head, head));
+    interval.close_after(read.length - head);
 }
 
 /// Turns all that lies on a CIGAR's first `span` positions into a soft clip.

@@ -119,6 +119,12 @@ impl<'a> Read<'a> {
         }
     }
 
+    /// 0 for the forward strand, and 1 for the reverse.
+    #[inline(always)]
+    pub fn strand(&self) -> usize {
+        usize::from(self.flags & REVERSE != 0)
+    }
+
     /// Whether it has bases, and its CIGAR is one `M` of them all.
     #[inline(always)]
     pub fn is_one_stretch(&self) -> bool {

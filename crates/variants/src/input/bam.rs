@@ -8,10 +8,13 @@ use super::index_chunks::FileChunks;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use super::{as_uncertain_boundary, split_guesser, unknown_format};
 use crate::bgzf::{END_MARKER, virtual_offset};
-use crate::count::{Counter, Read};
+use crate::count::{Counter, Read, prefetch};
 use crate::job::Counting;
 use crate::selection::checksum;
 use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
+
+/// The bytes after a record that are fetched while it is counted: about a short read's, two reads ahead.
+const PREFETCHED: std::ops::Range<usize> = 512..896;
 
 pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
     let split = file.split;
@@ -115,13 +118,7 @@ fn for_each_read<'a>(
             reader.read_block()?;
             continue;
         }
-        let contradiction = |problem| {
-            SplitReader::new(split).bad_input(
-                &place,
-                &format!("a record contradicts itself: {problem}"),
-                RESTORE_ADVICE,
-            )
-        };
+        let contradiction = |problem| contradiction(split, &place, problem);
         reader.fill(FIXED_BYTES)?;
         let fixed = FixedFields(
             reader.buffered().first_chunk().ok_or_else(|| contradiction("it is cut short"))?,
@@ -132,8 +129,37 @@ fn for_each_read<'a>(
         if !reader.fill(bytes)? {
             return Err(contradiction("it runs past the end of the file"));
         }
-        visit(&bam_record::parse(reader.take(bytes)?).map_err(contradiction)?, &place)?;
+
+        // The records that follow it whole in its block and its chunk need none of those steps.
+        let stop = chunks.end_after(place.0).min(virtual_offset(end, 0));
+        let (second, buffered) = (reader.position_after(bytes), reader.buffered().len());
+        let (padded, mut place, mut record) = (reader.take(0)?, place, 0..bytes);
+        loop {
+            let read = bam_record::parse(&padded[record.start..]);
+            match &read {
+                Ok(read) => visit(read, &place)?,
+                Err(problem) => return Err(self::contradiction(split, &place, problem)),
+            }
+            place.0 = second + (record.end - bytes) as u64;
+            let Some(next) = padded[record.end..].first_chunk().map(FixedFields) else { break };
+            let next_end = record.end + next.record_bytes();
+            if place.0 >= stop || next_end > buffered || next.check(contigs).is_err() {
+                break;
+            }
+            record = record.end..next_end;
+            if let Some(ahead) = padded.get(next_end + PREFETCHED.start..next_end + PREFETCHED.end)
+            {
+                ahead.iter().step_by(64).for_each(prefetch);
+            }
+        }
+        reader.take(record.end)?;
     }
+}
+
+#[cold]
+fn contradiction(split: &InputSplit<'_>, place: &VirtualOffset, problem: &str) -> Failure {
+    let problem = format!("a record contradicts itself: {problem}");
+    SplitReader::new(split).bad_input(place, &problem, RESTORE_ADVICE)
 }
 
 pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {

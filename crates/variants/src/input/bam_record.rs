@@ -1,6 +1,6 @@
 //! Validates a BAM record and parses it without copying.
 
-use crate::count::{GroupTag, Mate, Qualities, Read};
+use crate::count::{GroupTag, Mate, Qualities, Read, first_zero};
 
 /// The size of a record's length field and its fixed-size fields.
 pub const FIXED_BYTES: usize = 36;
@@ -37,7 +37,7 @@ impl FixedFields<'_> {
 
     /// Whether these fields agree with each other, and with a header that lists this number of
     /// contigs.
-    #[inline]
+    #[inline(always)]
     pub fn check(&self, contigs: usize) -> Result<(), &'static str> {
         // Both a contig and a position are -1 when there is none.
         let [contig, position, mate_contig] =
@@ -58,7 +58,7 @@ impl FixedFields<'_> {
 
 /// Parses the record at the start of `bytes`, which must be complete and have passed
 /// [`FixedFields::check`].
-#[inline]
+#[inline(always)]
 pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
     let fixed = FixedFields(bytes.first_chunk().ok_or("it is cut short")?);
     let [cigar, packed, qualities, tags] = fixed.layout();
@@ -79,22 +79,31 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         qualities: Qualities::Bytes(&bytes[qualities..]),
         group: GroupTag::Missing,
     };
-    let mut tags = &bytes[tags..fixed.record_bytes()];
-    while !tags.is_empty() {
-        let (&[first, second, kind], rest) = tags.split_first_chunk().ok_or(BAD_TAGS)?;
-        let value;
-        (value, tags) = value_bytes(kind, rest)
-            .and_then(|length| rest.split_at_checked(length))
-            .ok_or(BAD_TAGS)?;
-        match (&[first, second, kind], value) {
-            (b"RGZ", [group @ .., 0]) if matches!(read.group, GroupTag::Missing) => {
-                read.group = GroupTag::Id(group)
+    // A tag is first read as if the record had no end, which is checked once, after the last.
+    let (mut at, end) = (tags, fixed.record_bytes());
+    while at < end {
+        let (&[first, second, kind], rest) = bytes[at..].split_first_chunk().ok_or(BAD_TAGS)?;
+        // The usual types get branches, so that the next tag can be read before this one has been.
+        at += 3 + match kind {
+            b'C' => 1,
+            b'Z' => {
+                let text = &rest[..first_zero(rest).ok_or(BAD_TAGS)?];
+                if [first, second] == *b"RG" && matches!(read.group, GroupTag::Missing) {
+                    read.group = GroupTag::Id(text);
+                }
+                text.len() + 1
             }
-            (b"CGB", _) => read.take_long_cigar(long_cigar(value)),
-            _ => {}
-        }
+            _ if NUMBER_BYTES[usize::from(kind)] > 0 => NUMBER_BYTES[usize::from(kind)].into(),
+            _ => {
+                let value = rare_value(kind, rest).ok_or(BAD_TAGS)?;
+                if [first, second, kind] == *b"CGB" {
+                    read.take_long_cigar(long_cigar(value));
+                }
+                value.len()
+            }
+        };
     }
-    Ok(read)
+    if at == end { Ok(read) } else { Err(BAD_TAGS) }
 }
 
 /// The operations in the value of a `CG` tag, as BAM and CRAM store it.
@@ -105,22 +114,32 @@ pub fn long_cigar(value: &[u8]) -> &[[u8; 4]] {
     }
 }
 
-/// The length of the value of type `kind` that `bytes` begin with.
-#[inline]
-fn value_bytes(kind: u8, bytes: &[u8]) -> Option<usize> {
-    let number_bytes = |kind| match kind {
-        b'A' | b'c' | b'C' => Some(1),
-        b's' | b'S' => Some(2),
-        b'i' | b'I' | b'f' => Some(4),
-        b'd' => Some(8),
-        _ => None,
-    };
-    match kind {
-        b'Z' | b'H' => Some(memchr::memchr(0, bytes)? + 1),
+/// The size of each type of number, and zero for other types.
+static NUMBER_BYTES: [u8; 256] = {
+    let (mut sizes, mut kind) = ([0; 256], 0);
+    while kind < 256 {
+        sizes[kind] = match kind as u8 {
+            b'A' | b'c' | b'C' => 1,
+            b's' | b'S' => 2,
+            b'i' | b'I' | b'f' => 4,
+            b'd' => 8,
+            _ => 0,
+        };
+        kind += 1;
+    }
+    sizes
+};
+
+/// The array or the hexadecimal text that `bytes` begin with.
+fn rare_value(kind: u8, bytes: &[u8]) -> Option<&[u8]> {
+    let length = match kind {
+        b'H' => memchr::memchr(0, bytes)? + 1,
         b'B' => {
             let (kind, rest) = bytes.split_first()?;
-            Some(5 + number_bytes(*kind)? * u32::from_le_bytes(*rest.first_chunk()?) as usize)
+            let size = Some(NUMBER_BYTES[usize::from(*kind)]).filter(|size| *size > 0)?;
+            5 + usize::from(size) * u32::from_le_bytes(*rest.first_chunk()?) as usize
         }
-        _ => number_bytes(kind),
-    }
+        _ => return None,
+    };
+    bytes.get(..length)
 }

@@ -91,7 +91,12 @@ impl<'a> BgzfReader<'a> {
     /// the last block. The end of a block is given as the start of the next, so that each position
     /// has exactly one offset.
     pub fn position(&self) -> u64 {
-        match self.end - self.begin {
+        self.position_after(0)
+    }
+
+    /// What that will be once so many of the buffered bytes are taken.
+    pub fn position_after(&self, bytes: usize) -> u64 {
+        match self.end - self.begin - bytes {
             0 => virtual_offset(self.next_block, 0),
             left => virtual_offset(self.last.0, self.last.1 - left),
         }

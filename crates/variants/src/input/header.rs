@@ -41,6 +41,12 @@ impl HeaderContig {
         self.reference_id.get().map_or_else(|| self.compare(reference), |number| Ok(Ok(*number)))
     }
 
+    /// The contig of its name in the reference, even if the two disagree.
+    #[inline]
+    pub fn namesake(&self, reference: &Reference) -> Option<u32> {
+        self.reference_id.get().copied().or_else(|| reference.contig_id(&self.name))
+    }
+
     /// Whether the header gives an `M5`, which [`HeaderContig::in_reference`] then checks.
     pub fn has_md5(&self) -> bool {
         self.md5.is_some()

@@ -5,6 +5,7 @@ mod bam;
 mod bam_record;
 mod bgzf_reader;
 mod cram;
+mod group_index;
 mod header;
 mod index;
 mod index_chunks;

@@ -1,5 +1,6 @@
 //! Whose reads a file has, by its read groups, its name and the job's options.
 
+use super::group_index::GroupIndex;
 use crate::Variants;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ impl Group {
 pub struct Samples {
     /// The distinct names. The first is for reads without a known group.
     pub names: Vec<String>,
-    by_group: FxHashMap<Vec<u8>, Group>,
+    by_group: GroupIndex,
     /// Whether nothing but the file's name gives the first.
     is_named_after_file: bool,
     /// The groups that the sheet names without their file, each with the sample that it would be otherwise.
@@ -52,7 +53,7 @@ impl Samples {
         let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
         let ungrouped = if options.pileup.pooled { "pooled" } else { named(None).unwrap_or(stem) };
 
-        let (mut names, mut by_group) = (vec![ungrouped.to_owned()], FxHashMap::default());
+        let (mut names, mut by_group) = (vec![ungrouped.to_owned()], GroupIndex::default());
         let mut numbers = FxHashMap::from_iter([(ungrouped, Samples::UNGROUPED)]);
         let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
         let mut named_by_group = BTreeMap::new();
@@ -76,7 +77,7 @@ impl Samples {
                 names.len() as u32 - 1
             });
             let group = Group { number: place, sample: number };
-            let other = by_group.entry(id.clone()).or_insert(group).sample;
+            let other = by_group.get_or_insert(id, group).sample;
             if other != number {
                 let (id, other) = (id.escape_ascii(), &names[other as usize]);
                 let problem = format!("read group {id} is listed both as {other} and as {sample}");
@@ -109,9 +110,9 @@ impl Samples {
     }
 
     /// A group, if the header lists it.
-    #[inline]
+    #[inline(always)]
     pub fn group(&self, id: &[u8]) -> Option<Group> {
-        self.by_group.get(id).copied()
+        self.by_group.get(id)
     }
 
     /// The sample of a group, if the header lists it.
@@ -133,7 +134,7 @@ impl Samples {
 
     /// Whether the first sample gets a column even if it has no reads.
     pub fn declares_ungrouped(&self) -> bool {
-        let mut groups = self.by_group.values();
+        let mut groups = self.by_group.groups();
         self.by_group.is_empty() || groups.any(|group| group.sample == Samples::UNGROUPED)
     }
 

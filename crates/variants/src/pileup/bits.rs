@@ -172,23 +172,47 @@ impl Rices<'_> {
         self.count += 1;
     }
 
-    /// Adds several codes with the same low bits and the same sum.
+    /// Fills the list with a code for each time that a cell counts. Its low bits and the sum of the
+    /// unary parts so far spell the cell's distance from `first`.
     #[inline(always)]
-    pub fn repeat(&mut self, low: u16, zeros: usize, times: usize) {
-        const ONES: [u8; 16] = [1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0];
-        let (at, bit) = (self.count, self.count + zeros);
-        if times > Self::AT_ONCE {
-            self.lows[at..at + times].fill(low);
-            self.unary[bit..bit + times].fill(1);
-        } else {
-            if self.shift > 0 {
-                self.lows[at..at + Self::AT_ONCE].fill(low);
-            }
-            let ones = &ONES[Self::AT_ONCE - times..][..Self::AT_ONCE];
-            self.unary[bit..bit + Self::AT_ONCE].copy_from_slice(ones);
-        }
-        self.count += times;
+    pub fn set_members(&mut self, cells: &[u16], first: u16, counts: &[u64]) {
+        // Most members are holes, whose shift is small. A constant one frees two registers.
+        let (lows, unary, column) = (&mut *self.lows, &mut *self.unary, (cells, first, counts));
+        self.count = match self.shift {
+            0 => lay_out_members(lows, unary, column, || 0),
+            1 => lay_out_members(lows, unary, column, || 1),
+            shift => lay_out_members(lows, unary, column, move || shift),
+        };
     }
+}
+
+#[inline(never)]
+fn lay_out_members(
+    lows: &mut [u16],
+    unary: &mut [u8],
+    (cells, first, counts): (&[u16], u16, &[u64]),
+    shift: impl Fn() -> u32,
+) -> usize {
+    const ONES: [u8; 2 * Rices::AT_ONCE] = [1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+    let mut members = 0u32;
+    for (cell, times) in cells.iter().zip(counts) {
+        let (member, times) = (u32::from(*cell) - u32::from(first), *times as usize);
+        let low = (member & ((1 << shift()) - 1)) as u16;
+        let (at, bit) = (members as usize, (members + (member >> shift())) as usize);
+        if times > Rices::AT_ONCE {
+            std::hint::cold_path();
+            lows[at..at + times].fill(low);
+            unary[bit..bit + times].fill(1);
+        } else {
+            if shift() > 0 {
+                lows[at..at + Rices::AT_ONCE].fill(low);
+            }
+            let ones = &ONES[Rices::AT_ONCE - times..][..Rices::AT_ONCE];
+            unary[bit..bit + Rices::AT_ONCE].copy_from_slice(ones);
+        }
+        members += times as u32;
+    }
+    members as usize
 }
 
 /// Reads what a [`Writer`] wrote. Past the end there are only zeros, which end in `None` as codes.

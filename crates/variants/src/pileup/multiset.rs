@@ -49,10 +49,7 @@ impl<'a> Multiset<'a> {
         out.put(shift.into(), 4);
         // Each member as a Rice code whose unary part is the step from the bucket before.
         let mut codes = room.begin(shift, members as usize, usize::from(last - first) >> shift);
-        for (cell, count) in column.cells.iter().zip(&column.counts) {
-            let member = usize::from(cell - first);
-            codes.repeat((member & ((1 << shift) - 1)) as u16, member >> shift, *count as usize);
-        }
+        codes.set_members(&column.cells, first, &column.counts);
         out.rices(codes);
     }
 

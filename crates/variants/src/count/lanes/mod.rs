@@ -108,12 +108,22 @@ macro_rules! with_lanes {
         }
     };
 }
-pub(super) use with_lanes;
+pub(crate) use with_lanes;
 
-/// Keeps the portable copy of some work out of its caller, as the others are.
+/// Keeps some work from being inlined into its caller.
 #[inline(never)]
 pub fn apart<T>(work: impl FnOnce() -> T) -> T {
     work()
+}
+
+/// Where a text ends. Most are so short that a call to `memchr` would cost more than the search.
+#[inline(always)]
+pub fn first_zero(bytes: &[u8]) -> Option<usize> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(zeros @ 1..) = bytes.first_chunk().map(x86::zeros) {
+        return Some(zeros.trailing_zeros() as usize);
+    }
+    apart(move || memchr::memchr(0, bytes))
 }
 
 /// Begins to fetch a byte from memory, without waiting for it.
