@@ -53,6 +53,7 @@ pub struct RecordTotals {
 }
 
 impl AddAssign for RecordTotals {
+    #[inline]
     fn add_assign(&mut self, other: RecordTotals) {
         self.records = self.records.wrapping_add(other.records);
         self.checksum = self.checksum.wrapping_add(other.checksum);

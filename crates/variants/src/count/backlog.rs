@@ -13,9 +13,9 @@ use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
 use std::ops::Range;
 
-/// This holds about 15 short reads for each window of the genome. More would only push the backlog
+/// This holds about 45 short reads for each window of the genome. More would only push the backlog
 /// itself out of the cache.
-const BYTES_PER_WINDOW: u64 = 2048;
+const BYTES_PER_WINDOW: u64 = 6144;
 const MIN_BYTES: usize = 256 << 10;
 const MAX_BYTES: usize = 256 << 20;
 

@@ -23,7 +23,7 @@ const MAX_BYTES: usize = 256 << 20;
 const SPARE_SHARE: usize = 64;
 
 /// A builder's memory is looked at again whenever it has logged so many more cells.
-const CELLS_PER_CHECK: usize = 128;
+const CELLS_PER_CHECK: usize = 256;
 
 /// The ends of long gaps that are held at once, in under a megabyte.
 const MAX_GAP_ENDS: usize = 16 << 10;
@@ -127,6 +127,12 @@ impl PileupBuilder {
         self.next_check = 0;
     }
 
+    /// Whether it may take another read before its memory is looked at.
+    #[inline(always)]
+    pub fn has_room(&self) -> bool {
+        self.logs.cells.len() < self.next_check
+    }
+
     fn bytes(&self) -> usize {
         let long_indels = capacity_bytes(&self.long_indels) + self.letters;
         3 * size_of::<PileupBuilder>() + self.logs.bytes() + long_indels
@@ -200,12 +206,20 @@ impl<'a> PileupBuilders<'a> {
     /// The builder of a pileup. A new one gets `usual_length`.
     #[inline(always)]
     pub fn get(&mut self, id: PileupId, usual_length: u16) -> Result<&mut PileupBuilder> {
-        let fits = |builder: &PileupBuilder| builder.logs.cells.len() < builder.next_check;
-        if !self.builders.get(self.current).is_some_and(|builder| builder.id == id && fits(builder))
+        if !self
+            .builders
+            .get(self.current)
+            .is_some_and(|builder| builder.id == id && builder.has_room())
         {
             self.switch_to(id, usual_length)?;
         }
         Ok(&mut self.builders[self.current])
+    }
+
+    /// The builder of a pileup, if it is the one that was last used.
+    #[inline(always)]
+    pub fn resume(&mut self, id: PileupId) -> Option<&mut PileupBuilder> {
+        self.builders.get_mut(self.current).filter(|builder| builder.id == id)
     }
 
     #[inline(never)]

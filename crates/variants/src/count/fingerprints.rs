@@ -25,6 +25,14 @@ pub struct Details {
     pub qualities: Option<Vec<u8>>,
 }
 
+impl Details {
+    /// Those of a read that has its name and its qualities at hand.
+    #[cold]
+    pub fn named(name: &[u8]) -> Details {
+        Details { name: hash_of_name(name), qualities: None }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum LanesBy {
     Group,
@@ -68,6 +76,7 @@ impl<'a> Fingerprints<'a> {
         let of_sample = match *sample {
             Some((number, hash)) if number == group.sample => hash,
             _ => {
+                std::hint::cold_path();
                 let hash = xxh3_64(self.samples.names[group.sample as usize].as_bytes());
                 sample.insert((group.sample, hash)).1
             }
@@ -84,7 +93,7 @@ impl<'a> Fingerprints<'a> {
         let totals = RecordTotals { records: 1, checksum };
         let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
         if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {
-            add_first(lane, read, (place, totals), counts, details()?);
+            add_first(lane, (read.qualities, read.length), (place, totals), counts, details()?);
         } else {
             lane.mapped.totals += totals;
             if counts {
@@ -114,14 +123,14 @@ impl<'a> Fingerprints<'a> {
 #[cold]
 fn add_first(
     lane: &mut Lane,
-    read: &Read<'_>,
+    (own, length): (Qualities<'_>, usize),
     (place, totals): (u64, RecordTotals),
     counts: bool,
     Details { name: names, qualities }: Details,
 ) {
-    let given = match (&qualities, read.qualities) {
+    let given = match (&qualities, own) {
         (Some(qualities), _) => qualities,
-        (None, Qualities::Bytes(bytes)) => &bytes[..read.length],
+        (None, Qualities::Bytes(bytes)) => &bytes[..length],
         (None, Qualities::Low { .. }) => unreachable!("a reader that gives bits has the qualities"),
     };
     let given = if given.first() == Some(&u8::MAX) { &[] } else { given };

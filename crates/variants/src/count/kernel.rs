@@ -26,9 +26,27 @@ pub struct Kernel<'a> {
     pub pages: PageCache<'a>,
     min_baseq: u8,
     exclude_spliced: bool,
-    /// The leading candidate of a running majority vote on the reads' length, and its lead.
-    usual_length: (u16, u32),
+    pub usual_length: UsualLength,
     cigar: Vec<(Operation, u32)>,
+}
+
+/// The leading candidate of a running majority vote on the reads' length.
+#[derive(Default)]
+pub struct UsualLength {
+    bases: u16,
+    lead: u32,
+}
+
+impl UsualLength {
+    #[inline(always)]
+    pub fn vote(&mut self, length: usize) {
+        let bases = length.min(WIDTH as usize) as u16;
+        if bases == self.bases || self.lead == 0 {
+            *self = UsualLength { bases, lead: (self.lead + 1).min(64) };
+        } else {
+            self.lead -= 1;
+        }
+    }
 }
 
 /// Whose a read is, and how far it has been counted.
@@ -50,7 +68,14 @@ impl<'a> Kernel<'a> {
         options: &PileupOptions,
     ) -> Kernel<'a> {
         let PileupOptions { min_baseq, exclude_spliced, .. } = *options;
-        Kernel { builders, pages, min_baseq, exclude_spliced, usual_length: (0, 0), cigar: vec![] }
+        Kernel {
+            builders,
+            pages,
+            min_baseq,
+            exclude_spliced,
+            usual_length: UsualLength::default(),
+            cigar: vec![],
+        }
     }
 
     /// Counts a read that has a [`Read::span`] and begins at `position` of the reference's
@@ -66,18 +91,20 @@ impl<'a> Kernel<'a> {
         if read.length == 0 && self.min_baseq > 0 {
             return Ok(());
         }
-        self.vote(read.length.min(WIDTH as usize) as u16);
+        self.usual_length.vote(read.length);
         let (simd, offset) = (self.builders.simd, (position % WIDTH) as usize);
-        if share.is_none() && read.is_one_stretch() && offset + read.length <= WIDTH as usize {
-            // Most reads are of this kind, and following their CIGAR would come to just this.
+        if share.is_none()
+            && let Some(stretch) = read.sole_stretch()
+            && offset + stretch.len() <= WIDTH as usize
+        {
             let window = Window::of(contig, position);
             let (page, min_baseq) = (self.pages.get(window)?, self.min_baseq);
-            let builder = self.builders.get((window, sample), self.usual_length.0)?;
+            let to = (self.builders.get((window, sample), self.usual_length.bases)?, page, offset);
             // Each arm is compiled for one form of the qualities.
             with_lanes!(simd, |lanes| match read.qualities {
                 _ if read.length == 0 => {}
-                Qualities::Bytes(_) => add_whole(lanes, read, min_baseq, builder, page, offset),
-                Qualities::Low { .. } => add_whole(lanes, read, min_baseq, builder, page, offset),
+                Qualities::Bytes(_) => add_stretch(lanes, read, stretch, min_baseq, to),
+                Qualities::Low { .. } => add_stretch(lanes, read, stretch, min_baseq, to),
             });
             return Ok(());
         }
@@ -154,7 +181,7 @@ impl<'a> Kernel<'a> {
     fn interval(&mut self, bases: &Bases<'_, impl Lanes>, at: &mut Cursor) -> Result<()> {
         let (window, offset) = (Window::of(at.contig, at.position), (at.position % WIDTH) as usize);
         let page = self.pages.get(window)?;
-        let builder = self.builders.get((window, at.sample), self.usual_length.0)?;
+        let builder = self.builders.get((window, at.sample), self.usual_length.bases)?;
         let (cigar, mut step) = (&mut self.cigar[..], at.step);
         let first = cigar[step].1 as usize;
         // The last base stays, since it may be the anchor of an indel.
@@ -204,36 +231,28 @@ impl<'a> Kernel<'a> {
         }
         for end in ends {
             for (window, offsets) in split_at_windows(contig, end) {
-                self.builders.get((window, sample), self.usual_length.0)?.add_blank(offsets);
+                self.builders.get((window, sample), self.usual_length.bases)?.add_blank(offsets);
             }
         }
         Ok(())
     }
-
-    #[inline]
-    fn vote(&mut self, length: u16) {
-        self.usual_length = match self.usual_length {
-            (_, 0) => (length, 1),
-            (usual, lead) if usual == length => (usual, (lead + 1).min(64)),
-            (usual, lead) => (usual, lead - 1),
-        };
-    }
 }
 
-/// Counts a read that is one stretch of bases within one window.
+/// Counts the [sole stretch](Read::sole_stretch) of a read, which lies within a window from `offset`
+/// on. Most reads are of this kind, and following their CIGAR would come to the same.
 #[inline(always)]
-fn add_whole(
+pub fn add_stretch(
     lanes: impl Lanes,
     read: &Read<'_>,
+    stretch: Range<usize>,
     min_baseq: u8,
-    builder: &mut PileupBuilder,
-    page: &Page,
-    offset: usize,
+    (builder, page, offset): (&mut PileupBuilder, &Page, usize),
 ) {
     let bases = &Bases::of(read, min_baseq, lanes);
-    let head = bases.low_head(0..read.length);
-    let interval = Interval::open(bases, read.strand(), builder, page, (offset + head, head));
-    interval.close_after(read.length - head);
+    let head = bases.low_head(stretch.clone());
+    let first = stretch.start + head;
+    Interval::open(bases, read.strand(), builder, page, (offset + head, first))
+        .close_after(stretch.end - first);
 }
 
 /// Turns all that lies on a CIGAR's first `span` positions into a soft clip.

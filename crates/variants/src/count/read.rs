@@ -1,7 +1,7 @@
 //! One aligned read, laid out as in BAM so that a BAM record needs no copying.
 
 use super::lanes::LANES;
-use crate::input::Group;
+use crate::input::{Group, Samples};
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -67,6 +67,18 @@ pub enum GroupTag<'a> {
     Listed(Group),
 }
 
+impl GroupTag<'_> {
+    /// The group, if the header lists it.
+    #[inline(always)]
+    pub fn find_in(self, samples: &Samples) -> Option<Group> {
+        match self {
+            GroupTag::Missing => None,
+            GroupTag::Id(id) => samples.group(id),
+            GroupTag::Listed(group) => Some(group),
+        }
+    }
+}
+
 impl<'a> From<Option<&'a [u8]>> for GroupTag<'a> {
     fn from(id: Option<&'a [u8]>) -> GroupTag<'a> {
         id.map_or(GroupTag::Missing, GroupTag::Id)
@@ -125,17 +137,37 @@ impl<'a> Read<'a> {
         usize::from(self.flags & REVERSE != 0)
     }
 
-    /// Whether it has bases, and its CIGAR is one `M` of them all.
+    /// Its aligned bases, if the CIGAR covers the read with one `M` and perhaps a soft clip on either
+    /// side.
     #[inline(always)]
-    pub fn is_one_stretch(&self) -> bool {
-        let is_all = |word: [u8; 4]| u32::from_le_bytes(word) as usize == self.length << 4;
-        matches!(self.cigar, [word] if is_all(*word)) && self.length > 0
+    pub fn sole_stretch(&self) -> Option<Range<usize>> {
+        const SOFT_CLIP: u32 = 4;
+        const NO_CLIP: [u8; 4] = SOFT_CLIP.to_le_bytes();
+        let (head, aligned, tail) = match *self.cigar {
+            [all] if u32::from_le_bytes(all) as usize == self.length << 4 && self.length > 0 => {
+                return Some(0..self.length);
+            }
+            [aligned, tail] if aligned[0] % 16 == 0 => (NO_CLIP, aligned, tail),
+            [head, aligned] => (head, aligned, NO_CLIP),
+            [head, aligned, tail] => (head, aligned, tail),
+            _ => return None,
+        };
+        let length_of = |word: [u8; 4], kind: u32| {
+            let word = u32::from_le_bytes(word);
+            (word % 16 == kind).then_some(word as usize / 16)
+        };
+        let start = length_of(head, SOFT_CLIP)?;
+        let end = start + length_of(aligned, 0)?;
+        (start < end && end + length_of(tail, SOFT_CLIP)? == self.length).then_some(start..end)
     }
 
     /// How many positions the CIGAR spans, if it agrees with the rest of the read.
     #[inline(always)]
     pub fn span(&self) -> Result<u64, String> {
-        if self.is_one_stretch() { Ok(self.length as u64) } else { self.sum_cigar() }
+        match self.sole_stretch() {
+            Some(stretch) => Ok(stretch.len() as u64),
+            None => self.sum_cigar(),
+        }
     }
 
     fn sum_cigar(&self) -> Result<u64, String> {

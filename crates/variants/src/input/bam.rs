@@ -1,20 +1,17 @@
 //! Reads a split of a BAM file. A record belongs to the split in which its BGZF block starts. The
 //! split's record boundaries are virtual offsets.
 
-use super::bam_record::{self, FIXED_BYTES, FixedFields};
+use super::bam_record::{self, FIXED_BYTES, FixedFields, Records};
 use super::bgzf_reader::{BgzfReader, VirtualOffset};
 use super::header::{Header, HeaderContig};
 use super::index_chunks::FileChunks;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use super::{as_uncertain_boundary, split_guesser, unknown_format};
 use crate::bgzf::{END_MARKER, virtual_offset};
-use crate::count::{Counter, Read, prefetch};
+use crate::count::{Counter, Read};
 use crate::job::Counting;
 use crate::selection::checksum;
 use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
-
-/// The bytes after a record that are fetched while it is counted: about a short read's, two reads ahead.
-const PREFETCHED: std::ops::Range<usize> = 512..896;
 
 pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
     let split = file.split;
@@ -42,10 +39,12 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
             Ok,
         )?;
         let first = chunks.skip(first);
-        let add = |read: &Read<'_>, place: &VirtualOffset| counter.add(read, place);
         Ok(RecordBoundaries {
             first,
-            next: for_each_read(&mut reader, first, &chunks, contigs, add)?,
+            next: for_each_read(&mut reader, first, &chunks, contigs, |read, place, rest| {
+                counter.add(read, place)?;
+                counter.add_plain(rest)
+            })?,
         })
     };
     let boundaries =
@@ -68,12 +67,18 @@ fn check_chunks(
     let whole = InputSplit::whole(split.name, split.file, split.file_bytes, split.workspace);
     let wanted_reads = |chunks: &FileChunks<'_>| {
         let (mut reader, mut places) = (BgzfReader::new(SplitReader::new(&whole)), 0);
-        for_each_read(&mut reader, header.end, chunks, header.contigs.len(), |read, place| {
-            if read.span().is_ok_and(|span| counter.is_in_regions(read, span)) {
-                places = checksum(&(places, place.0));
-            }
-            Ok(())
-        })?;
+        for_each_read(
+            &mut reader,
+            header.end,
+            chunks,
+            header.contigs.len(),
+            |read, place, rest| {
+                if read.span().is_ok_and(|span| counter.is_in_regions(read, span)) {
+                    places = checksum(&(places, place.0));
+                }
+                Ok(rest)
+            },
+        )?;
         Ok(places)
     };
     let all = wanted_reads(&chunks.everything())?;
@@ -90,12 +95,13 @@ fn check_chunks(
 }
 
 /// Reads from the record at `first` to the split's end, and returns where the next record begins.
+/// `visit` is also given the records that follow, and returns those that it has not dealt with.
 fn for_each_read<'a>(
     reader: &mut BgzfReader<'a>,
     first: u64,
     chunks: &FileChunks<'a>,
     contigs: usize,
-    mut visit: impl FnMut(&Read<'_>, &VirtualOffset) -> Result<()>,
+    mut visit: impl for<'r> FnMut(&Read<'_>, &VirtualOffset, Records<'r>) -> Result<Records<'r>>,
 ) -> Result<u64> {
     let split = reader.file.split;
     let end = split.range.end.min(split.file_bytes);
@@ -118,7 +124,13 @@ fn for_each_read<'a>(
             reader.read_block()?;
             continue;
         }
-        let contradiction = |problem| contradiction(split, &place, problem);
+        let contradiction = |problem| {
+            SplitReader::new(split).bad_input(
+                &place,
+                &format!("a record contradicts itself: {problem}"),
+                RESTORE_ADVICE,
+            )
+        };
         reader.fill(FIXED_BYTES)?;
         let fixed = FixedFields(
             reader.buffered().first_chunk().ok_or_else(|| contradiction("it is cut short"))?,
@@ -133,33 +145,19 @@ fn for_each_read<'a>(
         // The records that follow it whole in its block and its chunk need none of those steps.
         let stop = chunks.end_after(place.0).min(virtual_offset(end, 0));
         let (second, buffered) = (reader.position_after(bytes), reader.buffered().len());
-        let (padded, mut place, mut record) = (reader.take(0)?, place, 0..bytes);
+        let padded = reader.take(0)?;
+        let mut read = bam_record::parse(padded).map_err(contradiction)?;
+        let starts = bytes..bytes + stop.saturating_sub(second) as usize;
+        let (mut place, mut rest) = (place, Records::new(padded, starts, buffered, contigs));
         loop {
-            let read = bam_record::parse(&padded[record.start..]);
-            match &read {
-                Ok(read) => visit(read, &place)?,
-                Err(problem) => return Err(self::contradiction(split, &place, problem)),
-            }
-            place.0 = second + (record.end - bytes) as u64;
-            let Some(next) = padded[record.end..].first_chunk().map(FixedFields) else { break };
-            let next_end = record.end + next.record_bytes();
-            if place.0 >= stop || next_end > buffered || next.check(contigs).is_err() {
-                break;
-            }
-            record = record.end..next_end;
-            if let Some(ahead) = padded.get(next_end + PREFETCHED.start..next_end + PREFETCHED.end)
-            {
-                ahead.iter().step_by(64).for_each(prefetch);
-            }
+            rest = visit(&read, &place, rest)?;
+            place.0 = second + (rest.offset() - bytes) as u64;
+            let Some(next) = rest.next() else { break };
+            read = next;
         }
-        reader.take(record.end)?;
+        let taken = rest.offset();
+        reader.take(taken)?;
     }
-}
-
-#[cold]
-fn contradiction(split: &InputSplit<'_>, place: &VirtualOffset, problem: &str) -> Failure {
-    let problem = format!("a record contradicts itself: {problem}");
-    SplitReader::new(split).bad_input(place, &problem, RESTORE_ADVICE)
 }
 
 pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {

@@ -1,11 +1,18 @@
 //! Validates a BAM record and parses it without copying.
 
-use crate::count::{GroupTag, Mate, Qualities, Read, first_zero};
+use crate::count::{GroupTag, Mate, Qualities, Read, prefetch, zeros};
+use std::ops::Range;
 
 /// The size of a record's length field and its fixed-size fields.
 pub const FIXED_BYTES: usize = 36;
 
-const BAD_TAGS: &str = "its tags are malformed";
+/// A tag's name and type, and as much of a text as is searched without a call to `memchr`. That much is
+/// read of every tag, so that much must follow a record.
+const TAG_BYTES: usize = 3 + 32;
+
+/// The bytes after a record's start that are fetched while it is counted: about a short read's, a few
+/// reads ahead.
+const PREFETCHED: Range<usize> = 1024..1408;
 
 pub struct FixedFields<'a>(pub &'a [u8; FIXED_BYTES]);
 
@@ -56,15 +63,67 @@ impl FixedFields<'_> {
     }
 }
 
-/// Parses the record at the start of `bytes`, which must be complete and have passed
-/// [`FixedFields::check`].
-#[inline(always)]
+/// Parses the record at the start of `bytes`. It must be complete, be followed by a reader's padding,
+/// and have passed [`FixedFields::check`].
 pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
     let fixed = FixedFields(bytes.first_chunk().ok_or("it is cut short")?);
-    let [cigar, packed, qualities, tags] = fixed.layout();
+    let mut read = without_tags(&fixed, bytes);
+    let group = walk_tags(&fixed, bytes, |long| read.take_long_cigar(long));
+    Ok(Read { group: group.ok_or("its tags are malformed")?, ..read })
+}
+
+/// The records of a buffer, up to the first that is not whole, is faulty or has a `CG` tag.
+#[derive(Clone)]
+pub struct Records<'a> {
+    padded: &'a [u8],
+    /// Where the next begins, and where none may.
+    starts: Range<usize>,
+    /// Where the padding begins.
+    end: usize,
+    contigs: usize,
+}
+
+impl<'a> Records<'a> {
+    pub fn new(padded: &'a [u8], starts: Range<usize>, end: usize, contigs: usize) -> Records<'a> {
+        Records { padded, starts, end, contigs }
+    }
+
+    /// Where in the buffer the next begins.
+    pub fn offset(&self) -> usize {
+        self.starts.start
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Read<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Read<'a>> {
+        let bytes = self.padded.get(self.starts.start..)?;
+        let fixed = FixedFields(bytes.first_chunk()?);
+        let end = self.starts.start + fixed.record_bytes();
+        if self.starts.is_empty() || end > self.end || fixed.check(self.contigs).is_err() {
+            return None;
+        }
+        if let Some(ahead) = bytes.get(PREFETCHED) {
+            ahead.as_chunks::<64>().0.iter().for_each(|line| prefetch(&line[0]));
+        }
+        let mut has_long_cigar = false;
+        let group = walk_tags(&fixed, bytes, |_| has_long_cigar = true)?;
+        if has_long_cigar {
+            return None;
+        }
+        self.starts.start = end;
+        Some(Read { group, ..without_tags(&fixed, bytes) })
+    }
+}
+
+#[inline(always)]
+fn without_tags<'a>(fixed: &FixedFields<'_>, bytes: &'a [u8]) -> Read<'a> {
+    let [cigar, packed, qualities, _] = fixed.layout();
     let (contig, position) = (fixed.word(1), fixed.word(2));
     let name = &bytes[FIXED_BYTES..cigar];
-    let mut read = Read {
+    Read {
         name: name.strip_suffix(b"\0").unwrap_or(name),
         flags: (fixed.word(4) >> 16) as u16,
         mapq: fixed.0[13],
@@ -78,32 +137,48 @@ pub fn parse(bytes: &[u8]) -> Result<Read<'_>, &'static str> {
         packed: &bytes[packed..],
         qualities: Qualities::Bytes(&bytes[qualities..]),
         group: GroupTag::Missing,
-    };
-    // A tag is first read as if the record had no end, which is checked once, after the last.
-    let (mut at, end) = (tags, fixed.record_bytes());
-    while at < end {
-        let (&[first, second, kind], rest) = bytes[at..].split_first_chunk().ok_or(BAD_TAGS)?;
-        // The usual types get branches, so that the next tag can be read before this one has been.
-        at += 3 + match kind {
-            b'C' => 1,
-            b'Z' => {
-                let text = &rest[..first_zero(rest).ok_or(BAD_TAGS)?];
-                if [first, second] == *b"RG" && matches!(read.group, GroupTag::Missing) {
-                    read.group = GroupTag::Id(text);
-                }
-                text.len() + 1
-            }
-            _ if NUMBER_BYTES[usize::from(kind)] > 0 => NUMBER_BYTES[usize::from(kind)].into(),
-            _ => {
-                let value = rare_value(kind, rest).ok_or(BAD_TAGS)?;
-                if [first, second, kind] == *b"CGB" {
-                    read.take_long_cigar(long_cigar(value));
-                }
-                value.len()
-            }
-        };
     }
-    if at == end { Ok(read) } else { Err(BAD_TAGS) }
+}
+
+/// Finds a record's read group and its `CG` tags, unless its tags are malformed.
+#[inline(always)]
+fn walk_tags<'a>(
+    fixed: &FixedFields<'_>,
+    bytes: &'a [u8],
+    mut on_long_cigar: impl FnMut(&'a [[u8; 4]]),
+) -> Option<GroupTag<'a>> {
+    // This has a whole chunk for just as long as the record has any byte left.
+    let mut tags = &bytes[fixed.layout()[3]..fixed.record_bytes() + TAG_BYTES - 1];
+    let mut group = None;
+    while let Some(tag) = tags.first_chunk::<TAG_BYTES>() {
+        // The usual types get branches, so that the next tag can be read before this one has been.
+        if tag[2] == b'C' {
+            tags = &tags[4..];
+        } else if tag[2] == b'Z' {
+            let halves = tag[3..].as_chunks().0;
+            let length = if let found @ 1.. = zeros(&halves[0]) {
+                found.trailing_zeros() as usize
+            } else if let found @ 1.. = zeros(&halves[1]) {
+                16 + found.trailing_zeros() as usize
+            } else {
+                long_value(b'Z', &tags[3..])?.len() - 1
+            };
+            let (text, rest) = tags.split_at_checked(length + 4)?;
+            if tag.starts_with(b"RG") && group.is_none() {
+                group = Some(&text[3..3 + length]);
+            }
+            tags = rest;
+        } else if let size @ 1.. = NUMBER_BYTES[usize::from(tag[2])] {
+            tags = tags.get(3 + usize::from(size)..)?;
+        } else {
+            let value = long_value(tag[2], &tags[3..])?;
+            if tag.starts_with(b"CGB") {
+                on_long_cigar(long_cigar(value));
+            }
+            tags = &tags[3 + value.len()..];
+        }
+    }
+    (tags.len() == TAG_BYTES - 1).then_some(group.into())
 }
 
 /// The operations in the value of a `CG` tag, as BAM and CRAM store it.
@@ -130,10 +205,12 @@ static NUMBER_BYTES: [u8; 256] = {
     sizes
 };
 
-/// The array or the hexadecimal text that `bytes` begin with.
-fn rare_value(kind: u8, bytes: &[u8]) -> Option<&[u8]> {
+/// The array or the text that `bytes` begin with.
+#[cold]
+#[inline(never)]
+fn long_value(kind: u8, bytes: &[u8]) -> Option<&[u8]> {
     let length = match kind {
-        b'H' => memchr::memchr(0, bytes)? + 1,
+        b'Z' | b'H' => memchr::memchr(0, bytes)? + 1,
         b'B' => {
             let (kind, rest) = bytes.split_first()?;
             let size = Some(NUMBER_BYTES[usize::from(*kind)]).filter(|size| *size > 0)?;

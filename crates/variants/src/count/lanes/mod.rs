@@ -83,7 +83,7 @@ impl Lanes for Plain {}
 #[cfg(not(target_arch = "x86_64"))]
 pub use Plain as Portable;
 #[cfg(target_arch = "x86_64")]
-pub use x86::Sse2 as Portable;
+pub use x86::{Sse2 as Portable, zeros};
 
 /// Evaluates an expression with the [`Lanes`] of a [`Simd`](crate::simd::Simd). Only what is inlined
 /// into it gets the wider instructions, so whatever takes lanes must be `#[inline(always)]`.
@@ -116,14 +116,11 @@ pub fn apart<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// Where a text ends. Most are so short that a call to `memchr` would cost more than the search.
+/// A mask of the bytes that are zero.
+#[cfg(not(target_arch = "x86_64"))]
 #[inline(always)]
-pub fn first_zero(bytes: &[u8]) -> Option<usize> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(zeros @ 1..) = bytes.first_chunk().map(x86::zeros) {
-        return Some(zeros.trailing_zeros() as usize);
-    }
-    apart(move || memchr::memchr(0, bytes))
+pub fn zeros(bytes: &[u8; 16]) -> u32 {
+    mask_of(|lane| bytes.get(lane) == Some(&0)) as u32
 }
 
 /// Begins to fetch a byte from memory, without waiting for it.

@@ -14,13 +14,9 @@ fn part<const BYTES: usize, V: bytemuck::Pod>(bytes: &[u8], number: usize) -> V 
 
 /// A mask of the bytes that are zero.
 #[inline(always)]
-pub fn zeros(bytes: &[u8; 32]) -> u32 {
+pub fn zeros(bytes: &[u8; 16]) -> u32 {
     // SAFETY: every x86-64 processor has SSE2.
-    let half = |number| unsafe {
-        let zeros = x86::_mm_cmpeq_epi8(part::<16, _>(bytes, number), x86::_mm_setzero_si128());
-        x86::_mm_movemask_epi8(zeros) as u32
-    };
-    half(0) | half(1) << 16
+    unsafe { x86::_mm_movemask_epi8(x86::_mm_cmpeq_epi8(cast(*bytes), cast(0u128))) as u32 }
 }
 
 /// Every x86-64 processor has these.
