@@ -91,7 +91,7 @@ impl<'a> Backlog<'a> {
         let bytes_of = |entry: &u64| &self.reads[*entry as u32 as usize..];
         for (index, entry) in self.order.iter().enumerate() {
             if let Some(later) = self.order.get(index + PREFETCHED_READS) {
-                bytes_of(later).iter().step_by(64).take(3).for_each(prefetch);
+                bytes_of(later).iter().step_by(64).take(4).for_each(prefetch);
             }
             let bytes = bytes_of(entry);
             let (numbers, rest) = bytes.as_chunks().0.split_first_chunk().expect("it was added");

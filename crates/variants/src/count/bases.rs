@@ -63,6 +63,23 @@ impl<'r, L: Lanes> Bases<'r, L> {
         }
     }
 
+    /// The bases from `index` on, which must be even, if so many masks of them can be read in place.
+    /// The compiler then knows that too, and checks none of those reads.
+    #[inline(always)]
+    pub fn in_place<const MASKS: usize>(&self, index: usize) -> Option<Bases<'r, L>> {
+        let part = |bytes: &'r [u8], at: usize, length: usize| {
+            bytes.get(at as u32 as usize..at as u32 as usize + length)
+        };
+        let qualities = match self.qualities {
+            Qualities::Bytes(bytes) => Qualities::Bytes(part(bytes, index, MASKS * LANES)?),
+            Qualities::Low { bits, first } => Qualities::Low {
+                bits: part(bits, (first + index) / 8, (MASKS + 1) * LANES / 8)?,
+                first: (first + index) % 8,
+            },
+        };
+        Some(Bases { packed: part(self.packed, index / 2, MASKS * LANES / 2)?, qualities, ..*self })
+    }
+
     /// The low bases from `index` on.
     #[inline(always)]
     pub fn low(&self, index: usize) -> u64 {
@@ -131,11 +148,6 @@ impl<'r, L: Lanes> Bases<'r, L> {
     /// That all of a few bases are low is rare, so asking this first makes the branch predictable.
     #[inline(always)]
     fn begins_low_run(&self, index: usize) -> bool {
-        match self.qualities {
-            Qualities::Bytes(bytes) => with_bytes!(bytes, index, MIN_TRIM_BASES, |edge| {
-                edge.iter().fold(0, |best, quality| best.max(*quality)) < self.threshold
-            }),
-            Qualities::Low { .. } => !self.low(index) & first_lanes(MIN_TRIM_BASES) == 0,
-        }
+        !self.low(index) & first_lanes(MIN_TRIM_BASES) == 0
     }
 }

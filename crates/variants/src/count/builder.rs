@@ -6,7 +6,7 @@
 //! is emitted twice is combined later. While reads come in order, a builder is emitted as soon as
 //! they have passed it, when it is still in the cache.
 
-use super::lanes::with_lanes;
+use super::lanes::{LANES, with_lanes};
 use super::tally::Tally;
 use crate::pileup::{Allele, Change, Pileup, Room, ShortIndel, Strands, Track, encode_strands};
 use crate::simd::Simd;
@@ -43,7 +43,7 @@ pub struct Holes {
 
 #[derive(Default)]
 pub struct Logs {
-    /// Each adds one to a cell, as [`Track::first`] numbers them.
+    /// Each adds one to a cell of any track but the holes', as [`Track::cell`] numbers them.
     pub cells: Vec<u16>,
     pub holes: Vec<Holes>,
     indels: Vec<ShortIndel>,
@@ -90,11 +90,24 @@ impl PileupBuilder {
         append(&mut self.logs.cells, cells, count);
     }
 
-    /// Adds a hole at `offset + n` for each bit `n` of `mask`.
+    /// Adds a hole at `offset + n` for each bit `n` of these masks in a row.
     #[inline(always)]
-    pub fn add_holes(&mut self, offset: i16, mask: u64, strand: usize) {
-        let holes = Holes { mask, offset, strand: strand as u16 };
-        append(&mut self.logs.holes, [holes], usize::from(mask != 0));
+    pub fn add_holes<const MASKS: usize>(
+        &mut self,
+        offset: i16,
+        masks: [u64; MASKS],
+        strand: usize,
+    ) {
+        let log = &mut self.logs.holes;
+        log.reserve(MASKS);
+        let (length, room, mut kept) = (log.len(), &mut log.spare_capacity_mut()[..MASKS], 0);
+        for (number, mask) in masks.into_iter().enumerate() {
+            let offset = offset + (number * LANES) as i16;
+            room[kept].write(Holes { mask, offset, strand: strand as u16 });
+            kept += usize::from(mask != 0);
+        }
+        // SAFETY: each entry was written before `kept` passed it.
+        unsafe { log.set_len(length + kept) };
     }
 
     /// `base` is an index in `ACGT`.

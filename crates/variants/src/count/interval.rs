@@ -43,6 +43,23 @@ impl<'i, L: Lanes> Interval<'i, L> {
         self.builder.add_interval(self.start..self.offset + length, self.strand);
     }
 
+    /// The same, but compiled for each of the usual lengths of a short read.
+    #[inline(always)]
+    pub fn close_after_read(mut self, length: usize) {
+        let length = length - self.bases.low_tail(self.index..self.index + length);
+        let done = match (self.index % 2 + length).div_ceil(LANES) {
+            3 => self.compare_at_once::<3>(length),
+            2 => self.compare_at_once::<2>(length),
+            4 => self.compare_at_once::<4>(length),
+            _ => None,
+        };
+        if done.is_none() {
+            std::hint::cold_path();
+            self.compare(length, 0);
+        }
+        self.builder.add_interval(self.start..self.offset + length, self.strand);
+    }
+
     /// Adds `length` bases, and the allele of the indel of `changed` bases that is anchored on the
     /// last. With `BRIDGES`, the interval goes on past the indel. Whether that is an insertion,
     /// and whether it counts, cannot be predicted, so no branch depends on either.
@@ -94,15 +111,51 @@ impl<'i, L: Lanes> Interval<'i, L> {
         self.compare_lanes((index, in_page), wanted & first_lanes(left), after << left);
         if left + holes > LANES {
             let offset = (in_page + LANES - PAGE_LEAD) as i16;
-            self.builder.add_holes(offset, after >> (LANES - left), self.strand);
+            self.builder.add_holes(offset, [after >> (LANES - left)], self.strand);
         }
+    }
+
+    /// As [`Interval::compare`] for bases that take so many masks, but with one check of bounds, and one
+    /// branch for all mismatches. Does nothing if the read lacks its padding.
+    #[inline(always)]
+    fn compare_at_once<const MASKS: usize>(&mut self, length: usize) -> Option<()> {
+        let early = self.index % 2;
+        let (index, in_page) = (self.index - early, PAGE_LEAD + self.offset - early);
+        let bases = self.bases.in_place::<MASKS>(index)?;
+        let codes = self.page.get(in_page..)?.get(..MASKS * LANES)?.as_chunks().0;
+        let mut wanted = [u64::MAX; MASKS];
+        wanted[0] <<= early;
+        wanted[MASKS - 1] >>= MASKS * LANES - early - length;
+        let (mut holes, mut different, mut any) = ([0; MASKS], [0; MASKS], 0);
+        for mask in 0..MASKS {
+            holes[mask] = bases.low(mask * LANES) & wanted[mask];
+            different[mask] =
+                bases.different(mask * LANES, &codes[mask]) & wanted[mask] & !holes[mask];
+            any |= different[mask];
+        }
+        if any != 0 {
+            for mask in 0..MASKS {
+                let first = (index + mask * LANES, in_page + mask * LANES);
+                holes[mask] |= self.add_mismatches(first, different[mask]);
+            }
+        }
+        self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, holes, self.strand);
+        Some(())
     }
 
     #[inline(always)]
     fn compare_lanes(&mut self, (index, in_page): (usize, usize), wanted: u64, mut holes: u64) {
         let codes = self.page[in_page..].first_chunk().expect("pages have a margin");
         holes |= self.bases.low(index) & wanted;
-        let mut different = self.bases.different(index, codes) & wanted & !holes;
+        holes |= self
+            .add_mismatches((index, in_page), self.bases.different(index, codes) & wanted & !holes);
+        self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, [holes], self.strand);
+    }
+
+    /// Logs some bases whose codes are not the reference's, and returns those that become holes.
+    #[inline(always)]
+    fn add_mismatches(&mut self, (index, in_page): (usize, usize), mut different: u64) -> u64 {
+        let mut holes = 0;
         while different != 0 {
             let lane = different.trailing_zeros() as usize;
             let (offset, code) = (in_page + lane - PAGE_LEAD, self.bases.code(index + lane));
@@ -115,7 +168,7 @@ impl<'i, L: Lanes> Interval<'i, L> {
             }
             different &= different - 1;
         }
-        self.builder.add_holes(in_page as i16 - PAGE_LEAD as i16, holes, self.strand);
+        holes
     }
 }
 

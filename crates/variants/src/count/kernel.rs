@@ -184,8 +184,7 @@ impl<'a> Kernel<'a> {
         let builder = self.builders.get((window, at.sample), self.usual_length.bases)?;
         let (cigar, mut step) = (&mut self.cigar[..], at.step);
         let first = cigar[step].1 as usize;
-        // The last base stays, since it may be the anchor of an indel.
-        let head = bases.low_head(at.index..at.index + first.min(WIDTH as usize - offset) - 1);
+        let head = bases.low_head(at.index..at.index + first.min(WIDTH as usize - offset));
         let mut interval =
             Interval::open(bases, at.strand, builder, page, (offset + head, at.index + head));
         let mut length = first - head;
@@ -196,8 +195,9 @@ impl<'a> Kernel<'a> {
                 break room;
             }
             step += 1;
+            // An anchor that was trimmed is low, so its indel does not count.
             let Some(&(kind @ (Operation::Insertion | Operation::Deletion), changed)) =
-                cigar.get(step)
+                cigar.get(step).filter(|_| length > 0)
             else {
                 break length;
             };
@@ -252,7 +252,7 @@ pub fn add_stretch(
     let head = bases.low_head(stretch.clone());
     let first = stretch.start + head;
     Interval::open(bases, read.strand(), builder, page, (offset + head, first))
-        .close_after(stretch.end - first);
+        .close_after_read(stretch.end - first);
 }
 
 /// Turns all that lies on a CIGAR's first `span` positions into a soft clip.

@@ -207,3 +207,75 @@ fn sort_by_digit<const DIGITS: usize>(
         *place += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Holes, LANES, Logs, Tally, Track, WIDTH};
+    use crate::count::lanes::with_lanes;
+    use crate::pileup::{Allele, Change, Pileup, Room, ShortIndel};
+    use crate::simd::Simd;
+    use proptest::collection::vec;
+    use proptest::prelude::{any, prop_oneof};
+    use std::collections::BTreeMap;
+
+    const LAST: i16 = WIDTH as i16 - 1;
+
+    proptest::proptest! {
+        #[test]
+        fn every_width_counts_each_cell_however_often_it_was_logged(
+            cells in vec((0..Track::Hole.first(), 1..800usize), 0..20),
+            late_cells in vec((Track::Blank.first()..Track::CELLS as u16, 1..800usize), 0..20),
+            masks in vec(
+                (prop_oneof![-1..130i16, LAST - 70..=LAST, 0..LAST], any::<u64>(), 0..2u16, 1..400usize),
+                0..12,
+            ),
+        ) {
+            let (mut logs, mut sums) = (Logs::default(), BTreeMap::new());
+            for (cell, times) in cells.into_iter().chain(late_cells) {
+                logs.cells.extend(std::iter::repeat_n(cell, times));
+                *sums.entry(cell).or_insert(0) += times as u64;
+            }
+            for (offset, bits, strand, times) in masks {
+                let mut mask = 0;
+                for (lane, at) in (0..LANES).zip(offset..=LAST) {
+                    if at >= 0 && bits >> lane & 1 == 1 {
+                        mask |= 1 << lane;
+                        *sums.entry(Track::Hole.cell(2 * at as usize) + strand).or_insert(0) += times as u64;
+                    }
+                }
+                logs.holes.extend(std::iter::repeat_n(Holes { mask, offset, strand }, times));
+            }
+            let (mut tally, mut pileup) = (Tally::new(), Pileup::default());
+            for simd in Simd::available().chain([Simd::PORTABLE]) {
+                with_lanes!(simd, |lanes| tally.count(lanes, &logs, &mut pileup.columns));
+                let counted = Track::ALL.into_iter().zip(&pileup.columns).flat_map(|(track, column)| {
+                    column.iter().map(move |(cell, count)| (track.first() + cell, count))
+                });
+                assert!(counted.eq(sums.clone()), "{simd:?}");
+            }
+        }
+
+        #[test]
+        fn short_indels_get_the_code_of_their_alleles(
+            reads in vec((prop_oneof![0..4u16, 0..WIDTH as u16], any::<bool>(), 1..=32u32, any::<u16>(), 0..2u64), 0..600),
+        ) {
+            let (mut short, mut alleles) = (Vec::new(), Vec::new());
+            for (offset, inserts, length, codes, strand) in reads {
+                let length = if inserts { 1 + length % 3 } else { length };
+                let letters = [8, 4, 0].map(|shift| b"NACNGNNNTNNNNNNN"[usize::from(codes >> shift & 15)]);
+                let change = match inserts {
+                    true => Change::Insertion(letters[..length as usize].into()),
+                    false => Change::Deletion(length),
+                };
+                short.push(ShortIndel::new(offset.into(), inserts, length, codes, strand as usize));
+                alleles.push((Allele { offset, change }, [1 - strand, strand]));
+            }
+            let (mut pileup, mut found, mut expected) = (Pileup::default(), Vec::new(), Vec::new());
+            Tally::new().sort(&mut short);
+            pileup.encode_with(&short, &mut Room::default(), &mut found);
+            pileup.set_indels(alleles);
+            pileup.encode(&mut expected);
+            assert_eq!(found, expected);
+        }
+    }
+}

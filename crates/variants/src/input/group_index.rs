@@ -55,7 +55,8 @@ impl GroupIndex {
             (self.slots, placed) = (vec![u32::MAX; 2 * self.slots.len()], 0);
         }
         for index in placed..self.entries.len() {
-            if let Err(free) = self.find(&self.entries[index].id) {
+            let id = &self.entries[index].id;
+            if let Err(free) = self.find(id, middle_of(id)) {
                 self.slots[free] = index as u32;
             }
         }
@@ -64,17 +65,21 @@ impl GroupIndex {
 
     #[inline(always)]
     pub fn get(&self, id: &[u8]) -> Option<Group> {
-        self.find(id).ok()
+        // Each arm is compiled for its own lengths.
+        match middle_of(id) {
+            [] => self.find(id, &[]).ok(),
+            middle => self.find(id, middle).ok(),
+        }
     }
 
     /// The id's group, or else the slot that it would get.
     #[inline(always)]
-    fn find(&self, id: &[u8]) -> Result<Group, usize> {
+    fn find(&self, id: &[u8], middle: &[[u8; 8]]) -> Result<Group, usize> {
         let mix = |word: u64| {
             let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
             product as u64 ^ (product >> 64) as u64
         };
-        let ([first, last], middle) = (ends_of(id), middle_of(id));
+        let [first, last] = ends_of(id);
         let start = middle.iter().fold(first, |hash, word| mix(hash) ^ u64::from_le_bytes(*word));
         let mut slot = (mix(start.rotate_left(29) ^ last) >> 32) as usize;
         loop {

@@ -3,6 +3,8 @@
 
 mod bam;
 mod bam_record;
+#[cfg(test)]
+mod bam_tests;
 mod bgzf_reader;
 mod cram;
 mod group_index;
