@@ -79,6 +79,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
 - [CRAM at the speed of samtools](cram-speed.md)
 - [Inflating sixteen blocks at once](inflating-many-blocks.md)
+- [Counting by masks](counting-by-masks.md)
 - [Finding a bad input early](checking-input.md)
 - [Options for the next tool](options-for-the-next-tool.md): genotypes, overlapping mates and low coverage
 - [Genotypes that expect the aligner's bias](genotypes.md)
