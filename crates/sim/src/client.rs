@@ -17,6 +17,8 @@ pub(crate) struct Client {
     /// How long it lets its job run before it cancels it.
     pub cancels_after: Option<Duration>,
     pub fetches: bool,
+    /// Whether it says that it has delivered its output.
+    pub records_delivery: bool,
     pub delivery: Delivery,
     /// The uploads of its job's attachments, which it repeats if the leader has removed one.
     pub attachments: Vec<Request>,
@@ -182,6 +184,9 @@ impl World {
                         !earlier.state.is_final() || earlier.state == status.state,
                         "job {job} ended twice"
                     );
+                }
+                if client.records_delivery && status.state == JobState::Committed {
+                    client.script.push_front(Request::Delivered { job, user: status.user.clone() });
                 }
                 if let Some(output) = status.output.filter(|_| client.fetches) {
                     client.script.push_front(Request::Dataset(output));

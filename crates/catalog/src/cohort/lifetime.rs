@@ -7,7 +7,7 @@
 use super::{Fate, Store, StoreId, Version};
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{JobId, Members, Resource};
+use sluice_protocol::{BlobId, JobId, Members, Resource};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -123,6 +123,11 @@ impl MetaState {
                 }
             }
         }
+    }
+
+    /// Whether a job on a store may have made this blob, and has not committed.
+    pub fn is_store_scratch(&self, blob: BlobId) -> bool {
+        self.stores.values().any(|store| store.traces.is_uncommitted(blob))
     }
 
     pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {

@@ -79,6 +79,10 @@ impl Traces {
         }
     }
 
+    pub fn is_uncommitted(&self, blob: BlobId) -> bool {
+        self.run_of(blob).is_some() && !self.was_committed(blob)
+    }
+
     pub fn was_committed(&self, blob: BlobId) -> bool {
         self.run_of(blob)
             .is_some_and(|(_, trace)| matches!(trace.state, State::InUse | State::Expired))

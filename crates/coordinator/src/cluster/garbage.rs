@@ -3,7 +3,7 @@
 //! | the blob | is |
 //! |---|---|
 //! | is one that a user has removed | deleted, from the workers' trash too |
-//! | was made for a job that this leader ran, and was not committed | deleted |
+//! | was made for a job that this leader ran, or for a cohort store, and was not committed | deleted |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
 //!
@@ -178,6 +178,7 @@ impl Cluster {
         match last_owner {
             Some(Owner::Catalog) => self.meta.was_removed(id),
             Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
+            _ if self.meta.is_store_scratch(id) => self.was_issued_since_cold_start(id),
             _ => {
                 self.meta.was_removed(id)
                     && (self.was_issued_since_cold_start(id)

@@ -506,8 +506,7 @@ impl Leader {
             names: record.spec.legend.names_for(record.plan.as_deref()),
             is_version: meta.version_of(job).is_some(),
             tells_changes: record.spec.changes.is_some(),
-            delivered: matches!(record.spec.cohort, CohortUse::Fit(_))
-                .then_some(record.is_delivered),
+            delivered: record.lineage.map(|_| record.is_delivered),
         })
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Stores {
     expected: BTreeMap<JobId, BTreeSet<MappedFile>>,
     /// The jobs whose versions are committed, and not removed.
     kept: BTreeSet<JobId>,
+    /// The owner's jobs that she has had delivered.
+    delivered: BTreeSet<JobId>,
 }
 
 impl Stores {
@@ -127,6 +129,7 @@ impl World {
                 self.checker.stores.kept.insert(*job);
             }
             Change::End { .. } => {}
+            Change::Delivered(job) => _ = self.checker.stores.delivered.insert(*job),
             Change::Remove(name) | Change::Expire(name) => {
                 self.checker.stores.kept.retain(|job| *name != format!("job-{job}"));
             }
@@ -195,6 +198,7 @@ impl World {
             let before = match baseline {
                 Baseline::Empty => BTreeMap::new(),
                 Baseline::Version(since, _) | Baseline::Output(since, _) => {
+                    assert!(stores.delivered.contains(since), "job {since} was never delivered");
                     totals(stores.expected[since].iter())
                 }
             };

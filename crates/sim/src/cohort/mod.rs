@@ -41,6 +41,7 @@ impl World {
             let token = format!("night{night}");
             let mut client = Client::new(self.edit_of_cohort(&token, &mut names));
             client.script.push_back(self.night(token.clone(), ranges));
+            client.records_delivery = self.rng.random_bool(0.8);
             client.cancels_after = self.rng.random_bool(0.1).then(|| self.between(0, 3000));
             let node = self.add_after(earlier, Node::client(OWNER, &token, client));
             if earlier.is_some() && self.rng.random_bool(0.4) {

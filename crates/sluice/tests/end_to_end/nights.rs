@@ -24,7 +24,8 @@ fn cluster_and_cohort() -> Sandbox {
     for (at, sample) in (1..).zip(["a", "b", "c", "d", "e", "f"]) {
         write(&sandbox, sample, sample, 1000 * at);
     }
-    sandbox.ok("data put reads reads");
+    let files = sandbox.names("reads").into_iter().map(|name| format!(" reads/{name}"));
+    sandbox.ok(&format!("data put reads{}", String::from_iter(files)));
     sandbox
 }
 

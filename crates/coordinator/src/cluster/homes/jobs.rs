@@ -1,12 +1,13 @@
 //! The members and the blob ids of the jobs that work on stores.
 //!
 //! Such a job takes its blobs' ids from runs that are its alone. So the log can name all that it ever
-//! made in a few bytes, committed or not, and an erasure finds it. Nothing waits for the log here: the
-//! job's commit comes later in it, and is checked by itself.
+//! made in a few bytes, committed or not, and an erasure finds it. For that, no blob is made until the
+//! log has its run.
 
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
+use sluice_catalog::Change;
 use sluice_catalog::cohort::{StoreChange, StoreId};
 use sluice_protocol::{BlobId, MemberId, Members, Partition};
 use sluice_slots::Flow;
@@ -37,15 +38,31 @@ impl Cluster {
     pub fn begin_store_job(&mut self, flow: Flow, store: StoreId, members: &Members) {
         let (members, ranges) = (members.clone(), FxHashMap::default());
         self.homes.jobs.insert(flow, StoreJob { store, members, unused_ids: 0..0, ranges });
+        self.reserve_part_ids(flow);
     }
 
-    /// The id for a blob that a flow is about to make of a partition.
-    pub fn new_part_id(&mut self, flow: Flow, partition: Partition) -> BlobId {
-        let Some(job) = self.homes.jobs.get_mut(&flow) else { return BlobId(self.fresh_id()) };
-        if let Some(id) = job.unused_ids.next() {
-            job.ranges.insert(BlobId(id), partition);
-            return BlobId(id);
+    /// The id for a blob that a flow is about to make of a partition, unless it must wait for the log.
+    pub fn new_part_id(&mut self, flow: Flow, partition: Partition) -> Option<BlobId> {
+        self.reserve_part_ids(flow);
+        let Some(job) = self.homes.jobs.get(&flow) else { return Some(BlobId(self.fresh_id())) };
+        let is_its_run = |change: &Change| {
+            matches!(change, Change::Store(_, change)
+                if matches!(&**change, StoreChange::Begin { ids, .. } if ids.end == job.unused_ids.end))
+        };
+        if self.proposed().any(is_its_run) {
+            return None;
         }
+        let job = self.homes.jobs.get_mut(&flow)?;
+        let blob = BlobId(job.unused_ids.next()?);
+        job.ranges.insert(blob, partition);
+        Some(blob)
+    }
+
+    fn reserve_part_ids(&mut self, flow: Flow) {
+        let Some(job) = self.homes.jobs.get_mut(&flow).filter(|job| job.unused_ids.is_empty())
+        else {
+            return;
+        };
         let ranges = self.meta.stores.get(&job.store).map_or(1, |store| store.range_count());
         let count = IDS_PER_RANGE * u64::from(ranges);
         let first = self.term.fresh_ids(count);
@@ -54,7 +71,6 @@ impl Cluster {
         let begin = StoreChange::Begin { ids, members, first_of_term: self.term.first_id() };
         let begin = begin.of(job.store);
         self.propose(begin, None);
-        self.new_part_id(flow, partition)
     }
 
     /// The range for which a flow has made a blob, if it works on a store.

@@ -171,7 +171,9 @@ impl Stage {
         }
         let (job, began) = (cx.job.id, cx.now());
         let (task, order) = if self.is_last() {
-            let blob = cx.cluster.new_part_id(cx.job.flow(), partition);
+            let Some(blob) = cx.cluster.new_part_id(cx.job.flow(), partition) else {
+                return cx.reconcile_in(Duration::ZERO);
+            };
             let task = self.last_task(cx, partition, blob);
             cx.job.trace.reducing(partition, cx.job.elapsed_s(began));
             (TaskId::Reduce(blob), FromLeader::Reduce(job, task))

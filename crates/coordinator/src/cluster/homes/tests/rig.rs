@@ -172,9 +172,10 @@ impl Rig {
     pub fn make(&mut self, flow: Flow) -> Vec<BasePart> {
         let mut parts = Vec::new();
         self.cluster.open_flow(flow, "");
+        self.obey();
         for range in 0..self.store().range_count() {
             let cluster = &mut self.cluster;
-            let (blob, hash) = (cluster.new_part_id(flow, range), ContentHash::default());
+            let (blob, hash) = (cluster.new_part_id(flow, range).unwrap(), ContentHash::default());
             let choices = cluster.homes(STORE, range).iter().copied().chain(cluster.workers.ids());
             let staying = choices.filter(|home| cluster.workers[*home].is_staying());
             for home in Vec::from_iter(staying.take(self.makers)) {
