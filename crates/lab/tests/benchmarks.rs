@@ -78,6 +78,14 @@ fn files_that_were_never_seen_are_counted_and_their_copies_compared() {
 }
 
 #[test]
+fn workers_of_many_threads_count_shared_files_at_their_disks_speed() {
+    let figures = bench("big-machines", "--workers 4 --threads 8 --size 12MB --map-time 2s");
+    assert_eq!((&figures["threads"], &figures["adopt_s"]), (&8.into(), &0.0.into()));
+    assert_ascending(&figures, &["input_bytes", "read_bytes"]);
+    assert_ascending(&figures, &["map_bound_s", "delivered_s"]);
+}
+
+#[test]
 fn both_of_two_nights_are_counted_right() {
     let figures = bench("second-night", &format!("{SMALL_CONGESTED} --replaced 2"));
     assert_ascending(&figures, &["map_bound_s", "bound_s", "delivered_s"]);

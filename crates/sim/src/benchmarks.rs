@@ -71,6 +71,14 @@ impl Benchmark {
         replaced_share: 0.02,
         ..Self::CONGESTED
     };
+    /// Workers of many threads that are all up. Their input lies on shared storage, so none holds a copy.
+    pub const BIG_MACHINES: Benchmark = Benchmark {
+        bytes_per_worker: 40_000_000,
+        copies: 0,
+        map_time: Duration::from_secs(20),
+        replaced_share: 0.0,
+        ..Self::SECOND_NIGHT
+    };
 
     /// The share of the map time for which `nightly-tight` needs the whole switch.
     pub const TIGHTNESS: f64 = 0.85;

@@ -6,6 +6,7 @@
 //! was right, no node crashed, the bound was not beaten, and the peak stayed within the slots under
 //! a policy that promises so.
 
+mod big_machines;
 mod client;
 mod cram;
 mod disturbed;
@@ -115,6 +116,7 @@ impl Options {
             Name::FirstNight => nightly::first_night(&self, scratch),
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
+            Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),

@@ -100,7 +100,8 @@ impl<'a> Nightly<'a> {
         Ok(outcome)
     }
 
-    fn figures(&self) -> Result<Figures> {
+    /// Times one undisturbed run, and checks it.
+    pub fn figures(&self) -> Result<Figures> {
         let trial = self.prepare("timed")?;
         let (outcome, ()) = self.time(&trial, |_| Ok(()))?;
         self.judge(&trial, &outcome)

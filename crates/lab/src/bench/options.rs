@@ -52,6 +52,9 @@ pub enum Name {
     /// The same night of 100 new samples, a top-up lane and a withdrawal, on cohorts of 1,000 and of
     /// 30,000 samples of 40 kb: 16 workers in 4 racks, 4 slots of 100 Mbit/s.
     GrowingCohort,
+    /// `variants` on 4 GB of shared storage: 100 like workers of 64 threads that can read it in 20 s.
+    /// --workers, --threads, --size, --split-size and --map-time set the load on the leader.
+    BigMachines,
     /// `variants` on 25 GB: 1,000 workers 0.04 s apart, 120 slots of 2 Mbit/s.
     Thousand,
     /// `sort`: 400 × 400 transfers of 15 kB through 48 slots of 5 Mbit/s.
@@ -97,6 +100,7 @@ impl Name {
             Name::Congested400 => Benchmark::CONGESTED_400,
             Name::OneCopy => Benchmark::ONE_COPY,
             Name::SecondNight => Benchmark::SECOND_NIGHT,
+            Name::BigMachines => Benchmark::BIG_MACHINES,
             Name::Thousand => Benchmark::THOUSAND,
             _ => Benchmark::NIGHTLY,
         }
@@ -224,6 +228,10 @@ pub struct Options {
     /// How many workers. The data, and unless they are given the slots, shrink in step.
     #[arg(long, help_heading = "Shape", value_parser = clap::value_parser!(u32).range(2..))]
     pub(super) workers: Option<u32>,
+    /// How many threads each worker of `big-machines` has.
+    #[arg(long, help_heading = "Shape", default_value_t = 64)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) threads: u32,
     /// How many transfers the core carries.
     #[arg(long, help_heading = "Shape")]
     pub(super) slots: Option<u32>,

@@ -45,6 +45,8 @@ pub struct Trial<'a> {
     /// How long the adoption took, before the clock started.
     adopt_s: f64,
     files: Vec<HeldFile>,
+    /// How a job names them.
+    inputs: Vec<String>,
     folder: TempDir,
     limits_lifted: AtomicBool,
 }
@@ -114,7 +116,8 @@ impl Watch {
 
 impl<'a> Trial<'a> {
     /// Builds the lab, lays the files on its workers, and has them adopted. On a first night that
-    /// is left to the job, and no worker is started.
+    /// is left to the job, and no worker is started. Files of which no worker is to hold a copy stay
+    /// on shared storage.
     pub fn prepare(
         options: &'a Options,
         name: &'a str,
@@ -131,7 +134,8 @@ impl<'a> Trial<'a> {
             calibration.require()?;
         }
         let rng = &mut StdRng::seed_from_u64(options.seed);
-        let holders = fleet::holders(&sizes, &speeds, options.name.nightly().copies, rng);
+        let copies = options.name.nightly().copies;
+        let mut holders = fleet::holders(&sizes, &speeds, copies, rng);
         for (file, holders) in files.iter().zip(&holders) {
             for &holder in holders {
                 let folder = lab.input_dir(Node::Worker(holder)).join(INPUT);
@@ -142,6 +146,11 @@ impl<'a> Trial<'a> {
             }
         }
         lab.deliver_input()?;
+        let mut inputs = vec![format!("data:{INPUT}")];
+        if copies == 0 {
+            holders.fill((0..speeds.len()).collect());
+            inputs = files.iter().map(|file| file.display().to_string()).collect();
+        }
         let held = |(bytes, holders)| HeldFile { bytes, holders };
         let mut trial = Trial {
             lab,
@@ -153,6 +162,7 @@ impl<'a> Trial<'a> {
             calibration,
             adopt_s: 0.0,
             files: sizes.into_iter().zip(holders).map(held).collect(),
+            inputs,
             folder,
             limits_lifted: AtomicBool::new(false),
         };
@@ -162,6 +172,9 @@ impl<'a> Trial<'a> {
         }
         trial.lab.shape().worker_nodes().try_for_each(|worker| trial.lab.start_node(worker))?;
         trial.lab.await_workers(speeds.len())?;
+        if copies == 0 {
+            return Ok(trial);
+        }
         let began = Instant::now();
         // The lab made the copies itself, and hashing them on throttled disks takes twice the map
         // time. Only a second night has a use for the hashes.
@@ -206,7 +219,7 @@ impl<'a> Trial<'a> {
         starting: &[Node],
         beside: impl FnOnce(&Watch) -> Result<T> + Send,
     ) -> Result<(Outcome, T)> {
-        let job = [job, self.scheduling_flags(), vec![format!("data:{INPUT}")]].concat();
+        let job = [job, self.scheduling_flags(), self.inputs.clone()].concat();
         let (output, unread) = (self.output(), self.files.clone());
         let night = Night { earlier: self.earlier_job, dropped: &[], job, output, unread };
         let (outcome, beside) = self.time_night(night, starting, beside)?;
