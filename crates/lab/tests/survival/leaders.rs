@@ -53,6 +53,35 @@ fn nothing_is_redone(workers: u64, slots: u32, lose: impl Fn(Node) -> [Fault; 2]
     before.waiting_transfers
 }
 
+/// A lone scheduler keeps its term however long it stands still. Its workers hang up meanwhile, and
+/// come back one by one.
+#[test]
+fn a_leader_that_has_stood_still_does_not_blame_its_workers() {
+    let scenario = Scenario::with_rivals(Shape { schedulers: 1, ..Shape::new(16, 3, PORT_RATE) });
+    let bytes = 16 * 16 * 25_000;
+    let (records, leader) = (scenario.records(bytes), Node::Scheduler(0));
+    scenario.ok("submit sort --reducers 16 --token equal:1 records/*");
+    until("all is mapped", || scenario.status(1).report.mapped_s.is_some());
+    scenario.await_bytes(bytes / 5);
+    let (term, [pause, resume]) = (scenario.nodes().term, paused(leader));
+    scenario.inflict([pause]);
+    assert!(scenario.lab.carried_bytes().unwrap() < bytes, "the shuffle was over");
+    std::thread::sleep(PAST_THE_SESSION);
+    // One is slower to call again than a broken connection would be waited for.
+    scenario.inflict([Fault::Pause(Node::Worker(0)), resume]);
+    std::thread::sleep(Duration::from_secs(1));
+    scenario.inflict([Fault::Resume(Node::Worker(0))]);
+
+    scenario.ok("wait 1");
+    let log = std::fs::read_to_string(scenario.lab.log(leader)).unwrap();
+    assert!(log.contains("worker left"), "the pause was too short: {log}");
+    for verdict in ["no new work", "a link is cut", "reach of other workers"] {
+        assert!(!log.contains(verdict), "{log}");
+    }
+    assert_eq!((scenario.nodes().term, scenario.status(1).report.remapped_bytes), (term, 0));
+    scenario.ends_well(&records);
+}
+
 #[test]
 fn a_leader_dies() {
     nothing_is_redone(16, 3, killed);
