@@ -31,7 +31,7 @@ pub use edits::DatasetEdit;
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
-pub use memos::Doubt;
+pub use memos::{Doubt, Seen};
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};

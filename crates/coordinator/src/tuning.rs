@@ -61,6 +61,14 @@ pub const RIVAL_TIMEOUT_FACTOR: u32 = 2;
 pub const REVIEW_PAUSE_PER_WORKER: Duration = Duration::from_micros(40);
 /// One review starts about so many splits at most, and leaves the other idle workers to the next.
 pub const SPLITS_PER_REVIEW: u32 = 4096;
+/// In a job with more threads than that, a round trip of this length is taken for the leader's delay.
+pub const MAX_CROWDED_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// The pause after a search for duplicates among a job's files, which takes about 5 µs for each.
+pub const COMPARISON_PAUSE_PER_FILE: Duration = Duration::from_micros(250);
+/// A job flushes early only so often that it shuffles so many segments a second, at 2 µs each.
+pub const MAX_SEGMENTS_A_SECOND: f64 = 100e3;
+/// Every worker is told of each new one. Such news is sent together, with this pause for each worker.
+pub const ROSTER_NEWS_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
 /// A leader that has taken in no event for this long, not even a tick, has had a lapse.
 pub const MIN_LAPSE: Duration = Duration::from_millis(250);
 
@@ -78,9 +86,9 @@ pub const MIN_PIECE_BYTES: u64 = 8 << 20;
 pub const GROUPS_LEVELLED_PER_PLAN: usize = 100_000;
 /// More sweeps over the groups than this no longer improve a plan, which starts from the last one.
 pub const MAX_SWEEPS: usize = 6;
-/// The leader leaves this much time between two plans for each locality group, so that it spends
-/// most of its time on slots.
-pub const PLAN_PAUSE_PER_GROUP: Duration = Duration::from_micros(10);
+/// The leader leaves this much time between two plans for each locality group, and as much again for
+/// each sweep over it, so that it spends most of its time on slots.
+pub const PLAN_PAUSE_PER_GROUP: Duration = Duration::from_micros(5);
 /// The shares are planned this many times within the time spent or the time left, whichever is
 /// less.
 pub const PLANS_PER_SPAN: f64 = 50.0;
@@ -141,6 +149,8 @@ pub const SPLIT_PART_OF_TIME_LEFT: f64 = 0.5;
 pub const MIN_SPLITS_PER_THREAD: f64 = 20.0;
 /// A shorter split would mostly wait for the leader.
 pub const MIN_SPLIT_S: f64 = 0.05;
+/// Nor are splits so short that a job's threads would ask for more than this many a second.
+pub const MAX_SPLITS_A_SECOND: f64 = 20e3;
 /// A split is at most this many times the bytes on which the worker's speed was measured.
 pub const MAX_SPLIT_GROWTH: f64 = 4.0;
 /// An expedited job runs at another's expense, so its splits are large enough to be efficient...
@@ -235,8 +245,8 @@ pub const SAMPLED_PART_WITHOUT_TRIAL: f64 = 0.2;
 pub const MIN_PART_S: f64 = 0.06;
 /// ...that have segments of at least this size...
 pub const MIN_SEGMENT_BYTES: f64 = 240.0;
-/// ...and into so many at most.
-pub const MAX_PARTS_PER_WAVE: u32 = 4;
+/// ...and into at most one for each thread of a usual worker, within these bounds.
+pub const MAX_PARTS_PER_WAVE: (u32, u32) = (4, 16);
 /// Nor are ranges divided beyond so many partitions in all, since the leader follows every segment.
 pub const MAX_STAGED_PARTITIONS: u32 = 2048;
 /// Besides following events, the leader goes over all waves this often in the time of the maps, or
@@ -273,6 +283,9 @@ pub const MAX_EARLY_SENDS: f64 = 24.0;
 
 /// A worker flushes at most so many times in a job.
 pub const MAX_FLUSHES_PER_WORKER: f64 = 100.0;
+/// A worker that has moved on from a wave, but still maps some of it, flushes once it has a run for
+/// so many of its threads.
+pub const THREADS_PER_FLUSHED_RUN: usize = 4;
 /// The shortest time between two flushes of a worker, in seconds.
 pub const MIN_FLUSH_INTERVAL_S: f64 = 0.1;
 /// The switch keeps at least this many seconds of work queued, to cover the time that a flush

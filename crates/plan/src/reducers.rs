@@ -13,6 +13,11 @@ pub struct Layout {
     pub partitions: u32,
 }
 
+impl Layout {
+    /// The most partitions that a reducer is given at first.
+    pub const MAX_PARTITIONS_EACH: u32 = 4;
+}
+
 /// The layout for `shuffle_bytes`, with `up` workers here and `coming` more expected.
 ///
 /// A reducer takes one transfer at a time, so it takes two reducers a slot to keep the slots full,
@@ -21,7 +26,6 @@ pub struct Layout {
 /// transfer for each. If even two for each slot would make transfers end faster than a leader can
 /// grant them, there are fewer, down to one for each slot.
 pub fn choose_layout(shuffle_bytes: f64, up: u32, coming: u32, switch: Switch) -> Layout {
-    const MAX_PARTITIONS_EACH: f64 = 4.0;
     let min_per_transfer = (switch.port_rate / 20.0).min(1e6);
     let min_per_reducer = (switch.port_rate / 4.0).min(1e6);
     let min_per_partition = (switch.port_rate * 2.0).min(4e6);
@@ -31,8 +35,8 @@ pub fn choose_layout(shuffle_bytes: f64, up: u32, coming: u32, switch: Switch) -
     let needed = affordable.clamp(switch.slots, switch.slots.saturating_mul(2)).min(up + coming);
     let useful = ((per_mapper / min_per_transfer) as u32).min(up);
     let reducers = ((shuffle_bytes / min_per_reducer).ceil() as u32).min(needed.max(useful)).max(1);
-    let each =
-        (shuffle_bytes / f64::from(reducers) / min_per_partition).clamp(1.0, MAX_PARTITIONS_EACH);
+    let each = (shuffle_bytes / f64::from(reducers) / min_per_partition)
+        .clamp(1.0, Layout::MAX_PARTITIONS_EACH.into());
     Layout { reducers, partitions: reducers * each as u32 }
 }
 

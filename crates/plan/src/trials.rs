@@ -12,8 +12,9 @@ use sluice_protocol::{Mapped, StepCost, Trial, TrialPass};
 use std::collections::BTreeMap;
 use std::ops::{Add, Mul};
 
-/// So many runs are compared with all others, to find how many overlap.
+/// So many runs are compared with so many others, to find how many overlap.
 const MAX_PROBES: usize = 256;
+const MAX_COMPARED: usize = 4096;
 /// A cell of a dense pass has something to tell, and bears all of its row's overhead. One of the real
 /// job has mostly nothing, shares the overhead with other files, and costs about this part as much.
 const EMPTY_CELL_PART: f64 = 0.4;
@@ -107,10 +108,12 @@ impl Trials {
         // If the keys are spread as the hints say, the runs' widths tell how many span a key. If they
         // are crowded, more runs overlap than that explains.
         let spread: f64 = self.runs.iter().map(|run| run.depth * run.width).sum();
+        let step = self.runs.len().div_ceil(MAX_COMPARED).max(1);
         let others = |probe: &Span| {
             let covers = |run: &&Span| (&run.ends[0]..=&run.ends[1]).contains(&&probe.middle);
-            let others = self.runs.iter().filter(|run| run.file != probe.file).filter(covers);
-            others.map(|run| run.depth).sum::<f64>()
+            let others =
+                self.runs.iter().step_by(step).filter(|run| run.file != probe.file).filter(covers);
+            others.map(|run| run.depth).sum::<f64>() * step as f64
         };
         let probes = self.runs.iter().step_by(self.runs.len().div_ceil(MAX_PROBES).max(1));
         let crowded = probes.clone().map(others).sum::<f64>() / probes.count().max(1) as f64;

@@ -122,6 +122,10 @@ impl Driver {
         }
     }
 
+    pub fn note_queue(&mut self) {
+        self.leader.note_queue(now());
+    }
+
     /// `is_behind` says that sessions have gone unread, because too many messages were waiting.
     pub fn tick(&mut self, is_behind: bool) {
         if now() >= self.next_explanation

@@ -132,6 +132,9 @@ impl Leadership {
                 _ = ticks.tick() => {
                     // If this thread was held up, the nodes must not be taken for silent.
                     let (waiting, is_behind) = (inbox.len(), inbox.capacity() == 0);
+                    if waiting >= MESSAGES_PER_ROUND {
+                        driver.note_queue();
+                    }
                     let waiting = std::iter::from_fn(|| inbox.try_recv().ok()).take(waiting);
                     waiting.for_each(|(id, arrival)| driver.arrived(id, arrival));
                     driver.tick(is_behind);

@@ -14,8 +14,10 @@ use std::time::Duration;
 /// The server has so many threads for its sessions, and lets so many messages wait for the leader.
 const SESSION_THREADS: usize = 2;
 const MAX_WAITING_MESSAGES: usize = 4096;
+/// From so many on, it tells the leader that they are queueing.
+const MESSAGES_PER_ROUND: usize = 128;
 /// What one message takes of a session's thread: its encoding, compression, cipher and system call.
-const SESSION_MESSAGE: Duration = Duration::from_micros(16);
+const SESSION_MESSAGE: Duration = Duration::from_micros(20);
 /// What it takes the leader's thread to get a message from there, or to hand one over.
 const HAND_OVER: Duration = Duration::from_micros(3);
 
@@ -55,6 +57,10 @@ pub(crate) enum Turn {
 }
 
 impl LeaderTime {
+    pub fn has_queue(&self) -> bool {
+        self.waiting.len() >= MESSAGES_PER_ROUND
+    }
+
     /// Whether so many messages wait that the server would have stopped reading.
     pub fn is_behind(&self) -> bool {
         self.waiting.len() >= MAX_WAITING_MESSAGES

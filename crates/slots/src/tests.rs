@@ -607,7 +607,7 @@ fn a_transfer_starts_over_only_for_as_long_as_it_gets_further() {
 fn a_suspended_transfer_is_aborted_once_it_is_unwanted() {
     let endings: [fn(&mut Scenario); 3] = [
         |it| it.table.close(it.now, Flow::Job(JobId(1))),
-        |it| it.table.withdraw(Flow::Job(JobId(1)), |_, _| false),
+        |it| it.table.withdraw(Flow::Job(JobId(1)), NodeId(0), |_, _| false),
         |it| it.table.node_left(it.now, NodeId(0)),
     ];
     for ending in endings {

@@ -150,8 +150,8 @@ impl Cluster {
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
         let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
-        let seen = self.meta.memos.seen.clone();
         let last_removed = self.meta.removed_runs().next();
+        let seen = self.meta.memos.seen.clone();
         self.apply_to_meta(change);
         let concerns_stores = |part: &Change| {
             matches!(
@@ -163,10 +163,7 @@ impl Cluster {
             self.follow_stores();
             self.suspect_removed_since(last_removed);
         }
-        let memos = self.meta.memos.since(&seen);
-        for worker in self.workers.ids().filter(|_| !memos.is_empty()) {
-            self.send(worker, sluice_protocol::FromLeader::Memos(memos.clone()));
-        }
+        self.send_memos(!matches!(change, Change::NoteOnRoster(_)) && seen != self.meta.memos.seen);
         change.parts().iter().for_each(|part| self.follow(part, request_id));
         while let Some((node, reply)) = self.log.release() {
             self.send(node, reply);

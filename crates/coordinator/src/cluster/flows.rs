@@ -76,9 +76,9 @@ impl Cluster {
         self.table.topology_mut().connect(&storage)
     }
 
-    /// Withdraws the flow's waiting items that are no longer `wanted`.
-    pub fn withdraw(&mut self, flow: Flow, wanted: impl FnMut(&Route, &Item) -> bool) {
-        self.table.withdraw(flow, wanted);
+    /// Withdraws the flow's waiting items from or to a node that are no longer `wanted`.
+    pub fn withdraw(&mut self, flow: Flow, end: NodeId, wanted: impl FnMut(&Route, &Item) -> bool) {
+        self.table.withdraw(flow, end, wanted);
     }
 
     /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.

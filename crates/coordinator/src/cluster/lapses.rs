@@ -43,6 +43,11 @@ impl Cluster {
         }
     }
 
+    /// Messages are queueing for the leader, though not for so long that anything would time out.
+    pub fn note_queue(&mut self, now: Time) {
+        self.table.pause_timing(now + HEARTBEAT_INTERVAL);
+    }
+
     /// Whether the leader has had a lapse since then.
     pub(super) fn has_lapsed_since(&self, time: Time) -> bool {
         self.lapses.latest.as_ref().is_some_and(|lapse| lapse.end > time)

@@ -99,6 +99,9 @@ impl Cluster {
     /// Tells the workers whose files have arrived, ends the wait of those that have left or whose job
     /// has ended, and notes which have waited too long. Returns whether anything has changed.
     pub fn review_waits_for_files(&mut self) -> bool {
+        if self.missing_files.is_empty() {
+            return false;
+        }
         let (mut all, mut has_changed) = (std::mem::take(&mut self.missing_files), false);
         let grace = MISSING_FILE_GRACE.min(self.settings.input_timeout / 3);
         let mut overdue = BTreeMap::<NodeId, Vec<String>>::new();

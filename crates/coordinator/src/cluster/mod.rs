@@ -22,6 +22,7 @@
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
+//! | `memos` | which memos the workers have been sent |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
 //! | `missing_files` | which workers wait for a job's files |
@@ -42,6 +43,7 @@ mod joins;
 pub(crate) mod kept;
 mod lapses;
 mod links;
+mod memos;
 mod missing_files;
 mod pending_uploads;
 mod places;
@@ -142,6 +144,7 @@ pub(crate) struct Cluster {
     reachability: ReachabilityChecks,
     links: links::Links,
     lapses: lapses::Lapses,
+    sent_memos: memos::SentMemos,
     replicas: Replicas,
     trash: garbage::Trash,
     repair: Repair,
@@ -202,6 +205,7 @@ impl Cluster {
             settings,
             policies,
             uploads: PendingUploads::inherit(&meta.uploads, now),
+            sent_memos: memos::SentMemos::new(&meta),
             meta,
             workers,
             places: Default::default(),

@@ -150,6 +150,11 @@ impl Leader {
         self.cluster.note_lapse(now, span);
     }
 
+    /// So many messages are waiting that the times of short transfers would mostly be the leader's.
+    pub fn note_queue(&mut self, now: Time) {
+        self.cluster.note_queue(now);
+    }
+
     /// The tables of a job that has just ended. A large one's take seconds to free, so a server drops
     /// them on another thread. They are otherwise freed when the next job ends.
     pub fn take_remains(&mut self) -> Option<Box<dyn Send>> {
@@ -196,6 +201,7 @@ impl Leader {
             self.stop_work_without_rights();
         }
         self.cluster.settle_rights();
+        self.cluster.send_memos(false);
         self.check_transfers();
         if now >= self.next_review {
             self.next_review = now + REVIEW_PAUSE_PER_WORKER * self.cluster.workers().len() as u32;

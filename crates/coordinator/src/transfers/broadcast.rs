@@ -130,6 +130,11 @@ impl Broadcast {
         self.missing_bytes.try_into().unwrap_or(u64::MAX)
     }
 
+    /// Whether every worker that wants the items has them.
+    pub fn is_done(&self) -> bool {
+        self.is_idle() && self.idle_receivers.is_empty()
+    }
+
     /// Whether no transfer is waiting or under way.
     pub fn is_idle(&self) -> bool {
         self.incoming.is_empty()

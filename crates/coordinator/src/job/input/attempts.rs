@@ -209,6 +209,12 @@ impl AttemptTable {
         running.filter_map(|id| self[*id].mapping_since())
     }
 
+    /// The wave of each attempt that holds one of a worker's threads.
+    pub fn waves_on(&self, worker: NodeId) -> impl Iterator<Item = Wave> {
+        let running = self.by_worker.get(&worker).into_iter().flat_map(|own| &own.running);
+        running.map(|id| self[*id].wave)
+    }
+
     /// The attempts whose runs wait on a worker to be flushed.
     pub fn unflushed_on(&self, worker: NodeId) -> &[AttemptId] {
         self.by_worker.get(&worker).map_or(&[], |it| &it.unflushed)

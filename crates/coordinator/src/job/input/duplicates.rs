@@ -13,6 +13,8 @@ use std::borrow::Cow;
 pub(super) struct Duplicates {
     /// Whether the doubts have been worked out since the input or the findings last changed.
     pub is_current: bool,
+    /// That goes over all files, so while input is being mapped it is not done again before then.
+    next_comparison: Time,
     /// What has yet to be asked about each file, and when to try next.
     wanted: Vec<(Check, u32)>,
     ask_at: Time,
@@ -146,6 +148,7 @@ impl Duplicates {
         }
         let name = |at: usize| (numbers[at], describe(files[at]));
         self.equal = equal.into_iter().map(|group| group.into_iter().map(name).collect()).collect();
+        self.next_comparison = cx.now() + COMPARISON_PAUSE_PER_FILE * files.len() as u32;
         (self.is_current, self.ask_at) = (true, cx.now());
         Ok(())
     }
@@ -159,6 +162,7 @@ impl MapStage {
         state.take_findings(cx.cluster);
         if !state.is_current
             && state.asked.is_empty()
+            && (now >= state.next_comparison || self.input.is_verified())
             && let Err(refusal) = state.apply_rules(cx)
         {
             cx.job.fail(refusal.reason);

@@ -207,6 +207,10 @@ impl MapStage {
         if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
     }
 
+    pub fn threads_on(&self, worker: NodeId) -> u32 {
+        self.attempts.running_on(worker)
+    }
+
     /// The workers that are mapping or flushing.
     pub fn busy_workers(&self) -> impl Iterator<Item = NodeId> {
         let busy =

@@ -191,6 +191,8 @@ impl MapStage {
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
         self.outputs.insert(id, Lineage { splits, accumulators, labellings, are_foreign, reads });
         self.are_reads_compared = false;
+        self.measured.map_outputs += 1;
+        self.measured.segments += segments.len() as u64;
         if replaces == Some(id) {
             self.events.push(MapEvent::Returned { id, holder: worker });
         } else {

@@ -139,8 +139,13 @@ impl Shares {
     }
 
     pub fn is_plan_due(&self, now: Time) -> bool {
-        let pause = PLAN_PAUSE_PER_GROUP * self.pools.len().max(1) as u32;
+        let pause = PLAN_PAUSE_PER_GROUP * (self.pools.len().max(1) * (1 + self.sweeps())) as u32;
         now >= self.replan_at && now - self.schedule.made >= pause
+    }
+
+    /// A large plan needs fewer sweeps: with many groups, any two workers share some.
+    fn sweeps(&self) -> usize {
+        (GROUPS_LEVELLED_PER_PLAN / self.pools.len().max(1)).clamp(1, MAX_SWEEPS)
     }
 
     /// Starts afresh from the unclaimed input.
@@ -216,8 +221,7 @@ impl Shares {
         if let Some(shared) = self.shared {
             self.pools[shared].shares = readers.map(|index| (index, 0.0)).collect();
         }
-        // A large plan needs fewer sweeps: with many groups, any two workers share some.
-        let sweeps = (GROUPS_LEVELLED_PER_PLAN / self.pools.len().max(1)).clamp(1, MAX_SWEEPS);
+        let sweeps = self.sweeps();
         balance(mappers, &mut self.pools, sweeps);
         for held in self.held.values_mut() {
             held.retain(|group| !self.groups[*group].pieces.is_empty());

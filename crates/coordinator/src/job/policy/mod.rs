@@ -68,6 +68,9 @@ pub(super) struct MapView<'a> {
 pub(super) struct Measured {
     pub input_bytes: u64,
     pub run_bytes: u64,
+    /// The map outputs that have been flushed, and their segments.
+    pub map_outputs: u64,
+    pub segments: u64,
     /// The time that the maps took, less what they waited for their input.
     pub computing_s: f64,
     /// The least time by which a map's report has followed its order, besides the map itself.

@@ -56,6 +56,7 @@ impl Stage {
     }
 
     pub(super) fn remove_output(&mut self, cx: &mut Context, id: MapOutputId) {
+        self.changes.unwanted_at.extend(self.outputs.holder(id));
         for partition in self.outputs.remove(id) {
             self.partitions.remove_segment(id, partition);
             self.reopen_wave_of(partition);
@@ -156,6 +157,7 @@ impl Stage {
             self.place(cx, partition, Some(worker));
         }
         self.note_received(id, partition, worker);
+        self.changes.unwanted_at.insert(worker);
     }
 
     /// Gives a wave its reducers, unless it has them. That waits for the broadcast of the stage
@@ -201,6 +203,7 @@ impl Stage {
     ) {
         if let Some(earlier) = self.partitions.place(partition, reducer) {
             cx.cluster.vacate(earlier, Usage::PARTITION);
+            self.changes.unwanted_at.insert(earlier);
         }
         if let Some(reducer) = reducer {
             cx.enlist(reducer);

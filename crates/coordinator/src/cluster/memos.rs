@@ -1,0 +1,36 @@
+//! Sends every worker the new memos, which it keeps for the schedulers.
+//!
+//! A withdrawn right is sent at once. But each new worker makes a memo too, and if those were sent one
+//! by one, the first start of a cluster would take a message for each pair of its workers.
+
+use super::Cluster;
+use crate::tuning::ROSTER_NEWS_PAUSE_PER_WORKER;
+use sluice_catalog::{MetaState, Seen};
+use sluice_protocol::{FromLeader, Time};
+
+pub(super) struct SentMemos {
+    seen: Seen,
+    /// When those are next sent that are not urgent.
+    next_batch: Time,
+}
+
+impl SentMemos {
+    /// A worker gets the memos of earlier terms when it joins.
+    pub fn new(meta: &MetaState) -> SentMemos {
+        SentMemos { seen: meta.memos.seen.clone(), next_batch: Time(0) }
+    }
+}
+
+impl Cluster {
+    pub fn send_memos(&mut self, is_urgent: bool) {
+        let (memos, sent) = (&self.meta.memos, &mut self.sent_memos);
+        if sent.seen == memos.seen || (self.now < sent.next_batch && !is_urgent) {
+            return;
+        }
+        let news = memos.since(&std::mem::replace(&mut sent.seen, memos.seen.clone()));
+        sent.next_batch = self.now + ROSTER_NEWS_PAUSE_PER_WORKER * self.workers.len() as u32;
+        for worker in self.workers.ids().filter(|_| !news.is_empty()) {
+            self.send(worker, FromLeader::Memos(news.clone()));
+        }
+    }
+}
