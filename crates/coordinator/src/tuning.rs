@@ -67,7 +67,9 @@ pub const MAX_CROWDED_ROUND_TRIP: Duration = Duration::from_millis(5);
 pub const COMPARISON_PAUSE_PER_FILE: Duration = Duration::from_micros(250);
 /// A job flushes early only so often that it shuffles so many segments a second, at 2 µs each.
 pub const MAX_SEGMENTS_A_SECOND: f64 = 100e3;
-/// Every worker is told of each new one. Such news is sent together, with this pause for each worker.
+/// Every worker is told of each new one: at once, while there are no more than these.
+pub const WORKERS_TOLD_AT_ONCE: usize = 64;
+/// In a larger cluster such news is sent together, with this pause for each further worker.
 pub const ROSTER_NEWS_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
 /// A leader that has taken in no event for this long, not even a tick, has had a lapse.
 pub const MIN_LAPSE: Duration = Duration::from_millis(250);

@@ -27,6 +27,8 @@ pub(crate) struct Delivery {
     is_rendering: bool,
     /// The parts of the tasks that have not ended.
     parts: BTreeMap<u32, BlobId>,
+    /// The tasks that one request had no room for.
+    later: Vec<ExportTask>,
     /// The tasks whose parts some worker has written.
     on_storage: BTreeSet<u32>,
     /// Those for which the storage has lost a write.
@@ -56,9 +58,16 @@ impl World {
                 step: if is_rendering { ExportStep::Render } else { step },
             }
         };
-        let tasks = parts.keys().map(task).collect();
-        self.client_mut(node).delivery =
-            Delivery { uses_workers: true, renders, is_rendering, parts, ..Delivery::default() };
+        let mut all = parts.keys().map(task);
+        let (tasks, later) = (all.by_ref().take(Export::MAX_TASKS).collect(), all.collect());
+        self.client_mut(node).delivery = Delivery {
+            uses_workers: true,
+            renders,
+            is_rendering,
+            parts,
+            later,
+            ..Delivery::default()
+        };
         let setup = ExportSetup { kind: program.kind.clone(), ..ExportSetup::default() }.into();
         let destination = Some(format!("/{node}"));
         Request::Export(Export { dataset: dataset.name.clone(), destination, setup, tasks })
@@ -123,7 +132,12 @@ impl World {
     pub fn end_export(&mut self, node: usize, export: Export) -> Request {
         self.note_selections(node);
         let client = self.client_mut(node);
-        assert!(client.delivery.parts.is_empty(), "an export was called done and is not");
+        let Delivery { parts, later, .. } = &mut client.delivery;
+        assert_eq!(parts.len(), later.len(), "an export was called done and is not");
+        if !later.is_empty() {
+            let tasks = later.drain(..later.len().min(Export::MAX_TASKS)).collect();
+            return Request::Export(Export { tasks, ..export });
+        }
         if client.delivery.is_rendering {
             return Request::Dataset(export.dataset);
         }

@@ -4,7 +4,7 @@
 //! by one, the first start of a cluster would take a message for each pair of its workers.
 
 use super::Cluster;
-use crate::tuning::ROSTER_NEWS_PAUSE_PER_WORKER;
+use crate::tuning::{ROSTER_NEWS_PAUSE_PER_WORKER, WORKERS_TOLD_AT_ONCE};
 use sluice_catalog::{MetaState, Seen};
 use sluice_protocol::{FromLeader, Time};
 
@@ -28,7 +28,8 @@ impl Cluster {
             return;
         }
         let news = memos.since(&std::mem::replace(&mut sent.seen, memos.seen.clone()));
-        sent.next_batch = self.now + ROSTER_NEWS_PAUSE_PER_WORKER * self.workers.len() as u32;
+        let crowd = self.workers.len().saturating_sub(WORKERS_TOLD_AT_ONCE);
+        sent.next_batch = self.now + ROSTER_NEWS_PAUSE_PER_WORKER * crowd as u32;
         for worker in self.workers.ids().filter(|_| !news.is_empty()) {
             self.send(worker, FromLeader::Memos(news.clone()));
         }
