@@ -43,6 +43,8 @@ With the inflater of many blocks, as it first landed:
 | with `--regions` | 0.47 | 0.62 | a gain |
 | unsorted | 0.59 | 0.79 | a gain |
 | HiFi; nanopore | 0.63; 0.70 | 0.85; 0.83 | 0.7 |
+| amplicons; 200 tiny files; 200 samples in a file; `--count-mates-once` | 0.48; 0.55; 0.72; 0.83 | 0.61; 0.69; 0.83; 0.89 | no slower |
+| SAM, in a build whose `memchr` lost about a tenth of the job by not being inlined | 1.00 | 1.04 | no slower |
 
 Before that inflater the two widths differed by at most 0.02, so the gap between the columns is the inflater's.
 
@@ -54,4 +56,5 @@ Before that inflater the two widths differed by at most 0.02, so the gap between
   for the end of the one before, and duplicates, clips and mismatches cannot be predicted. Taking a few dozen reads through one stage at a time was not tried.
 - Testing four qualities one by one for a low end took more instructions than one comparison of 64, and was taken back.
 - The property test that compares the paths found that they trimmed a read of only low bases differently. The counts were equal, but the bytes were not.
+- Prefetching a long read's qualities gained nothing, though the profile shows their loads as slow.
 - Long reads with AVX2 spend half of the old time in libdeflate alone. Of the rest, the walk is the largest part, followed by the tally, the encoder and the reduce's two readings of the indels.

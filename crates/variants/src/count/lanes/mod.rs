@@ -104,7 +104,7 @@ macro_rules! with_lanes {
                 );
             }
             let $lanes = $crate::count::lanes::Portable;
-            $crate::count::lanes::apart(|| $body)
+            break 'done $crate::count::lanes::apart(|| $body);
         }
     };
 }
