@@ -43,6 +43,7 @@ With the inflater of many blocks, as it first landed:
 | with `--regions` | 0.47 | 0.62 | a gain |
 | unsorted | 0.59 | 0.79 | a gain |
 | HiFi; nanopore | 0.63; 0.70 | 0.85; 0.83 | 0.7 |
+| files that were not tuned on: binned; unbinned; HiFi; nanopore | 0.52; 0.50; 0.71; 0.75 | 0.64; 0.69; 0.89; 0.87 | as above |
 | amplicons; 200 tiny files; 200 samples in a file; `--count-mates-once` | 0.48; 0.55; 0.72; 0.83 | 0.61; 0.69; 0.83; 0.89 | no slower |
 | SAM, in a build whose `memchr` lost about a tenth of the job by not being inlined | 1.00 | 1.04 | no slower |
 
