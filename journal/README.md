@@ -102,6 +102,7 @@ These ten, in this order, explain most of the design. They use today's names and
 **Around it**
 - [Private by default](private-by-default.md)
 - [The workers deliver the output](delivery.md)
+- [A delivery with no single port in it](delivery-without-one-port.md)
 - [Compact parts, rendered at delivery](compact-parts.md)
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)

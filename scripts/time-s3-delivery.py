@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `sluice fetch` to an S3 store on loopback that is made to seem remote.
 
-    scripts/time-s3-delivery.py PARTS PROGRAM...
+    [CONNECTION_MB_S=50] scripts/time-s3-delivery.py PARTS PROGRAM...
 
 Each program counts some random reads, which give a large VCF, on a cluster of its own and in so many
 parts, and they then deliver in turns. Every request waits for a round trip, and a connection has a
@@ -27,7 +27,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from checker import gateway
 
 ROUND_TRIP_S = 0.03
-CONNECTION_BYTES_PER_S = 50e6
+CONNECTION_BYTES_PER_S = 1e6 * float(os.environ.get("CONNECTION_MB_S", "50"))
 WORKERS = 8
 ROUNDS = 3
 SAMPLES = 12

@@ -75,6 +75,8 @@ pub struct Version {
     pub summaries: Vec<BasePart>,
     /// Whether its [changes](sluice_protocol::Changes) may name a label that was withdrawn.
     pub names_withdrawn: bool,
+    /// The members of the labels that its changes call added or changed.
+    pub fresh: Members,
 }
 
 /// Where a range's blobs were last known to be.

@@ -72,8 +72,8 @@ impl World {
         let (owner, request, absences) = Default::default();
         let version = |world: &mut World, job| {
             let (members, summaries) = (meta.coverage(store?, job).members, world.blobs());
-            let (summary_key, names_withdrawn) = Default::default();
-            Some(Arc::new(Version { job, members, summary_key, summaries, names_withdrawn }))
+            let (summary_key, names_withdrawn, fresh) = Default::default();
+            Some(Arc::new(Version { job, members, summary_key, summaries, names_withdrawn, fresh }))
         };
         Some(match self.random.random_range(0..40) {
             0 => Change::Remove(NAME.into()),

@@ -197,6 +197,7 @@ impl Step {
             }
             Work::Version(version) => {
                 let ReviewOrder { members, baseline, .. } = &version.order;
+                let fresh = version.findings().and_then(|findings| findings.fresh.as_ref());
                 StoreChange::Head(Arc::new(Version {
                     job: if let Sponsor::Night { job, .. } = self.sponsor {
                         Some(job)
@@ -206,6 +207,9 @@ impl Step {
                     members: members.clone(),
                     summary_key: version.summary_key,
                     summaries: blobs,
+                    fresh: fresh
+                        .map(|fresh| fresh.members.intersection(members))
+                        .unwrap_or_default(),
                     names_withdrawn: match baseline {
                         None | Some(Baseline::Empty) => false,
                         Some(Baseline::Version(_, had)) => !had.difference(members).is_empty(),

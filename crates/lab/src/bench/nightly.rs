@@ -153,6 +153,7 @@ pub fn first_night(options: &Options, scratch: &Path) -> Result<Figures> {
 /// Shows what a delivery costs where the client has one port to shared storage, as on real machines.
 pub fn slow_client(options: &Options, scratch: &Path) -> Result<Figures> {
     ensure!(!options.skip_delivery, "this benchmark is about the delivery");
+    ensure!(!scratch.starts_with("/dev"), "the lab slows no reads below /dev; set another TMPDIR");
     let nightly = Nightly::new(options, scratch)?;
     let (trial, clients) =
         (nightly.prepare("timed")?, (0..nightly.shape.clients).map(Node::Client));

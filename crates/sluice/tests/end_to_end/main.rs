@@ -3,6 +3,7 @@
 mod adoption;
 mod backup;
 mod bases;
+mod changes;
 mod clusters;
 mod copies;
 mod credentials;

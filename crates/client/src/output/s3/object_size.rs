@@ -1,4 +1,4 @@
-//! Refuses a file that is too large for one object, before any of it is uploaded.
+//! Refuses a file that is too large for one object, as early as that can be told.
 //!
 //! A file's length is known only once all of its parts are rendered, which for one far past the limit
 //! would take hours. So the first parts that are rendered stand for the others.
