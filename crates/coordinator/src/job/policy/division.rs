@@ -9,7 +9,7 @@ use crate::job::stage::Stage;
 use crate::job::stage::partitions::PartitionEntry;
 use crate::tuning::*;
 use sluice_plan::{Density, LargePartition, MIN_PIECE_S, Outlook, Sample, Work};
-use sluice_protocol::{KeyRange, MAX_DIVISIONS, MAX_PIECES, Partition, Wave};
+use sluice_protocol::{KeyRange, MAX_DIVISIONS, MAX_PIECES, MapOutputId, Partition, Wave};
 use sluice_slots::NodeId;
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -75,6 +75,8 @@ struct Scales<'a> {
     /// The bytes of output that are expected for each byte of its segments.
     output_ratio: f64,
     outlook: OnceCell<Outlook>,
+    /// The stage's map outputs that no worker could send now.
+    stranded: OnceCell<Vec<MapOutputId>>,
 }
 
 impl<'a> Scales<'a> {
@@ -95,6 +97,7 @@ impl<'a> Scales<'a> {
                 0.0
             },
             outlook: OnceCell::new(),
+            stranded: OnceCell::new(),
         }
     }
 
@@ -185,9 +188,12 @@ impl<'a> Scales<'a> {
     /// Whether its pieces can be cut without mapping any input again.
     fn can_be_resent(&self, entry: &PartitionEntry) -> bool {
         let MapView { job, cluster, .. } = *self.view;
-        let outputs = self.stage.view(job, cluster).outputs;
-        let mut holders = entry.segments.iter().map(|it| outputs.holder(it.map_output));
-        holders.all(|it| it.is_some_and(|it| cluster.workers()[it].can_work(cluster.now())))
+        let stranded = self.stranded.get_or_init(|| {
+            let can_send = |holder: NodeId| cluster.workers()[holder].can_work(cluster.now());
+            let outputs = self.stage.view(job, cluster).outputs.iter();
+            outputs.filter(|(_, holder, _)| !holder.is_some_and(can_send)).map(|it| it.0).collect()
+        });
+        stranded.iter().all(|id| entry.segment(*id).is_none())
     }
 
     /// What it has left to do, and what its pieces would have. A reduce that has outlasted its

@@ -72,7 +72,11 @@ impl MapOutputTracker {
     }
 
     pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = MapOutputId> {
-        self.held.get(&worker).into_iter().flatten().copied()
+        self.all_held_by(worker).into_iter().flatten().copied()
+    }
+
+    pub fn all_held_by(&self, worker: NodeId) -> Option<&BTreeSet<MapOutputId>> {
+        self.held.get(&worker)
     }
 
     /// The worker's map outputs stay in use, since the reducers may have all that they need of
