@@ -18,6 +18,7 @@ mod select;
 mod sites;
 mod stored;
 mod table;
+mod tiles;
 mod vcf;
 
 pub use cells::Style;
@@ -25,4 +26,5 @@ pub use compact::{Part, PartRows};
 pub use format::{Rendering, format_named};
 pub use grid::Grid;
 pub use part_writer::PartWriter;
+pub use tiles::Tiles;
 pub use vcf::{Counts, Info, check_contig_names, preamble, share};
