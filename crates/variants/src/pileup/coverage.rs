@@ -1,12 +1,13 @@
 //! Adds up many samples' coded pileups at every position of a window.
 //!
-//! The reads for the reference add up, so each interval and each exception goes straight to the sums.
-//! Whether a sample has any depth does not, so her own depths are spelled out first.
+//! Counts add up, so each interval and each exception goes straight to the sums. Whether a sample has
+//! any depth does not, so her own depths are spelled out too.
 
 use super::codec::split_piece;
 use super::lookup::{add, for_each};
 use super::{Column, Pileup, Site};
 use crate::window::WIDTH;
+use std::mem::take;
 
 /// The positions of a window. Each table has one more, for all that lies past them.
 const END: usize = WIDTH as usize;
@@ -36,12 +37,15 @@ pub struct SiteSums {
 
 /// A change to the [`SiteSums`] of a window. All numbers wrap, since it may be negative.
 pub struct Coverage {
-    samples: [u64; END],
-    depth: [u64; END],
+    samples: u64,
+    /// Those that have no depth at each position.
+    absent: [u64; END],
     /// On each strand, how many more intervals cover a position than the one before.
     intervals: [u64; 2 * (END + 1)],
-    /// On each strand, the holes and the SNVs.
-    exceptions: [u64; 2 * (END + 1)],
+    /// The same for blanks, which have no strand.
+    blanks: [u64; END + 1],
+    holes: [u64; 2 * (END + 1)],
+    snvs: [u64; 2 * (END + 1)],
     /// How many more of one sample's intervals and blanks cover a position than the one before.
     own_steps: [u64; END + 1],
     /// Her depths. Until they are known, her holes are subtracted here.
@@ -54,10 +58,12 @@ pub struct Coverage {
 impl Coverage {
     pub fn new() -> Box<Coverage> {
         Box::new(Coverage {
-            samples: [0; _],
-            depth: [0; _],
+            samples: 0,
+            absent: [0; _],
             intervals: [0; _],
-            exceptions: [0; _],
+            blanks: [0; _],
+            holes: [0; _],
+            snvs: [0; _],
             own_steps: [0; _],
             own_depths: [0; _],
             head: Pileup::default(),
@@ -79,17 +85,21 @@ impl Coverage {
             add(&mut covering, self.own_steps[offset]);
             let depth = self.own_depths[offset].wrapping_add(covering);
             self.own_depths[offset] = depth;
-            add(&mut self.depth[offset], sign.times(depth));
-            add(&mut self.samples[offset], sign.times((depth > 0).into()));
+            if depth == 0 {
+                add(&mut self.absent[offset], sign.times(1));
+            }
         }
+        add(&mut self.samples, sign.times(1));
         Some(&self.own_depths[..END])
     }
 
     fn add_piece(&mut self, piece: &[u8], sign: Sign) -> Option<()> {
-        let Coverage { intervals, exceptions, own_steps, own_depths, head, column, .. } = self;
+        let Coverage {
+            intervals, blanks, holes, snvs, own_steps, own_depths, head, column, ..
+        } = self;
         let bits = &mut head.read_head(piece)?;
         for_each(bits, column, |cell, count| {
-            add(&mut exceptions[(cell / 8).min(END) * 2 + cell % 2], sign.times(count));
+            add(&mut snvs[(cell / 8).min(END) * 2 + cell % 2], sign.times(count));
         })?;
         let mut cover = |cell: usize, change: u64| {
             let cell = cell.min(2 * END);
@@ -105,25 +115,30 @@ impl Coverage {
         for_each(bits, column, |cell, count| cover(cell, count.wrapping_neg()))?;
         for_each(bits, column, |cell, count| {
             let change = if cell % 2 == 0 { count } else { count.wrapping_neg() };
-            add(&mut own_steps[(cell / 2).min(END)], change);
+            let offset = (cell / 2).min(END);
+            add(&mut blanks[offset], sign.times(change));
+            add(&mut own_steps[offset], change);
         })?;
         for_each(bits, column, |cell, count| {
             let cell = cell.min(2 * END);
-            add(&mut exceptions[cell], sign.times(count));
+            add(&mut holes[cell], sign.times(count));
             add(&mut own_depths[cell / 2], count.wrapping_neg());
         })
     }
 
     /// Applies the change to all positions of the window, and begins another.
     pub fn move_into(&mut self, positions: &mut [SiteSums]) {
-        let mut covering = [0; 2];
+        let (all, mut intervals, mut blanks) = (take(&mut self.samples), [0; 2], 0);
         for (offset, SiteSums { samples, site }) in positions[..END].iter_mut().enumerate() {
-            add(samples, std::mem::take(&mut self.samples[offset]));
-            add(&mut site.depth, std::mem::take(&mut self.depth[offset]));
-            for (strand, covering) in covering.iter_mut().enumerate() {
-                add(covering, std::mem::take(&mut self.intervals[2 * offset + strand]));
-                let exceptions = std::mem::take(&mut self.exceptions[2 * offset + strand]);
-                add(&mut site.reference[strand], covering.wrapping_sub(exceptions));
+            add(samples, all.wrapping_sub(take(&mut self.absent[offset])));
+            add(&mut blanks, take(&mut self.blanks[offset]));
+            add(&mut site.depth, blanks);
+            for (strand, intervals) in intervals.iter_mut().enumerate() {
+                let cell = 2 * offset + strand;
+                add(intervals, take(&mut self.intervals[cell]));
+                let bases = intervals.wrapping_sub(take(&mut self.holes[cell]));
+                add(&mut site.depth, bases);
+                add(&mut site.reference[strand], bases.wrapping_sub(take(&mut self.snvs[cell])));
             }
         }
     }

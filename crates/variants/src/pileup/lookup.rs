@@ -2,7 +2,7 @@
 //!
 //! Few positions get a row. Each end of an interval is simply added to the first site at or after
 //! it, which a table gives, and running sums then give the coverage. The holes, which are most of a
-//! pileup, are read only at the sites.
+//! pileup, are read only at the sites, unless those are many.
 
 use super::bits::Reader;
 use super::codec::split_piece;
@@ -12,7 +12,7 @@ use crate::output::Counts;
 use crate::window::WIDTH;
 
 /// Looking a site up takes about as long as going through so many holes.
-const HOLES_PER_LOOKUP: usize = 12;
+const HOLES_PER_LOOKUP: usize = 36;
 
 pub struct Lookup<'a> {
     alleles: &'a [Allele],
@@ -23,6 +23,7 @@ pub struct Lookup<'a> {
     /// Buffers.
     head: Pileup,
     column: Column,
+    holes_by_cell: Vec<u16>,
 }
 
 /// The distinct offsets of the alleles.
@@ -71,7 +72,7 @@ impl<'a> Lookup<'a> {
         sites.next[start..].fill(tallies.len() as u16);
         tallies.push(Tally { first_allele, ..Tally::default() });
         let (counts, (head, column)) = (vec![Counts::default(); alleles.len()], Default::default());
-        Lookup { alleles, sites, tallies, counts, head, column }
+        Lookup { alleles, sites, tallies, counts, head, column, holes_by_cell: Vec::new() }
     }
 
     /// The counts at each allele, and the usual length of the reads. A pileup has no reads for a
@@ -104,7 +105,7 @@ impl<'a> Lookup<'a> {
     }
 
     fn add_piece(&mut self, piece: &[u8]) -> Option<()> {
-        let Lookup { alleles, sites, tallies, counts, head, column } = self;
+        let Lookup { alleles, sites, tallies, counts, head, column, holes_by_cell } = self;
         let (bits, tallies) = (&mut head.read_head(piece)?, &mut tallies[..]);
         let mut support = |tallies: &[Tally], site: usize, change: &Change, reads: Strands| {
             let mut rows = tallies[site].first_allele..tallies[site + 1].first_allele;
@@ -140,20 +141,36 @@ impl<'a> Lookup<'a> {
         })?;
 
         let mut ahead = *bits;
-        if ahead.take(1) == 1
-            && let Some(holes) = Multiset::open(&mut ahead)
-            && holes.members() > HOLES_PER_LOOKUP * sites.offsets.len()
-        {
-            let mut holes_at = holes.pairs();
-            for (offset, tally) in sites.offsets.iter().zip(tallies) {
-                let holes = holes_at(2 * usize::from(*offset));
-                (0..2).for_each(|strand| add(&mut tally.holes[strand], holes[strand]));
-            }
+        if ahead.take(1) == 0 {
+            return for_each(bits, column, |cell, count| {
+                sites.at(cell / 2).inspect(|site| add(&mut tallies[*site].holes[cell % 2], count));
+            });
+        }
+        let holes = Multiset::open(&mut ahead)?;
+        if holes.members() > HOLES_PER_LOOKUP * sites.offsets.len() {
+            add_holes(sites, tallies, holes.pairs());
             return Some(());
         }
-        for_each(bits, column, |cell, count| {
-            sites.at(cell / 2).inspect(|site| add(&mut tallies[*site].holes[cell % 2], count));
-        })
+        holes.decode(&mut ahead, &mut column.cells)?;
+        holes_by_cell.clear();
+        holes_by_cell.resize(2 * WIDTH as usize, 0);
+        let by_cell = &mut holes_by_cell[..];
+        for cell in &column.cells {
+            // A multiset has at most twice as many members as cells.
+            let count = by_cell.get_mut(usize::from(*cell))?;
+            *count = count.wrapping_add(1);
+        }
+        add_holes(sites, tallies, |even| [by_cell[even].into(), by_cell[even + 1].into()]);
+        Some(())
+    }
+}
+
+/// `holes_at` counts an even cell and the one after it.
+#[inline(always)]
+fn add_holes(sites: &Sites, tallies: &mut [Tally], mut holes_at: impl FnMut(usize) -> Strands) {
+    for (offset, tally) in sites.offsets.iter().zip(tallies) {
+        let holes = holes_at(2 * usize::from(*offset));
+        (0..2).for_each(|strand| add(&mut tally.holes[strand], holes[strand]));
     }
 }
 
@@ -170,7 +187,9 @@ pub(super) fn for_each(
     mut visit: impl FnMut(usize, u64),
 ) -> Option<()> {
     if bits.take(1) == 1 {
-        return Multiset::open(bits)?.for_each(bits, |cell| visit(cell, 1));
+        Multiset::open(bits)?.decode(bits, &mut buffer.cells)?;
+        buffer.cells.iter().for_each(|cell| visit((*cell).into(), 1));
+        return Some(());
     }
     buffer.read_listed(bits)?;
     buffer.iter().for_each(|(cell, count)| visit(cell.into(), count));

@@ -13,6 +13,23 @@ use super::bits::{Reader, RiceRoom, STEP, Writer};
 /// A shorter column is soon decoded whole.
 const MIN_CELLS: usize = 96;
 
+/// Puts a number into each of the four quarters of a word.
+const FOUR: u64 = u64::MAX / 0xffff;
+
+/// For each byte, how many zeros lie below each of its ones, and how many ones it has.
+static ONES: [([u16; 8], u16); 256] = {
+    let (mut table, mut index) = ([([0; 8], 0); 256], 0);
+    while index < 256 * 8 {
+        let ((zeros, ones), bit) = (&mut table[index / 8], index % 8);
+        if (index / 8) >> bit & 1 == 1 {
+            zeros[*ones as usize] = bit as u16 - *ones;
+            *ones += 1;
+        }
+        index += 1;
+    }
+    table
+};
+
 pub struct Multiset<'a> {
     members: usize,
     /// The even cell at or before the least member, which is subtracted from all.
@@ -66,27 +83,56 @@ impl<'a> Multiset<'a> {
         self.members
     }
 
-    /// Visits each member, and moves `bits` past the last.
-    #[inline(always)]
-    pub fn for_each(&self, bits: &mut Reader<'_>, mut visit: impl FnMut(usize)) -> Option<()> {
-        let Multiset { members, first, shift, .. } = *self;
-        bits.rices(shift, members, |low, bucket| visit(first + (bucket << shift | low)))
+    /// Replaces `cells` with all members, and moves `bits` past the last.
+    ///
+    /// No step branches on a single member. A table gives the buckets of those in one byte of the sizes,
+    /// and their low bits are added four at a time.
+    pub fn decode(&self, bits: &mut Reader<'_>, cells: &mut Vec<u16>) -> Option<()> {
+        let Multiset { members, first, shift, lows } = *self;
+        (4 * shift <= STEP).then_some(())?;
+        bits.skip(members * shift as usize);
+        cells.resize(members + STEP as usize + 8, 0);
+        let (mut found, mut passed) = (0, 0);
+        while found < members {
+            (passed < bits.bits_left()).then_some(())?;
+            for byte in &bits.peek_at(passed).to_le_bytes()[..STEP as usize / 8] {
+                let ((zeros, ones), bucket) = (&ONES[usize::from(*byte)], (passed - found) as u16);
+                let buckets = zeros.map(|zeros| bucket.wrapping_add(zeros));
+                cells[found..][..8].copy_from_slice(&buckets);
+                (found, passed) = (found + usize::from(*ones), passed + 8);
+            }
+        }
+        bits.skip(cells[..members].last().map_or(0, |bucket| members + usize::from(*bucket)));
+
+        let (of_one, of_two) = (((1 << shift) - 1) * (1 | 1 << 32), (1 << (2 * shift)) - 1);
+        let fours = &mut cells.as_chunks_mut::<4>().0[..members.div_ceil(4)];
+        for (index, four) in fours.iter_mut().enumerate() {
+            let word = lows.peek_at(4 * index * shift as usize);
+            let pairs = word & of_two | (word >> (2 * shift) & of_two) << 32;
+            let lows = pairs & of_one | (pairs >> shift & of_one) << 16;
+            let buckets = four.iter().rfold(0, |all, next| all << 16 | u64::from(*next));
+            let sums = (buckets << shift | lows).wrapping_add((first as u64).wrapping_mul(FOUR));
+            *four = [0, 16, 32, 48].map(|place| (sums >> place) as u16);
+        }
+        cells.truncate(members);
+        Some(())
     }
 
     /// Replaces `column`, and moves `bits` past the last member.
     pub fn read_into(&self, column: &mut Column, bits: &mut Reader<'_>) -> Option<()> {
         let Column { cells, counts } = column;
-        cells.resize(self.members, 0);
+        self.decode(bits, cells)?;
         counts.resize(self.members, 0);
-        let (mut distinct, mut last, mut count) = (0, usize::MAX, 0);
-        self.for_each(bits, |cell| {
-            distinct += usize::from(cell != last);
-            count = count * u64::from(cell == last) + 1;
-            (cells[distinct - 1], counts[distinct - 1], last) = (cell as u16, count, cell);
-        })?;
+        let (mut distinct, mut last, mut count) = (0, None, 0);
+        for member in 0..self.members {
+            let cell = cells[member];
+            distinct += usize::from(last != Some(cell));
+            count = count * u64::from(last == Some(cell)) + 1;
+            (cells[distinct - 1], counts[distinct - 1], last) = (cell, count, Some(cell));
+        }
         cells.truncate(distinct);
         counts.truncate(distinct);
-        u16::try_from(last).ok().map(drop)
+        cells.is_sorted().then_some(())
     }
 
     /// Returns a function that counts an even cell and the one after it. It must be called with
