@@ -209,11 +209,10 @@ impl<'a> Expected<'a> {
         }
     }
 
-    /// Runs the job with these further words, and checks all that it gives.
-    fn run(&mut self, format: &'static str, words: &str) -> JobReport {
-        let command = format!("{} --format {format} {words}", self.command);
+    /// Runs a command until its job commits. Checks its refusals and its counters. On a cluster, it has a number.
+    fn commit(&mut self, command: &str) -> (Option<u64>, JobReport) {
         let what = format!("{}: sluice {command}", self.story);
-        let mut answer = self.sandbox.start(&command).ends();
+        let mut answer = self.sandbox.start(command).ends();
         let is_refused =
             answer["error"].as_str().is_some_and(|error| error.contains("--allow-duplicates"));
         assert!(is_refused || self.repeats != Repeats::InAnyPlan, "{what}: it was not refused");
@@ -223,20 +222,32 @@ impl<'a> Expected<'a> {
         }
         assert!(answer["error"].is_null(), "{what}: {answer}");
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
-        let read = if format == "vcf" { output::read_vcf } else { output::read_parquet };
-        let output = read(self.sandbox, "case/out", &self.genome.contigs);
-        if format == "vcf" || !self.table.rows.is_empty() {
-            assert_eq!(output.table.samples, self.table.samples, "{what}");
-        }
-        assert_same_rows(&output.table, &self.table, &what);
         // Pileups of whole files cannot give the counters of regions.
         if !(self.is_partial && report.reused_bytes > 0 && report.counters.is_empty()) {
             report.counters.retain(|_, reads| *reads > 0);
             assert_eq!(report.counters, self.counters, "{what}");
         }
+        (answer["job"].as_u64(), report)
+    }
+
+    /// Runs the job with these further words, and checks all that it gives.
+    fn run(&mut self, format: &'static str, words: &str) -> JobReport {
+        let command = format!("{} --format {format} {words}", self.command);
+        let (_, report) = self.commit(&command);
+        self.check_output(format, &command);
+        report
+    }
+
+    /// Checks the whole table that a command has delivered.
+    fn check_output(&mut self, format: &'static str, command: &str) {
+        let what = format!("{}: sluice {command}", self.story);
+        let output = output::read(format, self.sandbox, "case/out", &self.genome.contigs);
+        if format == "vcf" || !self.table.rows.is_empty() {
+            assert_eq!(output.table.samples, self.table.samples, "{what}");
+        }
+        assert_same_rows(&output.table, &self.table, &what);
         let first = self.texts.entry(format).or_insert_with(|| output.text.clone());
         assert!(output.text == *first, "{what}: the output differs from one machine's");
-        report
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod confusions;
 mod repeats;
+mod store;
 
 use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
@@ -86,6 +87,20 @@ struct Study<'a> {
 impl<'a> Study<'a> {
     fn begin(sandbox: &'a Sandbox, seed: u64, tally: &'a Tally) -> Study<'a> {
         use Place::*;
+        let places: [&[Place]; 5] =
+            [&[Shared], &[Uploaded], &[Adopted], &[Trusted], &[Shared, Uploaded, Adopted, Trusted]];
+        // Or else a pause would decide whether a night runs on a base or on a store.
+        sandbox.ok("admin store-room 0");
+        Study::begin_in(&places, sandbox, seed, tally)
+    }
+
+    /// Its files lie in one of these choices of places.
+    fn begin_in(
+        places: &[&'static [Place]],
+        sandbox: &'a Sandbox,
+        seed: u64,
+        tally: &'a Tally,
+    ) -> Study<'a> {
         let mut rng = StdRng::seed_from_u64(seed);
         let genome = Genome::random(&mut rng);
         sandbox.write("case/ref.fa", genome.fasta());
@@ -95,15 +110,13 @@ impl<'a> Study<'a> {
             (options.regions, options.only_sites, options.pooled) = (None, false, false);
             (options.cohort_threshold, options.sample_sheet) = (None, Vec::new());
         }
-        let places: [&[Place]; 5] =
-            [&[Shared], &[Uploaded], &[Adopted], &[Trusted], &[Shared, Uploaded, Adopted, Trusted]];
         let mut study = Study {
             sandbox,
             tally,
             genome,
             members: BTreeMap::new(),
             former: BTreeMap::new(),
-            places: pick(&mut rng, &places),
+            places: pick(&mut rng, places),
             dataset: format!("cohort-{seed}"),
             options,
             genotypes: pick(&mut rng, &["", "--genotypes"]),
@@ -274,8 +287,8 @@ impl<'a> Study<'a> {
         path.metadata().unwrap().len() == before.len()
     }
 
-    /// Changes a file's reads where it lies.
-    fn forge(&mut self, name: &str) {
+    /// Changes a file's reads where it lies, and says whether its bytes have changed.
+    fn miscall(&mut self, name: &str) -> (Member, bool) {
         let mut member = self.members[name].clone();
         member.draft.miscall(&mut self.rng);
         let path = format!("case/reads/{name}");
@@ -285,6 +298,11 @@ impl<'a> Study<'a> {
         let has_changed = fs::read(self.sandbox.path(&path)).unwrap() != before;
         self.tally.add("forged files", is_as_long && has_changed);
         self.tell(&format!("{name} was forged"));
+        (member, has_changed)
+    }
+
+    fn forge(&mut self, name: &str) {
+        let (member, has_changed) = self.miscall(name);
         match member.place {
             Place::Adopted | Place::Trusted if has_changed => self.expect_a_refusal(name),
             _ => {}

@@ -19,9 +19,16 @@ fn allele(reference: &[Contig], [contig, position, before, after]: [&str; 4]) ->
     Allele { site, reference: before.into(), alternative: after.into() }
 }
 
+/// The whole table that a folder has in this format.
+pub fn read(format: &str, sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output {
+    match format {
+        "vcf" => parse_vcf(String::from_utf8(sandbox.vcf(folder)).unwrap(), reference),
+        _ => read_parquet(sandbox, folder, reference),
+    }
+}
+
 /// Also checks the fields that only repeat others: `AD`, and the sums in `INFO`.
-pub fn read_vcf(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output {
-    let text = String::from_utf8(sandbox.vcf(folder)).unwrap();
+pub fn parse_vcf(text: String, reference: &[Contig]) -> Output {
     let mut lines = text.lines().skip_while(|line| line.starts_with("##"));
     let samples = lines.next().unwrap().split('\t').skip(9).map(String::from).collect();
     let row = |line: &str| {
@@ -56,7 +63,7 @@ fn vcf_cell(fields: HashMap<&str, &str>) -> Cell {
 }
 
 /// Parquet names the samples only in its rows, so a table without rows has no samples.
-pub fn read_parquet(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output {
+fn read_parquet(sandbox: &Sandbox, folder: &str, reference: &[Contig]) -> Output {
     let folder = format!("{folder}/variants.parquet");
     let files = sandbox.names(&folder).into_iter().filter(|name| name.ends_with(".parquet"));
     let open = |name| SerializedFileReader::try_from(sandbox.path(&folder).join(name).as_path());

@@ -138,6 +138,24 @@ pub fn count(
     (Table { samples: samples.into_keys().collect(), rows }, counters)
 }
 
+/// The table that a job over only these samples would give. With none, it has no row.
+pub fn count_only(
+    samples: &[&str],
+    reference: &[Contig],
+    files: &[SamFile],
+    options: &Options,
+) -> Table {
+    let sample_threshold = Threshold { reads: 1, percent_of_depth: 0 };
+    let (all, _) = count(reference, files, &Options { sample_threshold, ..options.clone() });
+    let column = |sample: &&str| all.samples.iter().position(|name| name == sample).unwrap();
+    let narrow = |(allele, cells): &(Allele, Vec<Cell>)| {
+        (allele.clone(), Vec::from_iter(samples.iter().map(|sample| cells[column(sample)])))
+    };
+    let mut rows = Vec::from_iter(all.rows.iter().map(narrow));
+    rows.retain(|(allele, cells)| !cells.is_empty() && gets_a_row(allele, cells, options));
+    Table { samples: samples.iter().map(|sample| sample.to_string()).collect(), rows }
+}
+
 /// Takes out of the options what makes the job fail, and says whether there was any.
 pub fn remove_refused(
     reference: &[Contig],
