@@ -92,7 +92,8 @@ fn series_of(spec: &JobSpec) -> Option<ContentHash> {
 }
 
 impl Provenance {
-    /// That of a job's output, given what each file gave it, unless no job could build on it.
+    /// That of a job's output, given what each file gave it, unless no job could build on it or
+    /// tell its changes since.
     pub fn new(
         spec: &JobSpec,
         files: FileKeys,
@@ -101,7 +102,12 @@ impl Provenance {
     ) -> Option<Provenance> {
         let labelled =
             |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
-        let (series, files) = (series_of(spec)?, files.0.into_iter().zip(labellings).map(labelled));
+        // A job without a series looks for no base, so this one is never taken for another's.
+        let series = match &spec.cohort {
+            CohortUse::Fit(cohort) => series_of(spec).unwrap_or(cohort.key),
+            CohortUse::Never | CohortUse::Unfit(_) => series_of(spec)?,
+        };
+        let files = files.0.into_iter().zip(labellings).map(labelled);
         let provenance = Provenance {
             series,
             files: files.collect(),
