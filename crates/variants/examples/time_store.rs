@@ -78,18 +78,11 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let members = timed("map and append the old files", || append(store, job, old))?;
     let first = timed("their sums", || store.version(job, members, None, None))?;
     let mut version = first.expect("the same job has labelled them");
-    let mut tiles = Vec::from_iter(
-        store.parts(&version).iter().map(|part| sluice_variants::Tiles::new(whole(part))),
-    );
     for files in new.chunks(cohort.new_files) {
         let members = timed("map and append a night's files", || append(store, job, files))?;
         let since = Some(Baseline::Version(JobId(1), version.members.clone()));
         let update = || store.version(job, members.union(&version.members), Some(&version), since);
         version = timed("its sums", update)?.expect("the same job has labelled them");
-        let parts = store.parts(&version);
-        timed("tiles: its new columns and rows", || {
-            tiles.iter_mut().zip(&parts).for_each(|(tiles, part)| tiles.append(whole(part)))
-        });
     }
     let (parts, bytes) = (store.parts(&version), |all: &[Vec<u8>]| all.iter().map(Vec::len).sum());
     let [all, summaries]: [usize; 2] = [bytes(&parts), bytes(&version.summaries)];
@@ -100,25 +93,6 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         let write = |part| format.write_part(whole(part), &[], &mut file).map(drop);
         timed(name, || parts.iter().try_for_each(write))?;
         println!("  {} bytes", file.len());
-        if name == "vcf" {
-            let mut other = Vec::new();
-            timed("tiles: vcf", || {
-                tiles
-                    .iter()
-                    .zip(&parts)
-                    .for_each(|(tiles, part)| tiles.export(whole(part), &mut other))
-            });
-            let hash = |file: &[u8]| {
-                let mut text = flate2::CrcReader::new(flate2::read::MultiGzDecoder::new(file));
-                (std::io::copy(&mut text, &mut std::io::sink()).unwrap(), text.crc().sum())
-            };
-            assert_eq!(hash(&file), hash(&other));
-            println!(
-                "tiles: {} bytes, {} cells",
-                tiles.iter().map(|tiles| tiles.bytes()).sum::<usize>(),
-                tiles.iter().map(|tiles| tiles.cells()).sum::<usize>()
-            );
-        }
     }
     let (format, none) = (job.output_format(), Selection::default);
     let regions =
@@ -129,13 +103,6 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         let plan = format.plan_selection(whole(&parts[0]), &selection)?;
         let select = |part| format.select(whole(part), &plan, &mut std::io::sink());
         timed(&format!("{selection:?}"), || parts.iter().try_for_each(select))?;
-        let ours: u64 = timed("  its counts alone", || {
-            parts.iter().map(|part| sluice_variants::Tiles::from_pileups(whole(part), &plan)).sum()
-        });
-        let theirs: u64 = timed("  tiles: its counts alone", || {
-            tiles.iter().map(|tiles| tiles.look_up(&plan)).sum()
-        });
-        assert_eq!(ours, theirs);
     }
     Ok(())
 }

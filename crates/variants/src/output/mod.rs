@@ -18,7 +18,6 @@ mod select;
 mod sites;
 mod stored;
 mod table;
-mod tiles;
 mod vcf;
 
 pub use cells::Style;
@@ -26,5 +25,4 @@ pub use compact::{Part, PartRows};
 pub use format::{Rendering, format_named};
 pub use grid::Grid;
 pub use part_writer::PartWriter;
-pub use tiles::Tiles;
 pub use vcf::{Counts, Info, check_contig_names, preamble, share};
