@@ -40,7 +40,7 @@ impl ReadBuilder {
     }
 
     /// Appends to the CIGAR. Returns `None` if BAM cannot represent the operation.
-    #[inline]
+    #[inline(always)]
     pub fn push_operation(&mut self, letter: u8, length: usize) -> Option<()> {
         let kind = KINDS[usize::from(letter)]?;
         let word = (length as u32) << 4 | u32::from(kind);

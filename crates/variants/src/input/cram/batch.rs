@@ -7,6 +7,7 @@
 use super::codecs;
 use super::compression_header::CompressionHeader;
 use super::container::{Block, Container, Cursor, Slice};
+use super::digests::digests;
 use super::rans::{self, Content, Request, Scratch, Wanted};
 use super::slices::{PlacedSlice, SliceCounter};
 use super::{container_at, corrupt};
@@ -114,12 +115,24 @@ impl<'a> BatchReader<'a> {
             let hash =
                 if self.slices.options().count_mates_once { xxh3_64(&stored.body) } else { 0 };
             let offset = stored.offset;
-            let placed = |(number, slice)| PlacedSlice { slice, compression, offset, hash, number };
+            let placed = |(number, slice)| PlacedSlice {
+                slice,
+                compression,
+                offset,
+                hash,
+                number,
+                digest: None,
+            };
             slices.extend(own.iter().enumerate().map(placed));
             stored_bytes += stored.header.bytes();
         }
         slices.retain(|placed| self.slices.is_in_regions(&placed.slice.span));
-        for slices in slices.chunks(2 * BATCH_SLICES) {
+        for slices in slices.chunks_mut(2 * BATCH_SLICES) {
+            let spans = slices
+                .iter()
+                .map(|placed| self.slices.hashed_span(placed.slice).unwrap_or_default());
+            let digests = digests(self.simd, self.slices.reference, &Vec::from_iter(spans));
+            slices.iter_mut().zip(digests).for_each(|(slice, digest)| slice.digest = digest);
             let contents = self.decode(slices, self.max_bytes.saturating_sub(stored_bytes));
             let decoded_bytes: usize =
                 contents.iter().flatten().flatten().map(Content::bytes).sum();

@@ -15,7 +15,7 @@ const NAMES: [[u8; 2]; 20] = [
 ];
 const FIRST_OF_BYTES: usize = column(b"FC");
 
-const VALUES: usize = 128;
+const VALUES: usize = 512;
 
 /// The number of a series' column.
 pub const fn column(name: &[u8; 2]) -> usize {
@@ -49,6 +49,23 @@ impl<'a> Columns<'a> {
         Some(value)
     }
 
+    /// The values that have been decoded ahead, equally many of each of these columns.
+    #[inline(always)]
+    pub fn waiting<const N: usize>(&self, columns: [usize; N]) -> [&[i32]; N] {
+        let count = VALUES - columns.iter().fold(0, |last, column| self.next[*column].max(last));
+        let mut waiting = [&[][..]; N];
+        for (values, column) in waiting.iter_mut().zip(columns) {
+            *values = &self.values[column][self.next[column]..][..count];
+        }
+        waiting
+    }
+
+    /// Takes so many of the values that are [waiting](Columns::waiting).
+    #[inline(always)]
+    pub fn skip<const N: usize>(&mut self, columns: [usize; N], count: usize) {
+        columns.into_iter().for_each(|column| self.next[column] += count);
+    }
+
     /// Returns the next value, and decodes as many more as is safe.
     #[cold]
     #[inline(never)]
@@ -64,55 +81,58 @@ impl<'a> Columns<'a> {
             (*values, self.next[column]) = ([value; _], 0);
         } else if let Some(block) = self.compression.own_block(&NAMES[column]) {
             let stream = &mut self.streams.external[block];
-            // The last values of a block, which are too few, come one at a time.
-            let rest = if has_bytes { bytes(*stream, values) } else { integers(*stream, values) };
-            if let Some(rest) = rest {
-                (*stream, self.next[column]) = (rest, 0);
+            let count = if has_bytes { bytes(stream, values) } else { integers(stream, values) };
+            self.next[column] = VALUES - count;
+            if count < VALUES {
+                values.copy_within(..count, VALUES - count);
             }
         }
         Some(value)
     }
 }
 
-/// Fills `values`, and returns the rest of the stream.
-#[inline(always)]
-fn bytes<'a, const N: usize>(stream: Cursor<'a>, values: &mut [i32; N]) -> Option<Cursor<'a>> {
-    let (bytes, rest) = stream.0.split_first_chunk::<N>()?;
+/// Fills as many of `values` as the stream has, and returns their number.
+fn bytes(stream: &mut Cursor<'_>, values: &mut [i32; VALUES]) -> usize {
+    let bytes = stream.bytes(stream.0.len().min(VALUES)).unwrap_or_default();
     values.iter_mut().zip(bytes).for_each(|(value, byte)| *value = i32::from(*byte));
-    Some(Cursor(rest))
+    bytes.len()
 }
 
-#[inline(never)]
-fn integers<'a>(mut stream: Cursor<'a>, values: &mut [i32; VALUES]) -> Option<Cursor<'a>> {
-    if stream.0.first_chunk::<VALUES>()?.is_ascii() {
+/// The same for integers.
+fn integers(stream: &mut Cursor<'_>, values: &mut [i32; VALUES]) -> usize {
+    if stream.0[..stream.0.len().min(VALUES)].is_ascii() {
         return bytes(stream, values);
     }
-    (stream.0.len() >= 2 * VALUES).then_some(())?;
+    let (mut rest, mut count) = (*stream, 0);
     for value in values {
         // Whether an integer has one byte or two is hard to predict.
-        *value = match *stream.0 {
-            [first @ ..0xc0, second, ..] => {
-                stream.0 = &stream.0[1 + usize::from(first >> 7)..];
-                let long = i32::from(u16::from_be_bytes([first, second]) & 0x3fff);
-                std::hint::select_unpredictable(first < 0x80, first.into(), long)
-            }
-            _ => stream.itf8()?,
-        };
+        if let [first @ ..0xc0, second, ..] = *rest.0 {
+            rest.0 = &rest.0[1 + usize::from(first >> 7)..];
+            let long = i32::from(u16::from_be_bytes([first, second]) & 0x3fff);
+            *value = std::hint::select_unpredictable(first < 0x80, first.into(), long);
+        } else {
+            let mut after = rest;
+            let Some(integer) = after.itf8() else { break };
+            (*value, rest) = (integer, after);
+        }
+        count += 1;
     }
-    Some(stream)
+    *stream = rest;
+    count
 }
 
 #[cfg(test)]
 proptest::proptest! {
     #[test]
     fn integers_are_the_same_together_as_one_at_a_time(
-        stream in proptest::collection::vec(proptest::num::u8::ANY, 5 * VALUES),
-        mask in proptest::sample::select(&[0x7f, 0xbf, 0xff][..]),
+        stream in proptest::collection::vec(proptest::num::u8::ANY, 0..3 * VALUES),
+        mask in proptest::sample::select(&[0x7f_u8, 0xbf, 0xff][..]),
     ) {
-        let stream = Vec::from_iter(stream.iter().map(|byte: &u8| byte & mask as u8));
-        let (mut cursor, mut values) = (Cursor(&stream), [0; VALUES]);
-        let rest = integers(cursor, &mut values).unwrap();
-        assert_eq!(values, [(); VALUES].map(|()| cursor.itf8().unwrap()));
-        assert_eq!(rest.0, cursor.0);
+        let stream = Vec::from_iter(stream.iter().map(|byte| byte & mask));
+        let (mut together, mut alone, mut values) = (Cursor(&stream), Cursor(&stream), [0; VALUES]);
+        let count = integers(&mut together, &mut values);
+        assert!(values[..count].iter().all(|value| alone.itf8() == Some(*value)));
+        assert_eq!(together.0, alone.0);
+        assert!(count == VALUES || alone.itf8().is_none());
     }
 }

@@ -10,6 +10,7 @@ mod codecs;
 mod columns;
 mod compression_header;
 mod container;
+mod digests;
 mod encoding;
 mod mates;
 mod names;
@@ -17,6 +18,8 @@ mod qualities;
 mod rans;
 mod records;
 mod slices;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 pub use rans::check::check_rans;
 

@@ -4,12 +4,13 @@ use super::codecs::{self, Decompressor};
 use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, Block, MULTI_REFERENCE, Slice};
 use super::corrupt;
+use super::digests::Span;
 use super::encoding::Streams;
 use super::mates::{self, DERIVED_FLAGS, FromMate};
 use super::names::LazyNames;
 use super::qualities::QualityBlock;
 use super::rans::Content;
-use super::records::{NO_NAME, ProvedBases, Record, RecordDecoder};
+use super::records::{NO_NAME, ProvedBases, Record, RecordDecoder, Run};
 use crate::count::{
     Counter, Details, GroupTag, OPERATIONS, Qualities, Read, UNMAPPED, hash_of_name,
 };
@@ -38,6 +39,8 @@ pub struct PlacedSlice<'a> {
     pub hash: u64,
     /// Its place in the container.
     pub number: usize,
+    /// The MD5 of its [span of the reference](SliceCounter::hashed_span), if that is known already.
+    pub digest: Option<[u8; 16]>,
 }
 
 impl<'a> PlacedSlice<'a> {
@@ -64,7 +67,7 @@ impl<'a> PlacedSlice<'a> {
 
 pub struct SliceCounter<'a> {
     job: &'a Counting,
-    reference: &'a Reference,
+    pub reference: &'a Reference,
     header: &'a Header,
     pub counter: Counter<'a>,
     /// The header's read groups, by their numbers.
@@ -162,11 +165,19 @@ impl<'a> SliceCounter<'a> {
         contig.is_none_or(|contig| regions.overlaps(contig, positions))
     }
 
+    /// What a slice's MD5 covers of the reference.
+    pub fn hashed_span(&self, slice: &Slice<'_>) -> Option<Span> {
+        let Range { start, end } = slice.hashed_positions()?;
+        let contig =
+            self.reference.contig_id(&self.header.contigs.get(slice.span.contig as usize)?.name)?;
+        Some((contig, start..end.min(self.reference.contigs()[contig as usize].length)))
+    }
+
     /// Fails unless the slice's MD5, if it has one, is that of the bases which it will be given.
     fn check_reference<'c>(
         &mut self,
         file: &SplitReader<'_>,
-        &PlacedSlice { slice, offset, .. }: &PlacedSlice<'_>,
+        &PlacedSlice { slice, offset, digest, .. }: &PlacedSlice<'_>,
         embedded_reference: Option<&[u8]>,
         codes: &'c mut Vec<u8>,
     ) -> Result<ProvedBases<'c>> {
@@ -178,11 +189,11 @@ impl<'a> SliceCounter<'a> {
                 return Err(corrupt(file, offset));
             }
             codes.extend(spanned.iter().take(MAX_PROVED_BASES).map(|letter| code(*letter)));
-        } else if let Some(listed) = self.header.contigs.get(slice.span.contig as usize)
-            && let Some(contig) = self.reference.contig_id(&listed.name)
-        {
-            let end = span.end.min(self.reference.contigs()[contig as usize].length);
-            if self.reference.md5_of(contig, span.start..end)? != slice.md5 {
+        } else if let Some((contig, Range { end, .. })) = self.hashed_span(slice) {
+            if digest != Some(slice.md5)
+                && self.reference.md5_of(contig, span.start..end)? != slice.md5
+            {
+                let listed = &self.header.contigs[slice.span.contig as usize];
                 // A mismatch of the contig's length or M5 in the header makes a clearer message.
                 let problem = listed.in_reference(self.reference)?.err().unwrap_or_else(|| {
                     "it was compressed against other bases; \
@@ -214,7 +225,41 @@ impl<'a> SliceCounter<'a> {
         let (hashed, quality_block) = (slice.hashed_positions().unwrap_or(0..0), records.qualities);
         // A contig's index in the header, and in the reference.
         let mut known_contig = (u32::MAX, None);
-        for index in 0..slice.span.records {
+        let mut details =
+            |read: &Read<'_>, stored_name: &[u8], name_index, decompressor: &mut _| {
+                let name = match names.as_mut().zip(name_index) {
+                    Some((names, index)) => names.hash(index, file, decompressor),
+                    None => Some(hash_of_name(stored_name)),
+                };
+                let qualities = match (read.qualities, quality_block) {
+                    (Qualities::Low { first, .. }, Some(block)) => {
+                        block.exact(first..first + read.length).map(|exact| Some(exact.to_vec()))
+                    }
+                    _ => Some(None),
+                };
+                let details =
+                    name.zip(qualities).map(|(name, qualities)| Details { name, qualities });
+                details.ok_or_else(|| corrupt(file, offset))
+            };
+        let (mut plain, mut index) = (mates.is_empty().then(|| records.plain_reads()).flatten(), 0);
+        while index < slice.span.records {
+            if let Some(plain) = &mut plain {
+                let mut run = records.next_plain(plain, slice.span.records - index);
+                index += run.0.len();
+                let is_full = run.is_full();
+                while !run.0.is_empty()
+                    && let [refused, rest @ ..] = self.counter.add_plain(run)?.0
+                {
+                    let read = refused.read();
+                    let details =
+                        || details(&read, NO_NAME, refused.name_index, &mut self.decompressor);
+                    self.counter.add_unnamed(&read, &place, details)?;
+                    run = Run(rest);
+                }
+                if is_full || index == slice.span.records {
+                    continue;
+                }
+            }
             let mut failure = None;
             let pages = self.counter.pages();
             let mut bases = |contig: u32, position: u64, count: usize, out: &mut Vec<u8>| {
@@ -264,21 +309,9 @@ impl<'a> SliceCounter<'a> {
                     "give --min-baseq 1, which leaves such reads out, or the BAM that the file was made of",
                 ));
             }
-            let mut name = || match names.as_mut().zip(name_index) {
-                Some((names, index)) => names
-                    .hash(index, file, &mut self.decompressor)
-                    .ok_or_else(|| corrupt(file, offset)),
-                None => Ok(hash_of_name(stored_name)),
-            };
-            let qualities = || match (read.qualities, quality_block) {
-                (Qualities::Low { first, .. }, Some(block)) => {
-                    let exact = block.exact(first..first + read.length);
-                    exact.map(|exact| Some(exact.to_vec())).ok_or_else(|| corrupt(file, offset))
-                }
-                _ => Ok(None),
-            };
-            let details = || Ok(Details { name: name()?, qualities: qualities()? });
+            let details = || details(&read, stored_name, name_index, &mut self.decompressor);
             self.counter.add_unnamed(&read, &place, details)?;
+            index += 1;
         }
         Ok(())
     }

@@ -5,8 +5,8 @@ use super::lanes::{self, Kind};
 use super::model::Search;
 use super::stream::{Stream, bitmap_bytes};
 use super::transforms::{ByRank, Packing, SLACK_BYTES, Symbols};
-use super::vector::Instructions;
-use super::{Content, Marks, Request, Scratch, Wanted};
+use super::{Content, Marks, Request, Scratch, Wanted, gathers};
+use crate::input::cram::vector::Instructions;
 use sluice_htscodecs::framing::{ORDER_1, PACKED, RUNS, STATES_32, uint7};
 use sluice_htscodecs::{Codec, Decoder, framing};
 use std::cmp::Reverse;
@@ -34,6 +34,10 @@ pub fn decode(
     let (mut blocks, mut held_bytes, mut passing_bytes) = (Vec::new(), 0, 0);
     for (number, request) in requests.iter().enumerate() {
         let Some(block) = Block::open(request, &mut scratch.library) else { continue };
+        let needs_table = block.lengths.is_some() || Kind::of(&block.stream).search != Search::Keys;
+        if needs_table && !(scratch.always_gathers || cfg!(test) || gathers::are_fast(cpu)) {
+            continue;
+        }
         let (held, passing) =
             (held_bytes + block.bytes(), block.passing_bytes().max(passing_bytes));
         // At least an eighth is left for the tables.

@@ -27,7 +27,8 @@ pub fn check_rans(blocks: &[(Codec, &[u8], usize)], min_quality: u8) -> usize {
             wanted,
         })
     }));
-    let (mut scratch, mut taken) = (Scratch::default(), Vec::new());
+    let (mut scratch, mut taken) =
+        (Scratch { always_gathers: true, ..Scratch::default() }, Vec::new());
     for simd in Simd::available().filter(|simd| *simd != Simd::PORTABLE) {
         let contents = decode(simd, &requests, &mut scratch, 64 << 20);
         taken.push(contents.iter().flatten().count() / 3);

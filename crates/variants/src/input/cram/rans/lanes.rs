@@ -6,7 +6,7 @@
 
 use super::model::{BUCKET_BITS, Search};
 use super::stream::{ROUND_STEPS, Row, Stream, Unit};
-use super::vector::{Instructions, Vector};
+use crate::input::cram::vector::{Instructions, Vector};
 
 /// The most states that advance together.
 const LANES: usize = 64;

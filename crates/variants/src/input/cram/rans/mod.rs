@@ -14,6 +14,8 @@ mod batch;
 mod buffers;
 pub mod check;
 #[cfg(target_arch = "x86_64")]
+mod gathers;
+#[cfg(target_arch = "x86_64")]
 mod lanes;
 #[cfg(target_arch = "x86_64")]
 mod model;
@@ -21,11 +23,11 @@ mod model;
 mod stream;
 #[cfg(target_arch = "x86_64")]
 mod transforms;
-#[cfg(target_arch = "x86_64")]
-mod vector;
 
 pub use buffers::Buffers;
 
+#[cfg(target_arch = "x86_64")]
+use super::vector;
 use crate::simd::Simd;
 use sluice_htscodecs::{Codec, Decoder};
 
@@ -96,6 +98,8 @@ pub struct Scratch {
     tables: Vec<u32>,
     /// Decodes compressed tables.
     library: Decoder,
+    /// Whether tables are used even where that is slow, as they must be to be tested.
+    always_gathers: bool,
 }
 
 /// The content of each block that could be decoded, in about `max_bytes` of memory.

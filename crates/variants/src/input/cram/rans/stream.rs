@@ -4,7 +4,7 @@
 //! are made here, one symbol at a time.
 
 use super::model::Model;
-use super::vector::Instructions;
+use crate::input::cram::vector::Instructions;
 use sluice_htscodecs::framing::{NO_SIZE, ORDER_1, STATES_32, uint7};
 use sluice_htscodecs::{Codec, Decoder};
 use std::borrow::Cow;

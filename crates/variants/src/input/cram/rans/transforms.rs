@@ -3,7 +3,7 @@
 
 use super::buffers::Buffers;
 use super::stream::bitmap_bytes;
-use super::vector::Instructions;
+use crate::input::cram::vector::Instructions;
 use sluice_htscodecs::framing::uint7;
 
 /// How bytes share a symbol.

@@ -1,4 +1,4 @@
-//! Vectors of 32-bit lanes, so that the decoder is written once for AVX2 and AVX-512.
+//! Vectors of 32-bit lanes, so that rANS and MD5 are written once for AVX2 and AVX-512.
 //!
 //! A vector can only be made by an [`Instructions`], and that only from a [`Simd`] that has them. So
 //! every operation is safe. A *quad* is four lanes that share 128 bits.
@@ -6,7 +6,7 @@
 use crate::simd::{Simd, Width};
 use std::arch::x86_64 as x86;
 use std::arch::x86_64::{__m128i, __m256i, __m512i};
-use std::ops::{Add, BitAnd, BitOr, Mul, Shl, Shr, Sub};
+use std::ops::{Add, BitAnd, BitOr, BitXor, Mul, Shl, Shr, Sub};
 
 /// The proof that the processor has some instructions.
 pub trait Instructions: Copy {
@@ -31,6 +31,7 @@ pub trait Vector:
     + Mul<Output = Self>
     + BitAnd<Output = Self>
     + BitOr<Output = Self>
+    + BitXor<Output = Self>
     + Shl<Output = Self>
     + Shr<Output = Self>
 {
@@ -100,6 +101,7 @@ operators! {
     Mul mul _mm256_mullo_epi32 _mm512_mullo_epi32,
     BitAnd bitand _mm256_and_si256 _mm512_and_si512,
     BitOr bitor _mm256_or_si256 _mm512_or_si512,
+    BitXor bitxor _mm256_xor_si256 _mm512_xor_si512,
     Shl shl _mm256_sllv_epi32 _mm512_sllv_epi32,
     Shr shr _mm256_srlv_epi32 _mm512_srlv_epi32,
 }

@@ -1,5 +1,9 @@
 //! Decodes a slice's records one at a time, taking from the reference only the bases under each.
 
+mod plain;
+
+pub use plain::Run;
+
 use super::columns::{Columns, column};
 use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, MULTI_REFERENCE};
@@ -24,9 +28,8 @@ pub const NO_NAME: &[u8] = b"*";
 /// If a read stores the qualities of only some bases, samtools gives the others this one.
 const DEFAULT_QUALITY: u8 = 30;
 
-/// Copying a fixed number of bases is faster, even if most are dropped again. It is one of these.
-const SHORT_COPY: usize = 96;
-const LONG_COPY: usize = 160;
+/// Copying so many bases is faster than copying just as many as are needed.
+const COPY: usize = 128;
 
 /// Takes a contig, a position and a count, and appends the codes of those reference bases. It
 /// returns `None` to stop the decoding.
@@ -45,7 +48,7 @@ pub struct ProvedBases<'a> {
 impl ProvedBases<'_> {
     /// Appends `count` codes from `position` on, or has `others` do that.
     #[inline(always)]
-    fn append<const COPY: usize>(
+    fn append(
         &self,
         position: u64,
         count: usize,
@@ -167,12 +170,7 @@ impl<'a> RecordDecoder<'a> {
 
         let mut mapq = 0;
         if flags & UNMAPPED == 0 {
-            let count = take!(self, size b"FN");
-            // A noisy long read has few bases between its features.
-            match length > 1024 && length < 64 * count {
-                true => self.features::<SHORT_COPY>(place?, (length, count), cram_flags, bases)?,
-                false => self.features::<LONG_COPY>(place?, (length, count), cram_flags, bases)?,
-            }
+            self.features(place?, length, cram_flags, bases)?;
             mapq = take!(self, b"MQ") as u8;
         } else if cram_flags & UNKNOWN_BASES == 0 {
             (0..length).try_for_each(|_| self.base().map(drop))?;
@@ -274,10 +272,10 @@ impl<'a> RecordDecoder<'a> {
 
     /// Makes the CIGAR and the bases from the read's differences from the reference.
     #[inline(always)]
-    fn features<const COPY: usize>(
+    fn features(
         &mut self,
         place: (u32, u32),
-        (length, features): (usize, usize),
+        length: usize,
         cram_flags: i32,
         bases: &mut impl ReferenceBases,
     ) -> Option<()> {
@@ -288,6 +286,7 @@ impl<'a> RecordDecoder<'a> {
         let max_length = if length == 0 { self.columns.streams.max_bytes } else { length };
         // The bases since the last operation of the CIGAR, which will make one `M`.
         let mut aligned = 0;
+        let features = take!(self, size b"FN");
         (features <= self.columns.streams.max_bytes / 8).then_some(())?;
         let has_bases = cram_flags & UNKNOWN_BASES == 0;
         let proved = if has_bases { self.proved } else { ProvedBases::default() };
@@ -305,7 +304,7 @@ impl<'a> RecordDecoder<'a> {
             // A substitution replaces a base of the reference, so that is copied too.
             let codes = &mut self.builder.codes;
             let count = (index - 1).saturating_sub(codes.len()) + usize::from(feature == b'X');
-            proved.append::<COPY>(position, count, codes, &mut others)?;
+            proved.append(position, count, codes, &mut others)?;
             (position, aligned) = (position + count as u64, aligned + count);
 
             let (operation, count) = match feature {
@@ -333,7 +332,7 @@ impl<'a> RecordDecoder<'a> {
             position += if matches!(operation, b'M' | b'D' | b'N') { count as u64 } else { 0 };
         }
         let count = length.saturating_sub(self.builder.codes.len());
-        proved.append::<COPY>(position, count, &mut self.builder.codes, &mut others)?;
+        proved.append(position, count, &mut self.builder.codes, &mut others)?;
         (self.builder.codes.len() <= max_length).then_some(())?;
         // A read without any operation would be taken for unmapped.
         if aligned + count > 0 || length == 0 {
