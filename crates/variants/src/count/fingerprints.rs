@@ -5,7 +5,7 @@
 
 use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
 use crate::input::{Group, Samples};
-use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, RecordTotals, Result};
+use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, RecordTotals};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
@@ -58,16 +58,16 @@ impl<'a> Fingerprints<'a> {
     }
 
     /// Adds a read that lies on this contig of the reference. `details` is called only if no read of
-    /// its lane so far lies before it.
+    /// its lane so far lies before it. If that fails, the read is not added.
     #[inline(always)]
-    pub fn add(
+    pub fn add<E>(
         &mut self,
         read: &Read<'_>,
         (contig, position): (u32, u32),
         group: Group,
         counts: bool,
-        details: impl FnOnce() -> Result<Details>,
-    ) -> Result<()> {
+        details: impl FnOnce() -> Result<Details, E>,
+    ) -> Result<(), E> {
         let (lane, sample) = &mut self.lanes[match self.by {
             LanesBy::Group => group.number as usize,
             LanesBy::Sample => group.sample as usize,

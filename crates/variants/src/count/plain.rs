@@ -6,7 +6,6 @@
 //! window. Nothing about such a read can be wrong, so this loop reports no bad input. The first read
 //! that is not plain ends it, and has changed nothing.
 
-use super::fingerprints::Details;
 use super::kernel::add_stretch;
 use super::lanes::{Lanes, with_lanes};
 use super::read::{GroupTag, Read, UNMAPPED};
@@ -68,13 +67,14 @@ impl Counter<'_> {
                 tag => tag.find_in(samples),
             };
             let Some(group) = group.filter(|group| group.sample == sample) else { break };
-            reads = rest;
-
             let outcome = Outcome::by_filters(&read, exclude_flags, min_mapq);
             let (place, counts) = ((window.contig, position), outcome == Outcome::Counted);
+            // A lane's earliest reads need details that only their reader can give.
+            if self.fingerprints.add(&read, place, group, counts, || Err(())).is_err() {
+                break;
+            }
+            reads = rest;
             self.outcomes[outcome as usize] += 1;
-            let name = read.name;
-            self.fingerprints.add(&read, place, group, counts, || Ok(Details::named(name)))?;
             if counts {
                 kernel.usual_length.vote(read.length);
                 let offset = (u64::from(position) - window.start()) as usize;
