@@ -11,6 +11,8 @@ targets=("${@:2}")
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 
+# GCC misaligns the AVX-512 locals of htscodecs on the sanitizer's separate stack, and sound input then faults.
+export ASAN_OPTIONS=detect_stack_use_after_return=0
 cargo +nightly fuzz build
 declare -A runs
 for target in "${targets[@]}"; do

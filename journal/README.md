@@ -77,7 +77,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner missed
 - [Trying the stages](trying-the-stages.md) to learn what they cost, and [changing the plan](changing-the-plan.md) when that was wrong
 - [Reading BAM and CRAM](reading-alignments.md), and [splitting text](splitting-text.md)
-- [CRAM at the speed of samtools](cram-speed.md)
+- [CRAM at the speed of samtools](cram-speed.md), and [sixteen slices at once](cram-in-batches.md)
 - [Inflating sixteen blocks at once](inflating-many-blocks.md)
 - [Counting by masks](counting-by-masks.md)
 - [Finding a bad input early](checking-input.md)

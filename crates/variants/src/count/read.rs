@@ -63,7 +63,6 @@ pub enum GroupTag<'a> {
     /// The value of its `RG` tag.
     Id(&'a [u8]),
     /// One that the reader has found in the header.
-    #[allow(dead_code)]
     Listed(Group),
 }
 

@@ -24,9 +24,9 @@ const HEADER: &str = "@SQ\tSN:b\tLN:7000\n@SQ\tSN:a\tLN:7000\n@RG\tID:1\tSM:s\n\
 
 /// All that a mapper says, in order.
 #[derive(Default, PartialEq)]
-struct Said {
+pub struct Said {
     records: Vec<(Vec<u8>, Vec<u8>)>,
-    rest: Vec<String>,
+    pub rest: Vec<String>,
 }
 
 impl Emit for Said {

@@ -49,7 +49,7 @@ fn find<I: Instructions>(
         let sines =
             std::array::from_fn(|step| (libm::sin(step as f64 + 1.0).abs() * 2f64.powi(32)) as u32);
         let mut state = [0x6745_2301, 0xefcd_ab89, 0x98ba_dcfe, 0x1032_5476].map(|word| [word; 16]);
-        let (mut letters, mut words) = (Vec::new(), vec![[[0; 16]; 16]; STRIDE_BLOCKS.min(most)]);
+        let mut strides = vec![vec![0; STRIDE_BLOCKS * BLOCK_BYTES]; I::LANES];
         for first in (0..most).step_by(STRIDE_BLOCKS) {
             for (lane, span @ (contig, positions)) in
                 spans.iter().enumerate().filter(|(_, span)| first < blocks(span))
@@ -57,10 +57,11 @@ fn find<I: Instructions>(
                 let own =
                     first * BLOCK_BYTES..blocks(span).min(first + STRIDE_BLOCKS) * BLOCK_BYTES;
                 let position = |offset: usize| positions.start + offset.min(length(span)) as u64;
-                letters.clear();
+                let letters = &mut strides[lane];
+                letters.truncate(length(span).saturating_sub(own.start));
                 if own.start < length(span) {
                     reference
-                        .read(*contig, position(own.start)..position(own.end), &mut letters)
+                        .read(*contig, position(own.start)..position(own.end), letters)
                         .ok()?;
                 }
                 letters.extend(own.contains(&length(span)).then_some(0x80));
@@ -68,15 +69,12 @@ fn find<I: Instructions>(
                 if own.end == blocks(span) * BLOCK_BYTES {
                     *letters.last_chunk_mut()? = (8 * length(span) as u64).to_le_bytes();
                 }
-                for (lanes, word) in words.as_flattened_mut().iter_mut().zip(letters.as_chunks().0)
-                {
-                    lanes[lane] = u32::from_le_bytes(*word);
-                }
+                letters.resize(STRIDE_BLOCKS * BLOCK_BYTES, 0);
             }
-            for (block, words) in (first..most).zip(&words) {
+            for block in first..most.min(first + STRIDE_BLOCKS) {
                 cpu.run(
                     #[inline(always)]
-                    || add_block(cpu, &mut state, words, &sines),
+                    || add_block(cpu, &mut state, (&strides, block - first), &sines),
                 );
                 for lane in (0..spans.len()).filter(|lane| blocks(&spans[*lane]) == block + 1) {
                     let sum = state.map(|lanes| lanes[lane].to_le_bytes());
@@ -88,15 +86,24 @@ fn find<I: Instructions>(
     Some(())
 }
 
-/// The four rounds of RFC 1321.
+/// The four rounds of RFC 1321, for one block of each lane's stride.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn add_block(
     cpu: impl Instructions,
     state: &mut [[u32; 16]; 4],
-    words: &[[u32; 16]; 16],
+    (strides, block): (&[Vec<u8>], usize),
     sines: &[u32; 64],
 ) {
+    let mut words = [[cpu.splat(0); 4]; 4];
+    for (quarter, words) in words.iter_mut().enumerate() {
+        for (lane, row) in words.iter_mut().enumerate() {
+            *row =
+                cpu.load_quads(|quad| &strides[4 * quad + lane].as_chunks().0[4 * block + quarter]);
+        }
+        *words = Vector::transpose(*words);
+    }
+    let words = words.as_flattened();
     let [mut a, mut b, mut c, mut d] =
         [cpu.load(&state[0]), cpu.load(&state[1]), cpu.load(&state[2]), cpu.load(&state[3])];
     for (step, sine) in sines.iter().enumerate() {
@@ -107,7 +114,7 @@ fn add_block(
             _ => (c ^ (b | d ^ cpu.splat(u32::MAX)), 7 * step, &[6, 10, 15, 21]),
         };
         let (sum, bits) =
-            (a + cpu.splat(*sine) + cpu.load(&words[word % 16]) + mixed, rotations[step % 4] % 32);
+            (a + cpu.splat(*sine) + words[word % 16] + mixed, rotations[step % 4] % 32);
         let rotated = sum << cpu.splat(bits) | sum >> cpu.splat((32 - bits) % 32);
         (a, b, c, d) = (d, b + rotated, b, c);
     }

@@ -18,6 +18,8 @@ mod qualities;
 mod rans;
 mod records;
 mod slices;
+#[cfg(test)]
+mod tests;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 
@@ -49,7 +51,12 @@ const MAX_OVERSCAN_BYTES: u64 = 4 << 20;
 /// This holds a whole batch of slices of long reads.
 const MAX_BATCH_BYTES: usize = 128 << 20;
 
-pub fn map(
+pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
+    map_with(Simd::chosen(), job, file, out)
+}
+
+fn map_with(
+    simd: Simd,
     job: &Counting,
     mut file: SplitReader<'_>,
     out: &mut dyn Emit,
@@ -59,7 +66,7 @@ pub fn map(
     check_end(&mut file)?;
 
     let reference = job.reference()?;
-    let (simd, memory_bytes) = (Simd::chosen(), split.workspace.memory_bytes);
+    let memory_bytes = split.workspace.memory_bytes;
     let batch_bytes =
         if simd == Simd::PORTABLE { 0 } else { MAX_BATCH_BYTES.min(memory_bytes / 2) };
     let workspace =

@@ -19,6 +19,10 @@ pub struct QualityBlock<'a> {
 
 impl<'a> QualityBlock<'a> {
     pub fn new(block: &'a Block<'a>, content: &'a Content) -> QualityBlock<'a> {
+        #[cfg(test)]
+        if let Content::Marks(_) = content {
+            super::tests::MARKED_SLICES.with(|slices| slices.update(|slices| slices + 1));
+        }
         QualityBlock { block, content, bytes: OnceCell::new() }
     }
 

@@ -77,6 +77,8 @@ impl<'r> Iterator for Run<'r> {
 impl<'a> RecordDecoder<'a> {
     /// Prepares for [`RecordDecoder::next_plain`], unless no record of the slice can be plain.
     pub fn plain_reads(&self) -> Option<PlainReads<'a>> {
+        #[cfg(test)]
+        (!crate::input::cram::tests::FORBIDS_PLAIN.get()).then_some(())?;
         let compression = self.compression;
         (compression.positions_are_deltas && !compression.reads_names).then_some(())?;
         self.qualities.and(self.header.contigs.get(usize::try_from(self.contig).ok()?))?;
@@ -177,6 +179,8 @@ impl<'a> RecordDecoder<'a> {
         self.columns.skip(OF_DETACHED, detached);
         self.columns.skip(OF_LINKED, linked);
         self.columns.skip(OF_SUBSTITUTION, substitutions);
+        #[cfg(test)]
+        crate::input::cram::tests::PLAIN_READS.with(|reads| reads.update(|reads| reads + count));
         Run(&room[..count])
     }
 }
