@@ -69,7 +69,7 @@ reads 12%; the kernel 20%; and building, coding and decoding pileups over 20%. T
 record's differences would skip rebuilding the read and comparing it again, but would be a second copy of the counting rules. Decoding two slices'
 qualities in one loop would hide the latency of rANS, but needs a decoder of our own.
 
-The newest `hts-sys`, 2.2.1, still has htscodecs 1.6.0, and `htscodecs-sys` is older still.
+The newest `hts-sys`, 2.2.1, still has htscodecs 1.6.0, and `htscodecs-sys` is older still. [Sixteen slices at once](cram-in-batches.md) has since replaced it, and the figures above.
 
 ## Memory
 
