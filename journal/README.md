@@ -28,6 +28,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Four policies, at the baseline](policies.md): where planning pays, and where it gains nothing
 - [When to seal, how many reducers, and which transfer next](reducers-and-installments.md)
 - [A thousand workers, and what the leader can follow](a-thousand-workers.md)
+- [The leader under load](leader-under-load.md): charging its time in the simulator, lapses, and what it still cannot follow
 - [Hot sites, and cuts inside a window](hot-sites.md)
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
