@@ -122,7 +122,7 @@ impl Truth {
         let mut rows = self.text.lines().skip_while(|line| line.starts_with("##"));
         let heading = rows.next().context("the expected answer is empty")?;
         let found = lines.next().context("the VCF is empty")??;
-        ensure!(found == heading, "the columns are {found:?}, and should be {heading:?}");
+        ensure!(found == heading, "the columns are `{found:.300}`, and should be `{heading:.300}`");
         for (index, row) in rows.enumerate() {
             let found =
                 lines.next().with_context(|| format!("only {index} of {} rows", self.rows()))??;
