@@ -1,7 +1,8 @@
 //! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
 
 use crate::{MetaState, output_name};
-use sluice_protocol::{DataFile, FileStamp, Input, JobId, Location, PlainFile, Resource};
+use rustc_hash::FxHashSet;
+use sluice_protocol::{DataFile, FileKind, FileStamp, Input, JobId, Location, PlainFile, Resource};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How much an output keeps of its input's paths, besides those that its client knew as delivered.
@@ -43,13 +44,20 @@ impl MetaState {
                 others.extend(shared(inputs).map(|(_, file)| file.path.as_str()));
             }
         }
+        let mut folders = FxHashSet::default();
         for (name, entry) in &self.datasets {
             let is_seen = may_see(&Resource::in_catalog(name));
             // An unfinished job still reads the files that an edit has taken out.
             for file in entry.kept_files() {
                 for (_, copy) in file.adopted_copies() {
                     is_read |= is_doomed((file.bytes, copy));
-                    others.extend(is_seen.then_some(copy.path.as_str()));
+                    let folder = copy.path.rsplit_once('/').map(|(folder, _)| folder);
+                    // No job delivers alignments, so of those one in each folder shows where they all lie.
+                    if is_seen
+                        && (!FileKind::Alignments.matches(&copy.path) || folders.insert(folder))
+                    {
+                        others.push(&copy.path);
+                    }
                 }
             }
         }
