@@ -45,6 +45,12 @@ pub trait Reusable: Sync {
         true
     }
 
+    /// The [`FileReads::named_by_group`] that this job would give a file whose note it accepts. They can
+    /// differ between two jobs that make the same records.
+    fn named_by_group(&self, _file: &str, _note: &[u8]) -> BTreeMap<String, String> {
+        BTreeMap::new()
+    }
+
     /// Whether the job has any use for the groups from `first` up to and including `last`, or up to
     /// the end. Either may be any bytes. Other groups are left out of a run that is reused.
     fn needs(&self, _first: &[u8], _last: Option<&[u8]>) -> bool {

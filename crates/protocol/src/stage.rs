@@ -213,7 +213,7 @@ impl BasePart {
         for &BasePart { blob, bytes, hash } in parts {
             let start = end;
             end = start.saturating_add(bytes);
-            blobs.push((blob, hash, Vec::from([start..end])));
+            blobs.push((blob, hash, std::iter::once(start..end).collect()));
         }
         (crate::Source::Blobs(blobs), end)
     }

@@ -13,6 +13,7 @@ use crate::window::{KEY_BYTES, WIDTH};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, Reusable};
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 /// More would weigh on the report of a map output, though few jobs ask for them.
 const MAX_MARKED_GROUPS: usize = 1024;
@@ -68,13 +69,7 @@ pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
 fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
     let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
     let after_file = samples.named_after_file(saw_ungrouped);
-    hash(&(
-        samples.by_group(groups),
-        samples.declared(),
-        ungrouped,
-        after_file,
-        &samples.named_by_group,
-    ))
+    hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file))
 }
 
 pub fn hash(value: &impl Serialize) -> ContentHash {
@@ -102,6 +97,13 @@ impl Reusable for Counting {
             && !(saw_unlisted && prepared.sheet.as_ref().is_some_and(names_others))
             && !(has_undeclared && has_regions != prepared.regions.is_some())
             && index_chunks == prepared.index_chunks.checksum(file)
+    }
+
+    fn named_by_group(&self, file: &str, note: &[u8]) -> BTreeMap<String, String> {
+        let note = postcard::from_bytes::<Note<'_>>(note).ok();
+        let samples =
+            note.and_then(|note| Samples::name(&self.options, file, &note.read_groups).ok());
+        samples.map(|samples| samples.named_by_group).unwrap_or_default()
     }
 
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {

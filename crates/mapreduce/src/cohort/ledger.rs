@@ -32,15 +32,15 @@ impl FileFacts {
     /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
     pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
         let Accumulators { counters, marks, reads, .. } = &self.accumulators;
-        let FileReads { lanes, named_after_file, named_by_group } = reads;
+        let FileReads { lanes, named_after_file, named_by_group: _ } = reads;
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
-            has_doubtful_labels: named_after_file.is_some() || !named_by_group.is_empty(),
+            is_named_after_file: named_after_file.is_some(),
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file, named_by_group)),
+            reads: &encode(&(lanes, named_after_file)),
         })
     }
 }
@@ -50,8 +50,8 @@ impl FileFacts {
 pub struct Entry<'a> {
     pub name: &'a str,
     labelling_key: u64,
-    /// Whether it has a label by a rule that could give another person's file the same.
-    pub has_doubtful_labels: bool,
+    /// Whether it has a label from its name alone, which another person's file could share.
+    pub is_named_after_file: bool,
     notes: &'a [u8],
     counters: &'a [u8],
     marks: &'a [u8],
@@ -76,7 +76,7 @@ impl<'a> Entry<'a> {
     }
 
     pub fn reads(&self) -> Result<FileReads> {
-        let (lanes, named_after_file, named_by_group) = decode(self.reads)?;
-        Ok(FileReads { lanes, named_after_file, named_by_group })
+        let (lanes, named_after_file) = decode(self.reads)?;
+        Ok(FileReads { lanes, named_after_file, ..FileReads::default() })
     }
 }

@@ -10,9 +10,10 @@ use super::trailer::decode;
 use super::version::write_summary;
 use super::{Changes, Members, Subset, Update, malformed, summarizer};
 use crate::tasks::catching_panics;
-use crate::{Failure, Job, KeyRange, PartBytes, PartitionContext, Result};
+use crate::{Cautions, Failure, Job, KeyRange, PartBytes, PartitionContext, Result};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use sluice_protocol::{Baseline, Findings, MemberId, Review, ReviewOrder, compare_reads};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
 /// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary.
@@ -33,7 +34,8 @@ pub fn review(
         }
 
         let census = Census::take(&batches, order)?;
-        refuse_confusions(job, &census, &entries)?;
+        let cautions = job.cautions();
+        refuse_confusions(job, &cautions, &census, &entries)?;
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
         let findings = Findings {
             touched: census.subset(census.members.iter(), |label| label.is_touched),
@@ -44,7 +46,7 @@ pub fn review(
             labels: census.present_labels().count() as u64,
             settled_labels: census.present_labels().filter(is_settled).count() as u64,
             counters: sum_counters(&entries)?,
-            warnings: judge_cautions(job, &census, &entries)?,
+            warnings: judge_cautions(&cautions, &census, &entries)?,
         };
         let (schema, fresh) = (summarizer(job)?.schema(), findings.fresh.as_ref());
         let update = Update::without_records(schema, &order.members, fresh);
@@ -84,12 +86,22 @@ fn relabelled<'a>(
 }
 
 /// Fails if two files would give a label the same reads, or would be one label only by chance.
-fn refuse_confusions(job: &dyn Job, census: &Census<'_>, entries: &[Entry<'_>]) -> Result<()> {
+fn refuse_confusions(
+    job: &dyn Job,
+    cautions: &Cautions,
+    census: &Census<'_>,
+    entries: &[Entry<'_>],
+) -> Result<()> {
+    let by_groups = job.reusable().filter(|_| !cautions.marks.is_empty());
     let mut files = Vec::new();
     for (member, entry) in census.present().zip(entries) {
         let is_alone = matches!(member.labels[..], [label] if census.labels[label].files == 1);
-        if !is_alone || entry.has_doubtful_labels {
-            files.push((entry.name, entry.reads()?));
+        if !is_alone || entry.is_named_after_file || by_groups.is_some() {
+            let mut reads = entry.reads()?;
+            if let Some((job, note)) = by_groups.zip(entry.notes()?.first()) {
+                reads.named_by_group = job.named_by_group(entry.name, note);
+            }
+            files.push((entry.name, reads));
         }
     }
     compare_reads(&files, job.refuses_equal_inputs()).map_err(Failure::Fatal)
@@ -107,11 +119,11 @@ fn sum_counters(entries: &[Entry<'_>]) -> Result<BTreeMap<String, u64>> {
 }
 
 fn judge_cautions(
-    job: &dyn Job,
+    cautions: &Cautions,
     census: &Census<'_>,
     entries: &[Entry<'_>],
 ) -> Result<Vec<String>> {
-    let (cautions, mut labels, mut marks) = (job.cautions(), BTreeSet::new(), BTreeSet::new());
+    let (mut labels, mut marks) = (BTreeSet::new(), BTreeSet::new());
     if !cautions.rosters.is_empty() {
         labels = census.present_labels().map(|(name, _)| name.into()).collect();
     }
@@ -144,12 +156,13 @@ impl Label {
 struct Census<'a> {
     order: &'a ReviewOrder,
     members: Vec<StoredMember<'a>>,
-    labels: HashMap<&'a str, Label>,
+    labels: FxHashMap<&'a str, Label>,
 }
 
 impl<'a> Census<'a> {
     fn take(batches: &'a Batches<'_>, order: &'a ReviewOrder) -> Result<Census<'a>> {
-        let mut labels = HashMap::<_, Label>::with_capacity(order.members.len());
+        let mut labels =
+            FxHashMap::<_, Label>::with_capacity_and_hasher(order.members.len(), FxBuildHasher);
         let mut baseline = &Members::default();
         match &order.baseline {
             None | Some(Baseline::Empty) => {}

@@ -233,6 +233,20 @@ fn a_line_of_a_sheet_does_not_reach_another_persons_read_group() {
 }
 
 #[test]
+fn a_line_for_a_read_group_is_judged_though_one_of_its_files_is_not_read_again() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_lane(&sandbox, "a.sam");
+    sandbox.shell("sed 's/^r/other/; s/SM:[^\t]*/SM:bob/; $d' a.sam >b.sam");
+    sandbox.ok("data put lanes a.sam b.sam");
+    sandbox.write("sheet", "sample,read_group\none,x\n");
+    for way in ["--reuse pileups", "--deliver changes"] {
+        let job = format!("run variants --reference ref.fa {way} --overwrite -o out data:lanes");
+        sandbox.ok(&job);
+        sandbox.fails(&format!("{job} --sample-sheet sheet"), "one in a.sam and bob in b.sam");
+    }
+}
+
+#[test]
 fn a_misspelt_line_of_a_sheet_is_named_though_its_sample_has_other_reads() {
     let sandbox = Sandbox::new();
     write_lane(&sandbox, "lane1.sam");

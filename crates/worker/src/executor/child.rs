@@ -180,7 +180,11 @@ impl OpenJob {
             }
             Call::Keys => self.answer(worker, || Ok(keys())),
             Call::Narrow { file, contents } => self.answer(worker, || {
-                Ok(Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file))))
+                let contents =
+                    Vec::from_iter(contents.into_iter().map(|it| it.narrow(code, &file)));
+                let accepted = code.reusable().zip(contents.iter().flatten().next());
+                let named = accepted.map(|(job, run)| job.named_by_group(&file, run.note()));
+                Ok((contents, named.unwrap_or_default()))
             }),
             Call::Sample(rewrite) => self.answer(worker, || {
                 let (run, sample, skew_sample) = rewrite.sample(code, workspace)?;

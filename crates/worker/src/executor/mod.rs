@@ -97,7 +97,7 @@ pub enum Call {
     Map { file: InputFile, range: Range<u64>, first: Option<u64>, keep: bool },
     /// `Vec<ContentHash>`: the keys of the kept runs that the job can use.
     Keys,
-    /// `Vec<Option<Contents>>`
+    /// `(Vec<Option<Contents>>, BTreeMap<String, String>)`: those, and the file's [`FileReads::named_by_group`].
     Narrow { file: String, contents: Vec<Contents> },
     /// `(DetachedRun, Vec<Vec<u8>>, SkewSample)`
     Sample(Rewrite),

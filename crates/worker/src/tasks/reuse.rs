@@ -105,7 +105,11 @@ impl Runner<'_> {
             }
         }
         let call = Call::Narrow { file: file.name.clone(), contents };
-        let contents: Vec<Option<Contents>> = self.call(call, Services::default())?;
+        let (contents, named_by_group): (Vec<Option<Contents>>, _) =
+            self.call(call, Services::default())?;
+        for (.., accumulators) in &mut found {
+            accumulators.reads.named_by_group.clone_from(&named_by_group);
+        }
         let take_up = |((name, mapped, accumulators), contents): ((_, Mapped, _), Option<_>)| {
             let contents: Contents = contents?;
             let mapped = Mapped { run_bytes: contents.bytes(), ..mapped };
