@@ -290,6 +290,7 @@ fn round<I: Instructions, const N: usize, const LOOKUPS: usize, const WIDE: bool
                         used.store(&mut narrow_used.0[index * I::LANES..]);
                     }
                 }
+                #[expect(clippy::needless_range_loop, reason = "it is the inner index")]
                 for index in 0..N {
                     let square =
                         [fours[0][index], fours[1][index], fours[2][index], fours[3][index]];
