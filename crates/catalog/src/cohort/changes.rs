@@ -22,8 +22,7 @@ pub enum StoreChange {
     /// Makes the store that this job can use. If it exists, this only renews [`Store::spec`].
     Open(Arc<JobSpec>),
     /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
-    /// The leader has given out no id below `first_of_term`.
-    Begin { ids: Range<u64>, members: Members, first_of_term: u64 },
+    Begin { ids: Range<u64>, members: Members },
     /// Adds a batch. Its members supersede any that their files had.
     Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
     /// Replaces some batches by one, or by none if no member is left. Their other members are erased.
@@ -247,9 +246,12 @@ impl MetaState {
         };
         match change {
             StoreChange::Open(spec) => store.spec = template(spec),
-            StoreChange::Begin { ids, members, first_of_term } => {
-                store.traces.abandon_all_but(*first_of_term..ids.end);
+            StoreChange::Begin { ids, members } => {
                 store.traces.begin(ids, members);
+                let entry = self.datasets.get(&store.dataset);
+                if entry.is_none_or(|entry| entry.retired_files().next().is_some()) {
+                    store.traces.note_withdrawal();
+                }
                 store.reserve(members);
             }
             StoreChange::Append { first, files, blank, blobs } => {

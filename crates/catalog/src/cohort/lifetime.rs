@@ -61,6 +61,9 @@ impl MetaState {
         let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
         for store in self.stores.values_mut().filter(is_its) {
             let left = store.files.edit(removed, added, &entry.dataset.files);
+            if !removed.is_empty() {
+                store.traces.note_withdrawal();
+            }
             store.release(self.last_job, Release::Members(left));
         }
     }
@@ -74,6 +77,7 @@ impl MetaState {
             store.release(self.last_job, Release::Members(left));
             if files.is_none() {
                 store.is_attached = false;
+                store.traces.note_withdrawal();
                 store.set_head(self.last_job, None);
             }
         }
@@ -125,9 +129,15 @@ impl MetaState {
         }
     }
 
-    /// Whether a job on a store may have made this blob, and has not committed.
-    pub fn is_store_scratch(&self, blob: BlobId) -> bool {
-        self.stores.values().any(|store| store.traces.is_uncommitted(blob))
+    /// The ids of the blobs that jobs on stores may have made, and have not committed.
+    pub fn store_scratch(&self) -> impl Iterator<Item = Range<BlobId>> {
+        self.stores.values().flat_map(|store| store.traces.uncommitted())
+    }
+
+    /// Whether a job on a store may have made this blob, perhaps of a file that has left its data set, and has
+    /// not committed.
+    pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
+        self.stores.values().any(|store| store.traces.is_withdrawn_scratch(blob))
     }
 
     pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {

@@ -34,6 +34,8 @@ struct Trace {
     end: u64,
     members: Members,
     state: State,
+    /// Whether its job may have read a file that has left the data set.
+    may_be_withdrawn: bool,
     /// How many were begun before it.
     number: u64,
 }
@@ -41,8 +43,6 @@ struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum State {
     Uncommitted,
-    /// An earlier leader left it uncommitted. Its files may have become other members since.
-    Abandoned,
     InUse,
     Expired,
 }
@@ -54,7 +54,10 @@ impl Traces {
             return;
         }
         let (members, state) = (members.clone(), State::Uncommitted);
-        self.runs.insert(ids.start, Trace { end: ids.end, members, state, number: self.begun });
+        self.runs.insert(
+            ids.start,
+            Trace { end: ids.end, members, state, may_be_withdrawn: false, number: self.begun },
+        );
         self.begun += 1;
         let unused = self.runs.iter().filter(|(_, trace)| trace.state != State::InUse);
         if self.runs.len() > REMEMBERED
@@ -70,22 +73,22 @@ impl Traces {
         (blob.0 < trace.end).then_some((*first, trace))
     }
 
-    /// Notes that only the jobs which have these ids can still be running.
-    pub fn abandon_all_but(&mut self, ids: Range<u64>) {
-        for (first, trace) in &mut self.runs {
-            if trace.state == State::Uncommitted && !ids.contains(first) {
-                trace.state = State::Abandoned;
-            }
-        }
+    pub fn note_withdrawal(&mut self) {
+        self.runs.values_mut().for_each(|trace| trace.may_be_withdrawn = true);
     }
 
-    pub fn is_uncommitted(&self, blob: BlobId) -> bool {
-        self.run_of(blob).is_some() && !self.was_committed(blob)
+    pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
+        self.run_of(blob).is_some_and(|(_, trace)| trace.may_be_withdrawn)
+            && !self.was_committed(blob)
+    }
+
+    pub fn uncommitted(&self) -> impl Iterator<Item = Range<BlobId>> {
+        let runs = self.runs.iter().filter(|(_, trace)| trace.state == State::Uncommitted);
+        runs.map(|(first, trace)| BlobId(*first)..BlobId(trace.end))
     }
 
     pub fn was_committed(&self, blob: BlobId) -> bool {
-        self.run_of(blob)
-            .is_some_and(|(_, trace)| matches!(trace.state, State::InUse | State::Expired))
+        self.run_of(blob).is_some_and(|(_, trace)| trace.state != State::Uncommitted)
     }
 
     /// Notes the blobs of a new batch or version. One that is in no run gets its own.
@@ -117,10 +120,8 @@ impl Traces {
 
     /// Forgets and returns the runs that may have any of these members, who are in none that is in use.
     pub fn erase(&mut self, members: &Members) -> Vec<Range<u64>> {
-        let has_any = |_: &u64, trace: &mut Trace| match trace.state {
-            State::InUse => false,
-            State::Abandoned => !members.is_empty(),
-            State::Uncommitted | State::Expired => members.intersects(&trace.members),
+        let has_any = |_: &u64, trace: &mut Trace| {
+            trace.state != State::InUse && members.intersects(&trace.members)
         };
         self.runs.extract_if(.., has_any).map(|(first, trace)| first..trace.end).collect()
     }

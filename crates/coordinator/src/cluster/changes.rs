@@ -156,7 +156,11 @@ impl Cluster {
         let concerns_stores = |part: &Change| {
             matches!(
                 part,
-                Change::Store(..) | Change::End { .. } | Change::Remove(_) | Change::Expire(_)
+                Change::Store(..)
+                    | Change::Edit(_)
+                    | Change::End { .. }
+                    | Change::Remove(_)
+                    | Change::Expire(_)
             )
         };
         if change.parts().iter().any(concerns_stores) {

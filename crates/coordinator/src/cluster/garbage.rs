@@ -3,7 +3,8 @@
 //! | the blob | is |
 //! |---|---|
 //! | is one that a user has removed | deleted, from the workers' trash too |
-//! | was made for a job that this leader ran, or for a cohort store, and was not committed | deleted |
+//! | was made for a job that this leader ran, and was not committed | deleted |
+//! | was made for a cohort store, perhaps of a file that has been dropped, and was not committed | deleted |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
 //!
@@ -57,7 +58,7 @@ impl Cluster {
         };
         for &blob in &inventory.trash {
             self.trash.note(blob, worker, self.now);
-            if self.meta.was_removed(blob) {
+            if self.meta.was_removed(blob) || self.meta.is_withdrawn_scratch(blob) {
                 self.replicas.suspect(blob);
             }
         }
@@ -79,10 +80,14 @@ impl Cluster {
         self.trash.copies.contains_key(&blob)
     }
 
-    /// An erasure from a cohort store also names blobs that left the catalog long ago. This has the next
-    /// sweep look at those that were named after the `last` run.
+    /// An erasure from a cohort store also names blobs in the trash or set aside. This has the next
+    /// sweep look at those that were named after the `last` run, and at what jobs on stores have left.
     pub(super) fn suspect_removed_since(&mut self, last: Option<Range<BlobId>>) {
-        for run in self.meta.removed_runs().take_while(|run| Some(run) != last.as_ref()) {
+        if self.meta.removed_runs().next() != last {
+            self.replicas.suspect_set_aside();
+        }
+        let removed = self.meta.removed_runs().take_while(|run| Some(run) != last.as_ref());
+        for run in removed.chain(self.meta.store_scratch()) {
             self.trash.copies.range(run).for_each(|(blob, _)| self.replicas.suspect(*blob));
         }
     }
@@ -167,6 +172,7 @@ impl Cluster {
         self.was_issued_since_cold_start(id)
             || self.meta.was_removed(id)
             || self.meta.has_expired(id)
+            || self.meta.is_withdrawn_scratch(id) && self.may_have_been_removed(id)
     }
 
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {
@@ -178,7 +184,7 @@ impl Cluster {
         match last_owner {
             Some(Owner::Catalog) => self.meta.was_removed(id),
             Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
-            _ if self.meta.is_store_scratch(id) => self.was_issued_since_cold_start(id),
+            _ if self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
                     && (self.was_issued_since_cold_start(id)

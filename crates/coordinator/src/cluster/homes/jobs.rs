@@ -68,8 +68,7 @@ impl Cluster {
         let first = self.term.fresh_ids(count);
         job.unused_ids = first..first + count;
         let (ids, members) = (job.unused_ids.clone(), job.members.clone());
-        let begin = StoreChange::Begin { ids, members, first_of_term: self.term.first_id() };
-        let begin = begin.of(job.store);
+        let begin = StoreChange::Begin { ids, members }.of(job.store);
         self.propose(begin, None);
     }
 

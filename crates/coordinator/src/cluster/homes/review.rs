@@ -11,8 +11,8 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::{RECORD_HOLDERS_EVERY, REVIEW_HOMES_EVERY, STORE_STEP_BLOBS};
 use sluice_catalog::Change;
-use sluice_catalog::cohort::{Placement, StoreChange, StoreId};
-use sluice_protocol::{BlobId, Members};
+use sluice_catalog::cohort::{Batch, Placement, Store, StoreChange, StoreId};
+use sluice_protocol::{BlobId, Members, Partition};
 use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 
@@ -131,6 +131,12 @@ impl Cluster {
             }
         }
         work
+    }
+
+    /// The ranges in which a batch is lost, once its store has given it up.
+    pub fn lost_ranges(&self, store: &Store, batch: &Batch) -> impl Iterator<Item = Partition> {
+        let blobs = if batch.members.intersects(store.current()) { &[] } else { &batch.blobs[..] };
+        (0..).zip(blobs).filter(|(_, part)| self.is_lost(part.blob)).map(|(range, _)| range)
     }
 
     /// A worker that is down may have it for as long as it is on the roster.

@@ -136,6 +136,7 @@ impl Night {
             let (baseline, warning) = meta.baseline(job, spec, || file_keys(cluster, job, spec))?;
             self.so_far.warnings = Vec::from_iter(warning);
             let members = coverage.members;
+            steps::check_not_lost(cluster, store, &members, &baseline)?;
             self.order(id).version(cluster, members, baseline)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {

@@ -9,7 +9,8 @@ use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{BatchId, MemberKey, Store, StoreId, Version};
 use sluice_protocol::{
-    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, Members, Refusal, Reuse, ReviewOrder,
+    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, Members, Refusal, Reuse,
+    ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
 use std::sync::Arc;
@@ -184,13 +185,38 @@ fn is_missed(
     })
 }
 
+/// Refuses a version that would wait for a blob which no worker has any more.
+pub(super) fn check_not_lost(
+    cluster: &Cluster,
+    store: &Store,
+    members: &Members,
+    baseline: &Option<Baseline>,
+) -> Result<(), Refusal> {
+    let lost = |members| {
+        store.batches_of(members).filter_map(|batch| cluster.lost_ranges(store, batch).next())
+    };
+    match baseline {
+        _ if lost(members).next().is_some() => Err(Refusal::failed(
+            "the cohort store has lost some of its files; submit the job again",
+        )),
+        Some(Baseline::Version(job, members)) if lost(members).any(|range| range == LEDGER) => {
+            Err(Refusal::failed(format!(
+                "the output of job {job} is lost, and with it the list of its samples; remove it with \
+                 `sluice data rm job-{job}`, and submit the job again"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether something that a step was begun with is gone.
 pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> bool {
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
         Work::Append(_) => !store.is_attached(),
         Work::Merge { replaced, .. } => {
-            store.batches().iter().filter(|batch| replaced.contains(&batch.id())).count()
+            let found = store.batches().iter().filter(|batch| replaced.contains(&batch.id()));
+            found.filter(|batch| cluster.lost_ranges(store, batch).next().is_none()).count()
                 < replaced.len()
         }
         Work::Version(version) => {
@@ -201,6 +227,8 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
             !store.is_attached()
                 || !version.all_members().difference(store.held()).is_empty()
                 || version.earlier.as_ref().is_some_and(is_gone)
+                || check_not_lost(cluster, store, &version.order.members, &version.order.baseline)
+                    .is_err()
         }
     }
 }

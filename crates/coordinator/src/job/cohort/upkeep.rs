@@ -203,6 +203,7 @@ impl Upkeep {
         // A batch that is lost must not hold up the others.
         let is_there = |blob| sites::is_available(cluster, &program, blob);
         let mut batches = Vec::from_iter(store.batches().iter().map(|batch| &**batch));
+        batches.retain(|batch| cluster.lost_ranges(store, batch).next().is_none());
         batches.retain(|batch| tended.failures == 0 || batch.blobs.iter().all(is_there));
         let chore = next_chore(store, &batches)?;
         tended.due_since = Some(since);

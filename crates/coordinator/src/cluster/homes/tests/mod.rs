@@ -157,6 +157,8 @@ fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_
     rig.cluster.begin_append(flow, STORE, 1);
     let mut hers = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), false);
+    rig.wait(5);
+    assert!(rig.has_any_of(&hers), "a clone of the leader may have committed them");
     hers.extend(rig.append("hers"));
     let others = rig.append("first");
     hers.extend(rig.merge(2));
@@ -179,6 +181,19 @@ fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_
     rig.start(1);
     rig.settles_at(3);
     assert!(!rig.has_any_of(&hers) && rig.has_any_of(&others));
+}
+
+#[test]
+fn what_a_cold_start_has_set_aside_goes_with_its_store() {
+    let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
+    rig.cluster.begin_append(flow, STORE, 1);
+    let orphans = rig.make(flow);
+    rig.elect(rig.cluster.meta.clone(), true);
+    rig.wait(5);
+    assert!(rig.has_any_of(&orphans));
+    rig.change(StoreChange::Remove.of(STORE));
+    rig.step();
+    assert!(rig.workers.iter().all(|worker| worker.blobs.is_empty() && worker.trash.is_empty()));
 }
 
 #[test]
