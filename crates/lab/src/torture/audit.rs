@@ -7,6 +7,7 @@ use super::history::{Answer, Ask, Remains};
 use crate::Node;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use sluice_protocol::StoreStatus;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,16 @@ pub fn audit(client: Client) -> Result<Remains> {
         let purge = arena.lab.sluice()?.args(["admin", "purge"]).output()?;
         ensure!(purge.status.success(), "purge: {}", String::from_utf8_lossy(&purge.stderr));
     }
+    let mut restless_stores = Vec::new();
+    settle(&mut || {
+        let Answer::Catalog(catalog) = client.ask(&Ask::Catalog, &[])? else { return Ok(false) };
+        let is_restless = |store: &StoreStatus| {
+            store.files_to_erase > 0 || store.summary_to_erase || store.moving_ranges > 0
+        };
+        let stores = catalog.into_iter().flat_map(|set| set.stores).filter(is_restless);
+        restless_stores = stores.map(|store| format!("{store:?}")).collect();
+        Ok(restless_stores.is_empty())
+    })?;
     settle(&mut || Ok(holders().values().all(|holders| holders.len() >= 2)))?;
     // A second look can catch a removed blob between its two deletions. Such a blob soon has no
     // copy at all, whereas one that lost a copy keeps the other, whether it is repaired or not.
@@ -90,6 +101,7 @@ pub fn audit(client: Client) -> Result<Remains> {
         hand_offs: reading.hand_offs,
         peak_s,
         lone_blobs,
+        restless_stores,
         leftovers: leftovers(),
         kept_bytes: arena.most_kept_bytes(),
         crashes,

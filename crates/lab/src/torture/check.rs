@@ -31,6 +31,7 @@ pub fn check(history: &History, limits: Limits) -> Vec<String> {
         checker.jobs_go_only_forwards(call);
         checker.data_stays_until_removed(call);
         checker.folder_is_right(call);
+        checker.changes_are_right(call);
     }
     checker.jobs_ended_for_a_reason();
     checker.all_is_well_at_the_end();
@@ -256,6 +257,16 @@ impl<'a> Checker<'a> {
         }
     }
 
+    fn changes_are_right(&mut self, call: &Call) {
+        let Ask::Changes(name) = &call.ask else { return };
+        let expected = self.works.get(name).and_then(|work| self.history.changes.get(work));
+        if (call.folder.is_some() || matches!(call.answer, Answer::Done))
+            && call.folder.as_ref() != expected
+        {
+            self.blame("P1", call, "the sites or the new samples are not one machine's");
+        }
+    }
+
     /// No fault of the run outlasts a job's timeout, so none excuses a failure.
     fn jobs_ended_for_a_reason(&mut self) {
         for (&id, &state) in &self.states {
@@ -307,6 +318,9 @@ impl<'a> Checker<'a> {
             !remains.lone_blobs.is_empty(),
             format!("P3: blobs have one copy: {}", some(&remains.lone_blobs)),
         );
+        for store in &remains.restless_stores {
+            blame(true, format!("tidiness: a store has work left: {store}"));
+        }
         blame(
             !remains.leftovers.is_empty(),
             format!("tidiness: files are left: {}", some(&remains.leftovers)),

@@ -1,7 +1,7 @@
 //! The engine's command line on one of the lab's clients. Every call goes into the history.
 
 use super::Arena;
-use super::corpus::{Work, digest_of_files, digest_of_output};
+use super::corpus::{Work, digest_of_changes, digest_of_files, digest_of_output};
 use super::history::{Answer, Ask, Call, Job, Nodes};
 use crate::disk::listing;
 use crate::{Node, program};
@@ -52,6 +52,11 @@ impl Client<'_> {
                 Some(work) => digest_of_output(work, &folder)?,
                 None => digest_of_files(&listing(&folder)?)?,
             }),
+            Ask::Changes(_) if folder.exists() => {
+                let [sites, new] =
+                    ["sites.vcf.gz", "new-samples.vcf.gz"].map(|name| folder.join(name));
+                Some(digest_of_changes(&sites, Some(&new))?)
+            }
             _ => None,
         };
         let call =
@@ -100,6 +105,7 @@ impl Client<'_> {
             }
             Ask::Get(name) if name.starts_with("job-") => line(&["fetch", name, "-o", folder]),
             Ask::Get(name) => line(&["data", "get", name, "-o", folder]),
+            Ask::Changes(name) => line(&["fetch", name, "--deliver=changes", "-o", folder]),
             Ask::Remove(name) => line(&["data", "rm", name]),
             Ask::Catalog => line(&["data", "ls"]),
             Ask::Nodes => line(&["nodes"]),

@@ -247,6 +247,20 @@ pub fn digest_of_output(work: Work, folder: &Path) -> Result<Digest> {
         .fold(0, u64::wrapping_add))
 }
 
+/// Of the first eight columns of one VCF, and the rows of another. One that is not given has no rows.
+pub fn digest_of_changes(sites: &Path, new_samples: Option<&Path>) -> Result<Digest> {
+    let rows = |vcf: &Path, columns: usize| {
+        let said = Command::new("gzip").arg("-dc").arg(vcf).output()?;
+        let text = String::from_utf8_lossy(&said.stdout) + String::from_utf8_lossy(&said.stderr);
+        let rows = text.lines().filter(|line| !line.starts_with('#'));
+        anyhow::Ok(Vec::from_iter(
+            rows.map(|row| hash(Vec::from_iter(row.split('\t').take(columns)))),
+        ))
+    };
+    let new_samples = new_samples.map(|vcf| rows(vcf, usize::MAX)).transpose()?;
+    Ok(hash((rows(sites, 8)?, new_samples.unwrap_or_default())))
+}
+
 fn hash(value: impl Hash) -> Digest {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);

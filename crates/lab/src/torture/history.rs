@@ -32,6 +32,8 @@ pub struct History {
     pub silences: Vec<Silence>,
     /// What one machine makes of each kind of work. Work that is not here must fail.
     pub outputs: BTreeMap<Work, Digest>,
+    /// The sites and the new samples that it makes of a night which tells its changes.
+    pub changes: BTreeMap<Work, Digest>,
     /// What it makes of the other copy, for work on a file whose copies differ. Such work may fail.
     pub other_outputs: BTreeMap<Work, Digest>,
     /// The most that any worker was seen to keep for later jobs.
@@ -105,6 +107,8 @@ pub enum Ask {
     },
     /// A data set, or the output of a job.
     Get(String),
+    /// What such an output says has changed.
+    Changes(String),
     Remove(String),
     Catalog,
     Nodes,
@@ -206,6 +210,8 @@ pub struct Remains {
     pub hand_offs: u64,
     /// Blobs that are on only one worker's disk.
     pub lone_blobs: Vec<String>,
+    /// Cohort stores that still have something to erase, to copy or to move.
+    pub restless_stores: Vec<String>,
     /// Files on the workers' disks after every data set was removed.
     pub leftovers: Vec<String>,
     /// The most that any worker still keeps, which can only be of files on shared storage.

@@ -12,6 +12,7 @@
 
 mod analyst;
 mod audit;
+mod biobank;
 mod check;
 mod client;
 mod corpus;
@@ -77,6 +78,11 @@ pub struct Options {
     // adoption. See journal/second-night.md.
     #[arg(long, default_value_t = 0)]
     nightly: u16,
+    /// Further clients, whose nights run on cohort stores and deliver their changes
+    // Checks appends, merges, erasures and moves under faults. It is off so that the other runs keep
+    // their load. Give it after a change to the cohort store. See journal/homes.md.
+    #[arg(long, default_value_t = 0)]
+    biobanks: u16,
     /// Deal mostly stalling disks and crawling links, in place of the usual faults
     // Checks the promises on slow disks and links; there is no measured gain. It is off since it
     // displaces most of the usual faults. Turn it on after a change to leases or timeouts. See
@@ -246,10 +252,12 @@ impl Options {
         for (worker, speed) in shape.workers.iter_mut().zip([1, 2, 4].into_iter().cycle()) {
             (worker.read_rate, worker.memory_bytes) = (Some(speed * PORT_RATE), Some(128 << 20));
         }
-        // After the analysts' clients come the hauler's, the nemesis's own, the curators' and the
-        // nightly ones.
-        (shape.schedulers, shape.clients) =
-            (self.schedulers, usize::from(self.analysts + self.curators + self.nightly) + 2);
+        // After the analysts' clients come the hauler's, the nemesis's own, the curators', the
+        // nightly ones and the biobanks'.
+        (shape.schedulers, shape.clients) = (
+            self.schedulers,
+            usize::from(self.analysts + self.curators + self.nightly + self.biobanks) + 2,
+        );
         shape.tls = !self.plaintext;
         if self.nightly == 0 {
             // The analysts' jobs mix Sluice's strategy with its rivals, which the shipped scheduler
@@ -295,10 +303,13 @@ impl Options {
             let mut analysts: Vec<_> =
                 analysts.map(|analyst| scope.spawn(|| analyst.work())).collect();
             analysts.push(scope.spawn(move || Analyst::new(hauler, hauler_random).haul()));
-            for place in 0..self.curators + self.nightly {
+            for place in 0..self.curators + self.nightly + self.biobanks {
                 let (client, random) = role(usize::from(self.analysts + 2 + place));
-                let is_curator = place < self.curators;
-                let life = if is_curator { Analyst::curate } else { Analyst::count_nightly };
+                let life = match place.checked_sub(self.curators) {
+                    None => Analyst::curate,
+                    Some(place) if place < self.nightly => Analyst::count_nightly,
+                    Some(_) => Analyst::keep_biobank,
+                };
                 analysts.push(scope.spawn(move || life(Analyst::new(client, random))));
             }
             let mut nemesis = Nemesis::new(own_client, own_random);
@@ -368,6 +379,9 @@ impl Options {
             "jobs_reusing_and_remapped": count_jobs(|job| job.reused_bytes > 0 && job.remapped_bytes > 0),
             "most_kept_bytes": history.most_kept_bytes, "most_kept_of_datasets": history.most_kept_of_datasets,
             "first_nights": datasets(|set| set.name.starts_with(history::UNSEEN)),
+            "versions": datasets(|set| set.version.is_some()),
+            "stores_erasing": datasets(|set| set.stores.iter().any(|store| store.files_to_erase > 0)),
+            "stores_moving": datasets(|set| set.stores.iter().any(|store| store.moving_ranges > 0)),
             "differences_reported": datasets(|set| set.differing_files > 0),
             "jobs_staged": count_jobs(|job| job.is_staged),
             "jobs_staged_and_remapped": count_jobs(|job| job.is_staged && job.remapped_bytes > 0),

@@ -124,7 +124,8 @@ impl<'a> Nemesis<'a> {
         self.leader = nodes.leader.unwrap_or(self.leader);
         let Answer::Catalog(catalog) = self.client.ask(&Ask::Catalog, &[])? else { return Ok(()) };
         let all_up = nodes.up == self.arena.servers().count();
-        let repaired = catalog.iter().all(|set| set.copies >= 2 || set.name.starts_with("adopted"));
+        let repaired = catalog.iter().all(|set| set.copies >= 2 || set.name.starts_with("adopted"))
+            && catalog.iter().flat_map(|set| &set.stores).all(|store| store.copies >= 2);
         self.wounds.retain(|wound| {
             // Until its old session is over, the leader may believe in what the node has lost.
             let is_known =

@@ -39,6 +39,15 @@ fn a_short_torture_breaks_no_promise_while_cohorts_are_counted_night_after_night
 }
 
 #[test]
+fn a_short_torture_breaks_no_promise_while_nights_run_on_cohort_stores() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--analysts=4", "--biobanks=3", "--faults=25"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert!(figures["versions"].as_u64() > Some(3), "too few versions were made: {figures}");
+}
+
+#[test]
 fn a_short_torture_breaks_no_promise_while_disks_stall_and_links_crawl() {
     let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
     lab.args(["torture", "--json", "--slowness"]);

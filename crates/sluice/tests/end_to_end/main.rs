@@ -39,4 +39,5 @@ mod s3;
 mod same_answer;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
+mod store_homes;
 mod verdicts;
