@@ -38,7 +38,7 @@ Only the last column includes the read-back of the delivered output, which arriv
 | `customer-64` | no end after 8 × Tm | no end | 2.12, 59, 0.27 |
 | `thousand` | | | 1.062, 168, 0.40 |
 | `thousand-16` | no end | no end | 3.18, 191, 2.04 |
-| `four-thousand` | no end | | not run to its end; a step of 5.05 |
+| `four-thousand` | no end | | no end: it falls in the last waves |
 | `lab-congested-400` | 1.29, 11.0, 0.13 | –, 7.6, 0.04 | 1.27, 7.7, 0.04 |
 
 On earlier builds `customer-16` gave 1.30 to 1.32. Since then the charge for a message had been raised to what we measured, and we have not told that from noise.
@@ -67,11 +67,12 @@ again from 40.7 to 26.3. We had hoped for half. The profile is now flat.
 
 ## What was not gained
 
-- `congested-400` was to cost a real leader 12 s and 35 MB. With `--size 3GB --untimed` it cost 18 to 22 s and 52 to 64 MB before, and we have no clean run after.
-  It cannot be near the target: the session threads alone took 10 s, and nothing here makes a message cheaper. A transfer takes six or seven of them.
+- `congested-400` was to cost a real leader 12 s and 35 MB. With `--size 3GB --untimed` it cost 18 to 22 s and 52 to 64 MB before, and 19.7 s and 55 MB after, which is no gain.
+  That run took 76.6 s where the first had taken 58.6. The host's load was over 100, but we have not shown that this was the cause.
+  The session threads alone took 10 s, and nothing here makes a message cheaper. A transfer takes six or seven of them.
 - Long steps were made smaller, but not cut into slices. In the last waves of `thousand-16` and `four-thousand` many take about a second, and we have not found out which they are.
   We blamed two scans that looked up a holder for each segment at every tick. Without them the steps were as long. `reconcile`, which goes over every segment, is the next suspect.
 - **A long enough step still loses workers,** since they give up a leader that is silent for 3 s. `four-thousand` ran for 1,400 s without a fault. Then a step took 5 s,
-  and 593 workers left. We did not see that run end.
+  and 593 workers left. Another such step followed, the departures reached 4,366, and we stopped the run. At that size the leader still falls.
 - `customer-64` is bound by the leader. What is left is spread evenly: about 25 µs and two messages for a split, 2 to 3 µs for a segment, and 150 µs for a transfer's messages.
   Only fewer of each will help. The leader must deal with machines, not threads.
