@@ -37,7 +37,7 @@ Only the last column includes the read-back of the delivered output, which arriv
 | `customer-16` | 1.46, 68, 1.27 | 1.36, 34, 0.29 | 1.37 and 1.40, 42, 0.20 |
 | `customer-64` | no end after 8 × Tm | no end | 2.12, 59, 0.27 |
 | `thousand` | | | 1.062, 168, 0.40 |
-| `thousand-16` | no end | no end | 3.18, 191, 2.04 |
+| `thousand-16` | no end | no end | 3.18 and 3.68, 229, 2.04 |
 | `four-thousand` | no end | | no end: it falls in the last waves |
 | `lab-congested-400` | 1.29, 11.0, 0.13 | –, 7.6, 0.04 | 1.27, 7.7, 0.04 |
 
