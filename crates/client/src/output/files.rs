@@ -136,6 +136,14 @@ impl Files {
     fn begin_files(&mut self, round: &mut Round, places: &[Placement]) -> Result<Vec<ExportStep>> {
         let ends = places.iter().filter(|place| place.ends_file);
         let mut lengths = BTreeMap::from_iter(ends.map(|end| (end.name.clone(), end.end())));
+        let (known, to_come) = places
+            .split_at(places.partition_point(|place| place.part < Some(self.renderings.len())));
+        // The parts that are yet to come may have files of their own.
+        if let ([.., last], [next]) = (known, to_come)
+            && last.ends_file
+        {
+            lengths.remove(&next.name);
+        }
         if round.is_to_s3() {
             lengths.iter().try_for_each(|(name, bytes)| object_size::check(name, *bytes))?;
         }
@@ -152,7 +160,6 @@ impl Files {
             }
             self.targets.insert(name, target);
         }
-        let is_known = |place: &&Placement| place.part < Some(self.renderings.len());
         let step = |&Placement { part, ref name, offset, bytes, ends_file, .. }: &Placement| {
             let target = match (&self.targets[name], self.plans.get_mut(name)) {
                 (Target::Upload(upload, _), Some(plan)) => {
@@ -164,7 +171,7 @@ impl Files {
                 part.filter(|_| !self.format.is_verbatim()).map(|part| self.renderings[part]);
             Ok(ExportStep::Write { target, offset, ends_file, expected })
         };
-        places.iter().filter(is_known).map(step).collect()
+        known.iter().map(step).collect()
     }
 }
 

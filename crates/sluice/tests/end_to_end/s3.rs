@@ -202,7 +202,13 @@ fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
     sandbox.up("--threads 2");
     sandbox.ok("data put cohort cohort/*.sam");
     let job = format!("{VARIANTS} {DENSE} --stages 1 --reducers 9 data:cohort");
-    drop(uploading_before_its_commit(&sandbox, &job, "variants.vcf.gz"));
+    let temporary = sandbox.path("temporary");
+    fs::create_dir(&temporary).unwrap();
+    sandbox.set("TMPDIR", temporary.to_string_lossy());
+    let run = uploading_before_its_commit(&sandbox, &job, "variants.vcf.gz");
+    let etags = r#"cat temporary/.sluice-*/*/log | grep -acE '"[0-9a-f]{32}"' || true"#;
+    until("the client has heard of a chunk", || sandbox.shell(etags) != "0\n");
+    drop(run);
     let fetch = "fetch 1 -o s3://lab/out --overwrite";
     let said = sandbox
         .shell(&format!("sluice admin undrain worker-3; sluice wait 1; sluice {fetch} 2>&1"));
@@ -212,12 +218,13 @@ fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
     let upload = r#"id=$(s3 '?uploads=' | grep -oP '(?<=gz</Key><UploadId>)[^<]*')
         upload=/out/variants.vcf.gz"#;
     let fragments = "s3 '?list-type=2&prefix=out' | grep -oP '(?<=<Key>)[^<]*/[0-9a-f]{64}'";
+    // The parts' lengths vary, and with them which chunks are made of fragments.
     for (harm, words) in [
-        (r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py"#, "9 of 9 parts are taken over"),
+        (r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py"#, "of 9 parts are taken over"),
         (r#"s3 "$upload?uploadId=$id" -X DELETE"#, "output is in"),
         (
             &format!(
-                r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py
+                r#"for n in $(seq 9); do s3 "$upload?partNumber=$n&uploadId=$id" -T noise.py; done
                 for key in $({fragments}); do s3 /$key -T noise.py; done"#
             ),
             "afresh",
