@@ -71,7 +71,7 @@ impl Upkeep {
     /// An ordinary job has committed. Its store is filled, if a later night is likely to gain by that.
     pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) {
         let CohortUse::Fit(cohort) = &spec.cohort else { return };
-        if !cohort.is_worth_filling || spec.inputs.len() != 1 {
+        if !cohort.is_worth_filling || spec.reuse == Reuse::Pileups || spec.inputs.len() != 1 {
             return;
         }
         let spec = Arc::new(JobSpec { reuse: Reuse::All, ..spec.clone() });
