@@ -50,6 +50,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tasks in processes of their own](executors.md), so that no job can stop the others
 - [Knowing what was read: tokens, hashes and rollbacks](identity-of-data.md)
 - [Editing data sets](editing-data-sets.md) while jobs read them, and [counting files that were never seen](first-night.md)
+- [Nights on a cohort store](nights.md): the leader's steps, merging and erasure
 - [Keeping pileups](kept-runs.md) from one night to the next, and [building on last night's output](building-on-last-night.md)
 - [What a worker keeps on disk](store.md), and [resuming an upload](resuming-uploads.md)
 - [The torture test](torture.md), [fuzzing](fuzzing.md), [a review](review.md) and [the independent check](independent-check.md)

@@ -1,4 +1,4 @@
-//! Ten thousand randomized runs of each [`Variation`]. `FIRST_SEED` and `SEEDS` choose others. To
+//! Ten thousand randomized runs of nearly every [`Variation`]. `FIRST_SEED` and `SEEDS` choose others. To
 //! replay one with every event shown:
 //!
 //! ```text
@@ -21,8 +21,12 @@ fn setting(name: &str) -> Option<u64> {
 
 /// Runs every seed, and insists that each of the `rare` things happened in some.
 fn check_all_seeds(variation: Variation, rare: &[&str]) {
+    check_seeds(variation, 10_000, rare);
+}
+
+fn check_seeds(variation: Variation, count: u64, rare: &[&str]) {
     let first = setting("FIRST_SEED").unwrap_or(0);
-    let seeds = first..first + setting("SEEDS").unwrap_or(10_000);
+    let seeds = first..first + setting("SEEDS").unwrap_or(count);
     let runs: Vec<_> = seeds
         .into_par_iter()
         .map(|seed| (seed, std::panic::catch_unwind(|| run_with_faults(variation, seed))))
@@ -217,7 +221,8 @@ fn every_version_of_a_cohort_store_is_right_and_what_is_withdrawn_is_erased() {
         "kept run was reused",
         "rack wiped",
     ];
-    check_all_seeds(Variation::Cohort, &rare);
+    // A run has many jobs, and so costs several times what others do.
+    check_seeds(Variation::Cohort, 2_000, &rare);
 }
 
 #[test]

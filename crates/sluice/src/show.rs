@@ -172,6 +172,12 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
             (show_bytes(report.reused_bytes), count(report.reused_files, "whole file"));
         rows.push(("reused", format!("the pileups of {bytes}, with {files}")));
     }
+    if let Some(StoreReport::Used { new_files, lacking_files }) = report.store {
+        rows.push((
+            "cohort store",
+            format!("took in {}", count(new_files.saturating_sub(lacking_files), "file")),
+        ));
+    }
     if let Some(base) = report.base {
         let (job, settled, all) = (base.job, base.settled_labels, base.labels);
         rows.push(("built on", format!("job {job}, for {settled} of {all} samples")));

@@ -4,6 +4,7 @@
 //! it then labels otherwise, as a sample sheet would. [`tasks`] runs the store's tasks on numbers, and
 //! [`check`] compares every version with the files that its job was accepted with.
 
+mod biobank;
 mod check;
 mod tasks;
 

@@ -27,7 +27,7 @@ pub(super) type Records = BTreeMap<MemberId, Rc<(Member, MappedFile)>>;
 /// What a blob of a store holds.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Held {
-    Batch(Records),
+    Batch(Rc<Records>),
     Summary(Summary),
 }
 
@@ -143,6 +143,23 @@ fn summarize(records: &Records, earlier: &Summary, order: &SummaryOrder) -> Summ
 }
 
 impl World {
+    /// How many bytes of a store a reduce decodes. It skips the members that it does not want.
+    pub(crate) fn stored_bytes_read(&self, task: &ReduceTask) -> u64 {
+        let Some(CohortTask { step, batches }) = task.cohort.as_deref() else { return 0 };
+        let CohortStep::Summarize(order) = step else {
+            return batches.iter().map(|batch| batch.bytes).sum();
+        };
+        let wanted = |batch: &BasePart| match &self.checker.stores.blobs[&batch.blob].2 {
+            Held::Batch(records) => {
+                let touched =
+                    order.touched.members.iter().filter(|member| records.contains_key(member));
+                batch.bytes * touched.count() as u64 / records.len() as u64
+            }
+            Held::Summary(_) => batch.bytes,
+        };
+        batches.iter().chain(&order.earlier).map(wanted).sum()
+    }
+
     /// Makes the content of one blob of a store.
     pub(crate) fn reduce_range(
         &mut self,
@@ -156,7 +173,7 @@ impl World {
             let Held::Batch(members) = self.read_stored(node, task.partition, batch)? else {
                 panic!("P1: a summary was read as a batch")
             };
-            for (id, record) in members {
+            for (id, record) in members.iter() {
                 assert!(
                     records.insert(*id, record.clone()).is_none(),
                     "P1: a member is in two batches"
@@ -165,10 +182,10 @@ impl World {
         }
         let held = match step {
             CohortStep::Append(members) => {
-                Held::Batch(self.checker.stores.records_of(job, members))
+                Held::Batch(self.checker.stores.records_of(job, members).into())
             }
             CohortStep::Merge(members) => {
-                Held::Batch(members.iter().zip(of(&records, members).cloned()).collect())
+                Held::Batch(Rc::new(members.iter().zip(of(&records, members).cloned()).collect()))
             }
             CohortStep::Review(order) => {
                 let review = review(&records, order, &self.checker.stores.options[&job]);

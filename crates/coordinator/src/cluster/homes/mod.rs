@@ -178,7 +178,11 @@ impl Cluster {
         let Some(guest) =
             fit.filter(|worker| self.can_complete(id, *worker)).max_by_key(|worker| {
                 let scatter = (worker.0 + range) % self.workers.len() as u32;
-                (self.replicas.holdings.count(id, *worker), is_guest(*worker), scatter)
+                let can_be_sent =
+                    |part: BasePart| self.senders_to(part.blob, *worker).next().is_some();
+                let can_get_all = self.workers.cut_off_from(now, *worker).next().is_none()
+                    || self.lacking(id, *worker).all(can_be_sent);
+                (can_get_all, self.replicas.holdings.count(id, *worker), is_guest(*worker), scatter)
             })
         else {
             return false;

@@ -30,6 +30,7 @@ impl Cluster {
         }
         if self.now >= self.homes.next_review {
             self.homes.next_review = self.now + REVIEW_HOMES_EVERY;
+            self.drop_replaced_copies();
             for (&store, known) in &self.meta.stores {
                 let ranges = (0..known.range_count()).map(|range| RangeId { store, range });
                 self.replicas.holdings.changed.extend(ranges);
@@ -47,6 +48,15 @@ impl Cluster {
         }
         self.count_steps(work as u64);
         self.start_shipments();
+    }
+
+    /// A damaged copy whose worker has ceased to be a home is replaced by no shipment.
+    fn drop_replaced_copies(&mut self) {
+        let workers = self.workers.ids().filter(|_| !self.homes.stores.is_empty());
+        let damaged = workers.flat_map(|worker| self.replicas.damaged_on(worker));
+        let replaced = damaged
+            .filter(|blob| self.replicas.catalog_item(*blob).is_some() && self.is_complete(*blob));
+        Vec::from_iter(replaced).into_iter().for_each(|blob| self.drop_damaged(blob));
     }
 
     /// Returns about how many blobs it has looked at.

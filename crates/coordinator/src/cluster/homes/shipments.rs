@@ -69,7 +69,7 @@ impl Cluster {
         })
     }
 
-    fn senders_to(&self, blob: BlobId, to: NodeId) -> impl Iterator<Item = NodeId> {
+    pub(super) fn senders_to(&self, blob: BlobId, to: NodeId) -> impl Iterator<Item = NodeId> {
         self.senders_of(blob).filter(move |from| !self.workers.are_cut_off(self.now, *from, to))
     }
 
