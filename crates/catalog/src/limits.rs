@@ -44,6 +44,8 @@ const MAX_FILES: usize = 500_000;
 /// The planner's own splits are no larger than this.
 const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
 const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;
+/// A job that asks for its changes always runs on a cohort store, and plans one round of files at a time.
+const MAX_COHORT_BYTES: u64 = 10_000_000_000_000_000;
 
 /// The size of a plan for these files: its splits, and four more for each file, which costs the
 /// leader that much time and memory.
@@ -235,8 +237,9 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
     }
     let files = meta.files(spec)?;
     let input_bytes = files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-    if input_bytes > MAX_INPUT_BYTES {
-        let limit = show_bytes(MAX_INPUT_BYTES);
+    let limit = if spec.changes.is_some() { MAX_COHORT_BYTES } else { MAX_INPUT_BYTES };
+    if input_bytes > limit {
+        let limit = show_bytes(limit);
         return Err(Refusal::too_large(format!(
             "a job reads {limit} at most; make several jobs of this one"
         )));
@@ -246,7 +249,7 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
             "a job has {MAX_SPLITS} splits at most; make them larger"
         )));
     }
-    let size = plan_size(&files);
+    let size = if spec.changes.is_some() { files.len() as u64 } else { plan_size(&files) };
     if files.len() > MAX_FILES || size > 2 * MAX_SPLITS {
         return Err(Refusal::too_large(format!(
             "a job reads {MAX_FILES} files at most, in about {MAX_SPLITS} blocks; \

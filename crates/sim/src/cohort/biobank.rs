@@ -177,9 +177,15 @@ impl World {
         let (summaries, summary_key) =
             (lay(Held::Summary(summary), LEDGER_BYTES, SUMMARY_BYTES), ContentHash::of(&[0]));
         changes.push(begin(&summaries));
-        let version =
-            Version { job: Some(job), members, summary_key, summaries, names_withdrawn: false }
-                .into();
+        let version = Version {
+            job: Some(job),
+            members,
+            summary_key,
+            summaries,
+            names_withdrawn: false,
+            fresh: Default::default(),
+        }
+        .into();
         let ending = Ending::Version(NewVersion { store: STORE, version, moves_head: true }.into());
         let end = Change::End {
             job,
