@@ -203,6 +203,62 @@ class Disks:
 
 
 @dataclass
+class Holding:
+    """An edit of a cohort that took effect in this span. Each file that it left has a lane of reads for each sample."""
+
+    cohort: str
+    start: float
+    end: float
+    files: dict[str, dict[str, str]]
+
+
+@dataclass
+class Night:
+    """A job over a cohort, which was accepted or refused between `start` and `accepted`, and was over by `end`."""
+
+    cohort: str
+    user: str
+    # A key of `nights.truth.OPTIONS`, and the samples to which a sheet gives some files.
+    options: str
+    sheet: dict[str, str]
+    tells_changes: bool
+    since: int | None
+    start: float
+    accepted: float = 0
+    end: float = 0
+    job: int | None = None
+    error: str | None = None
+
+
+@dataclass
+class Delivery:
+    """One try to get a job's output, and what its folder then had: the text of `changes`, and digests of the rest."""
+
+    job: int
+    user: str | None
+    start: float
+    end: float
+    status: int | None
+    of_changes: bool
+    found: dict[str, str] | None
+    region: str | None = None
+    samples: list[str] | None = None
+    error: str | None = None
+    litter: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Erasure:
+    """What the workers' disks had of withdrawn samples once no output had them, and what the status still showed."""
+
+    withdrawn: list[str]
+    traces: list[str]
+    pending: list[str]
+    # How many files showed a withdrawn sample before. With none, the search would prove nothing.
+    traces_before: int
+
+
+@dataclass
 class Panic:
     node: str
     line: str

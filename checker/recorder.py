@@ -42,14 +42,19 @@ def record_load(options, jobs, load, *flags):
         after = lab.keep(workloads.read_files(file for file in copies if file.exists()))
         lab.note(Spared("cohort", before, after))
         audit(lab, jobs)
-        lab.command("meter", "--pcap", options.folder / "capture.pcap")
-        for node in lab.schedulers + lab.workers:
-            log = (lab.node_folder(node) / "log").read_text(errors="replace")
-            for line in log.splitlines():
-                if "panicked" in line:
-                    lab.note(Panic(node, line))
+        collect(lab)
     finally:
         lab.command("down")
+
+
+def collect(lab: Lab) -> None:
+    """Adds the packets, and any panic in a node's log, to the record."""
+    lab.command("meter", "--pcap", lab.folder / "capture.pcap")
+    for node in lab.schedulers + lab.workers:
+        log = (lab.node_folder(node) / "log").read_text(errors="replace")
+        for line in log.splitlines():
+            if "panicked" in line:
+                lab.note(Panic(node, line))
 
 
 def start(lab, options, flags):

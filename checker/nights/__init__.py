@@ -1,0 +1,1 @@
+"""The independent check of nights on a cohort store. See checker/README.md."""

@@ -1,0 +1,128 @@
+"""The reads of which cohorts are made, and the right answer for any cohort, from samtools alone.
+
+A *lane* is a third of one person's reads. Samtools counts each lane once, and a sample's counts are the sums of hers.
+"""
+
+import hashlib
+import subprocess
+from collections import Counter
+from fractions import Fraction
+from functools import cache
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+from .. import cohort, pileup
+
+LENGTHS = {"chr2": 6000, "chr10": 3000, "chrM": 600}
+PEOPLE = 12
+
+Allele = tuple[str, int, str, str]
+# The lanes of each sample.
+Samples = dict[str, frozenset[str]]
+
+
+class Options(NamedTuple):
+    min_reads: int = 3
+    min_fraction: str = "0"
+    region: str | None = None
+
+    def words(self) -> list[str]:
+        words = [f"--min-alt-reads={self.min_reads}", f"--min-alt-fraction={self.min_fraction}"]
+        return words + [f"--regions={self.region}"] * bool(self.region)
+
+
+# With a fraction, a top-up lane can take a row away.
+OPTIONS = {"usual": Options(), "fraction": Options(2, "0.25"), "region": Options(region="chr2:500-5000")}
+
+
+def make_lanes(folder: Path, random: Random) -> tuple[dict[str, str], dict[str, list[cohort.Read]]]:
+    """Writes the reference, and a file of each lane for samtools. Returns the genome and each lane's reads."""
+    (folder / "lanes").mkdir(parents=True)
+    genome = {name: "".join(random.choices(cohort.BASES, k=length)) for name, length in LENGTHS.items()}
+    (folder / "reference.fa").write_text("".join(f">{name}\n{bases}\n" for name, bases in genome.items()))
+    subprocess.run(["samtools", "faidx", folder / "reference.fa"], check=True)
+    common, lanes = cohort.draw_alleles(genome, random, 20), {}
+    for person in range(PEOPLE):
+        reads = cohort.draw_reads(genome, common | cohort.draw_alleles(genome, random, 15), 2000, random)
+        lanes |= {f"lane-{person}-{third}": reads[third::3] for third in range(3)}
+    for name, reads in lanes.items():
+        ordered = cohort.in_order([(None, read) for read in reads], genome)
+        cohort.write_bam(folder / "lanes" / f"{name}.bam", genome, ordered)
+    return genome, lanes
+
+
+def count_lanes(folder: Path) -> dict:
+    files = {file.stem: file for file in (folder / "lanes").glob("*.bam")}
+    return pileup.count(cohort.Cohort({}, folder / "reference.fa", {}, files))
+
+
+def samples_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> Samples:
+    samples: Samples = {}
+    for file, lanes in files.items():
+        for sample, lane in lanes.items():
+            name = sheet.get(file, sample)
+            samples[name] = samples.get(name, frozenset()) | {lane}
+    return samples
+
+
+def is_within(allele: Allele, region: str | None) -> bool:
+    if not region:
+        return True
+    contig, first, last = region.replace("-", ":").split(":")
+    return allele[0] == contig and int(first) <= allele[1] <= int(last)
+
+
+class Truth:
+    def __init__(self, counts: dict) -> None:
+        """`counts` has what `pileup.count` gives, for each lane."""
+        self.counts = counts
+        self.alt_reads: dict[str, Counter] = {lane: Counter() for lane in counts}
+        for lane, sites in counts.items():
+            for site, counted in sites.items():
+                for key, reads in counted.items():
+                    if key != pileup.DEPTH and key[0] != pileup.REFERENCE:
+                        self.alt_reads[lane][(*site, *key[0])] += reads
+        self.cell, self.earned = cache(self._cell), cache(self._earned)
+
+    def _cell(self, lanes: frozenset[str], allele: Allele) -> tuple[int, ...]:
+        """The depth, then the reference's and the allele's forward reads, then their reverse reads."""
+        sites = [self.counts[lane].get(allele[:2], {}) for lane in lanes]
+        keys = [(which, strand) for strand in ("forward", "reverse") for which in (pileup.REFERENCE, allele[2:])]
+        return tuple(sum(site.get(key, 0) for site in sites) for key in [pileup.DEPTH, *keys])
+
+    def _earned(self, lanes: frozenset[str], options: Options) -> set[Allele]:
+        totals = sum((self.alt_reads[lane] for lane in lanes), Counter())
+        return {
+            allele
+            for allele, reads in totals.items()
+            if reads >= options.min_reads
+            and reads >= Fraction(options.min_fraction) * self.cell(lanes, allele)[0]
+            and is_within(allele, options.region)
+        }
+
+    def digest(
+        self, samples: Samples, options: Options, columns: list[str] | None = None, region: str | None = None
+    ) -> str:
+        """Of these samples' table, or of a piece of it, in the form of `pileup.table_of_vcf`."""
+        columns = sorted(samples) if columns is None else columns
+        alleles = set().union(*(self.earned(lanes, options) for lanes in samples.values()))
+        lines = [columns]
+        for allele in sorted(alleles, key=lambda allele: (list(LENGTHS).index(allele[0]), allele[1:])):
+            if is_within(allele, region):
+                cells = {name: self.cell(lanes, allele) for name, lanes in samples.items()}
+                sums = fields(*map(sum, zip(*cells.values(), strict=True)))
+                sums["NS"] = str(sum(cell[0] > 0 for cell in cells.values()))
+                info = sorted(f"{key}={value}" for key, value in sums.items())
+                shown = [":".join(fields(*cells[name]).values()) for name in columns]
+                lines.append([*map(str, allele), *info, *["DP:AD:ADF:ADR"] * bool(columns), *shown])
+        return hashlib.sha256("".join("\t".join(line) + "\n" for line in lines).encode()).hexdigest()[:16]
+
+
+def fields(depth: int, ref_forward: int, alt_forward: int, ref_reverse: int, alt_reverse: int) -> dict[str, str]:
+    return {
+        "DP": str(depth),
+        "AD": f"{ref_forward + ref_reverse},{alt_forward + alt_reverse}",
+        "ADF": f"{ref_forward},{alt_forward}",
+        "ADR": f"{ref_reverse},{alt_reverse}",
+    }
