@@ -23,6 +23,7 @@ delivery --seconds 100 --aim-at delivery --analysts 4 --read-rate 20MB/s --port-
 disk --seconds 140 --analysts 4 --also stalling-disk
 partition --seconds 140 --analysts 4 --also lasting-partition
 power --cuts 18
+nights --seconds 150
 rules --seconds 150 --analysts 4 --also $rules users rollback
 rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
 END
@@ -31,6 +32,7 @@ END
 run() {
     local check=(checker "$folder/$2")
     [[ $2 != power ]] || check=(checker.power)
+    [[ $2 != nights ]] || check[0]=checker.nights
     if python3 -m "${check[@]}" --programs "$programs" --seed "$1" "${@:3}" >"$folder/$2.json" 2>&1; then
         echo "$2, seed $1: held"
         rm -rf "${folder:?}/$2"
