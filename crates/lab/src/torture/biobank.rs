@@ -41,11 +41,14 @@ impl Analyst<'_> {
             let Answer::Done = self.client.insist(&ask, &more)? else { continue };
             let (mut files, mut versions, mut option) =
                 (Files::from_iter(founders), Vec::new(), OPTIONS[0]);
+            let mut heads = Vec::new();
             for _ in 0..NIGHTS {
                 if arena.is_ending() {
                     return Ok(());
                 }
-                if let Some(job) = self.make_version(&name, &files, option, versions.last())? {
+                if let Some(job) =
+                    self.make_version(&name, &files, option, versions.last(), &mut heads)?
+                {
                     versions.push((job, files.clone()));
                 }
                 while versions.len()
@@ -71,17 +74,19 @@ impl Analyst<'_> {
         Ok(())
     }
 
-    /// Returns the job, if it has committed.
+    /// Returns the job, if it has committed. Its changes are those since the `last` output that is kept. Without
+    /// one, the store may still know the job that made its head, which is one of `heads`.
     fn make_version(
         &mut self,
         name: &str,
         files: &Files,
         option: &str,
         last: Option<&(JobId, Files)>,
+        heads: &mut Vec<(JobId, Files)>,
     ) -> Result<Option<JobId>> {
         let arena = self.client.arena;
         let (work, scratch) = (arena.next_night(), tempfile::tempdir_in(&arena.scratch)?);
-        let count_here = |files: Vec<PathBuf>, folder| {
+        let count_here = |files: Vec<PathBuf>, folder: &str| {
             let (more, folder) =
                 ([paths(&files), vec![option.into()]].concat(), scratch.path().join(folder));
             anyhow::Ok((
@@ -90,13 +95,29 @@ impl Analyst<'_> {
             ))
         };
         let (expected, whole) = count_here(files.iter().cloned().collect(), "whole")?;
-        let earlier = last.map(|(_, files)| files.clone()).unwrap_or_default();
-        let changed =
-            BTreeSet::from_iter(files.symmetric_difference(&earlier).map(|file| sample_of(file)));
-        let fresh =
-            Vec::from_iter(files.iter().filter(|file| changed.contains(&sample_of(file))).cloned());
-        let fresh = (!fresh.is_empty()).then(|| count_here(fresh, "fresh")).transpose()?;
-        let changes = digest_of_changes(&whole, fresh.as_ref().map(|(_, vcf)| vcf.as_path()))?;
+        let baselines = match last {
+            Some(_) => vec![last],
+            None => heads.iter().map(Some).chain([None]).collect(),
+        };
+        let mut changes = Vec::new();
+        for baseline in baselines {
+            let (since, earlier) = baseline
+                .map_or(("none".into(), Files::new()), |(job, files)| {
+                    (job.to_string(), files.clone())
+                });
+            let changed = BTreeSet::from_iter(
+                files.symmetric_difference(&earlier).map(|file| sample_of(file)),
+            );
+            let fresh = Vec::from_iter(
+                files.iter().filter(|file| changed.contains(&sample_of(file))).cloned(),
+            );
+            let fresh = (!fresh.is_empty()).then(|| count_here(fresh, &since)).transpose()?;
+            changes.push(digest_of_changes(
+                &since,
+                &whole,
+                fresh.as_ref().map(|(_, vcf)| vcf.as_path()),
+            )?);
+        }
         arena.recorder.history().outputs.insert(work, expected);
         arena.recorder.history().changes.insert(work, changes);
 
@@ -110,6 +131,10 @@ impl Analyst<'_> {
         if self.follow(job)? != Some(JobState::Committed) {
             return Ok(None);
         }
+        if tells_changes {
+            heads.clear();
+        }
+        heads.push((job, files.clone()));
         let ask = if tells_changes { Ask::Changes } else { Ask::Get };
         self.client.insist(&ask(output_of(job)), &[]).map(|_| Some(job))
     }

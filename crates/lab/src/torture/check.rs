@@ -261,7 +261,7 @@ impl<'a> Checker<'a> {
         let Ask::Changes(name) = &call.ask else { return };
         let expected = self.works.get(name).and_then(|work| self.history.changes.get(work));
         if (call.folder.is_some() || matches!(call.answer, Answer::Done))
-            && call.folder.as_ref() != expected
+            && !expected.zip(call.folder).is_some_and(|(right, found)| right.contains(&found))
         {
             self.blame("P1", call, "the sites or the new samples are not one machine's");
         }

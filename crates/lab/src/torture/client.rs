@@ -55,7 +55,9 @@ impl Client<'_> {
             Ask::Changes(_) if folder.exists() => {
                 let [sites, new] =
                     ["sites.vcf.gz", "new-samples.vcf.gz"].map(|name| folder.join(name));
-                Some(digest_of_changes(&sites, Some(&new))?)
+                let list = std::fs::read_to_string(folder.join("changes.tsv")).unwrap_or_default();
+                let since = list.split_whitespace().nth(1).unwrap_or_default();
+                Some(digest_of_changes(since, &sites, Some(&new))?)
             }
             _ => None,
         };

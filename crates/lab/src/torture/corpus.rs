@@ -247,8 +247,8 @@ pub fn digest_of_output(work: Work, folder: &Path) -> Result<Digest> {
         .fold(0, u64::wrapping_add))
 }
 
-/// Of the first eight columns of one VCF, and the rows of another. One that is not given has no rows.
-pub fn digest_of_changes(sites: &Path, new_samples: Option<&Path>) -> Result<Digest> {
+/// Of the earlier job, the first eight columns of one VCF, and the rows of another, if there is one.
+pub fn digest_of_changes(since: &str, sites: &Path, new_samples: Option<&Path>) -> Result<Digest> {
     let rows = |vcf: &Path, columns: usize| {
         let said = Command::new("gzip").arg("-dc").arg(vcf).output()?;
         let text = String::from_utf8_lossy(&said.stdout) + String::from_utf8_lossy(&said.stderr);
@@ -258,7 +258,7 @@ pub fn digest_of_changes(sites: &Path, new_samples: Option<&Path>) -> Result<Dig
         ))
     };
     let new_samples = new_samples.map(|vcf| rows(vcf, usize::MAX)).transpose()?;
-    Ok(hash((rows(sites, 8)?, new_samples.unwrap_or_default())))
+    Ok(hash((since, rows(sites, 8)?, new_samples.unwrap_or_default())))
 }
 
 fn hash(value: impl Hash) -> Digest {

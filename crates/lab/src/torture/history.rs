@@ -32,8 +32,8 @@ pub struct History {
     pub silences: Vec<Silence>,
     /// What one machine makes of each kind of work. Work that is not here must fail.
     pub outputs: BTreeMap<Work, Digest>,
-    /// The sites and the new samples that it makes of a night which tells its changes.
-    pub changes: BTreeMap<Work, Digest>,
+    /// A night's changes, since each of the jobs that it may count them from.
+    pub changes: BTreeMap<Work, Vec<Digest>>,
     /// What it makes of the other copy, for work on a file whose copies differ. Such work may fail.
     pub other_outputs: BTreeMap<Work, Digest>,
     /// The most that any worker was seen to keep for later jobs.
