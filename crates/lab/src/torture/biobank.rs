@@ -103,7 +103,7 @@ impl Analyst<'_> {
         for baseline in baselines {
             let (since, earlier) = baseline
                 .map_or(("none".into(), Files::new()), |(job, files)| {
-                    (job.to_string(), files.clone())
+                    (output_of(*job), files.clone())
                 });
             let changed = BTreeSet::from_iter(
                 files.symmetric_difference(&earlier).map(|file| sample_of(file)),
