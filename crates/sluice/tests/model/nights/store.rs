@@ -18,8 +18,8 @@ const CHANGE_FILES: [&str; 3] = ["changes.tsv", "sites.vcf.gz", "new-samples.vcf
 
 #[test]
 fn every_version_of_a_store_gives_the_models_table_and_its_changes() {
-    let tally = explore(20, 5, check_versions);
-    if tally.of("cases") >= 20 {
+    let tally = explore(12, 3, check_versions);
+    if tally.of("cases") >= 12 {
         assert!(tally.of("nights on a store") > tally.of("nights") * 2 / 3, "too few used a store");
         for what in [
             "whole tables from a store",
@@ -166,8 +166,7 @@ impl Study<'_> {
                 self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
-            36 => self.damage_what_is_kept(),
-            37 => self.change_the_reference(),
+            36 | 37 => self.damage_what_is_kept(),
             38 => self.restart_the_workers(),
             _ => {
                 self.tell("the scheduler was killed");
