@@ -57,7 +57,7 @@ fn check_versions(sandbox: &Sandbox, seed: u64, tally: &Tally) {
         }
         if night % (NIGHTS / 2) == 0 {
             let has_erased = study.remove_some_outputs(&mut nights);
-            for kept in nights.iter().filter(|night| night.is_kept) {
+            for kept in nights.iter_mut().filter(|night| night.is_kept) {
                 study.fetch_again(kept);
                 tally.add("fetches after an erasure", has_erased && kept.is_version);
             }
@@ -357,7 +357,7 @@ impl Study<'_> {
     }
 
     /// Fetches all of an earlier output, a piece of it, or its changes.
-    fn fetch_again(&mut self, night: &Night) {
+    fn fetch_again(&mut self, night: &mut Night) {
         let (format, whole) = &night.table;
         let fetch = |words: &str| {
             let command = format!("fetch {} --overwrite -o case/again {words}", night.job);
@@ -393,6 +393,7 @@ impl Study<'_> {
                 let what = fetch("");
                 let found = output::read(format, self.sandbox, "case/again", &self.genome.contigs);
                 assert!(found.text == *whole, "{what}");
+                night.is_delivered = true;
             }
         }
     }
