@@ -4,7 +4,7 @@
 //! any depth does not, so her own depths are spelled out too.
 
 use super::codec::split_piece;
-use super::lookup::{add, for_each};
+use super::lookup::{add, for_each, for_each_edge};
 use super::{Column, Pileup, Site};
 use crate::window::WIDTH;
 use std::mem::take;
@@ -101,18 +101,11 @@ impl Coverage {
         for_each(bits, column, |cell, count| {
             add(&mut snvs[(cell / 8).min(END) * 2 + cell % 2], sign.times(count));
         })?;
-        let mut cover = |cell: usize, change: u64| {
+        for_each_edge(bits, column, head.usual_length, |cell, change| {
             let cell = cell.min(2 * END);
             add(&mut intervals[cell], sign.times(change));
             add(&mut own_steps[cell / 2], change);
-        };
-        let whole_cells = 2 * usize::from(head.usual_length);
-        for_each(bits, column, |cell, count| {
-            cover(cell, count);
-            cover(cell + whole_cells, count.wrapping_neg());
         })?;
-        for_each(bits, column, &mut cover)?;
-        for_each(bits, column, |cell, count| cover(cell, count.wrapping_neg()))?;
         for_each(bits, column, |cell, count| {
             let change = if cell % 2 == 0 { count } else { count.wrapping_neg() };
             let offset = (cell / 2).min(END);

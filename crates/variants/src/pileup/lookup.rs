@@ -12,7 +12,7 @@ use crate::output::Counts;
 use crate::window::WIDTH;
 
 /// Looking a site up takes about as long as going through so many holes.
-const HOLES_PER_LOOKUP: usize = 36;
+const HOLES_PER_LOOKUP: usize = 28;
 
 pub struct Lookup<'a> {
     alleles: &'a [Allele],
@@ -125,16 +125,9 @@ impl<'a> Lookup<'a> {
             }
         })?;
 
-        let mut cover = |cell: usize, change: u64| {
+        for_each_edge(bits, column, head.usual_length, |cell, change| {
             add(&mut tallies[sites.from(cell / 2)].intervals[cell % 2], change);
-        };
-        let whole_cells = 2 * usize::from(head.usual_length);
-        for_each(bits, column, |cell, count| {
-            cover(cell, count);
-            cover(cell + whole_cells, count.wrapping_neg());
         })?;
-        for_each(bits, column, &mut cover)?;
-        for_each(bits, column, |cell, count| cover(cell, count.wrapping_neg()))?;
         for_each(bits, column, |cell, count| {
             let change = if cell % 2 == 0 { count } else { count.wrapping_neg() };
             add(&mut tallies[sites.from(cell / 2)].blanks, change);
@@ -177,6 +170,23 @@ fn add_holes(sites: &Sites, tallies: &mut [Tally], mut holes_at: impl FnMut(usiz
 #[inline]
 pub(super) fn add(sum: &mut u64, more: u64) {
     *sum = sum.wrapping_add(more);
+}
+
+/// Reads the three columns of intervals. Visits each cell at which some begin or have ended, with the
+/// change in their number.
+#[inline(always)]
+pub(super) fn for_each_edge(
+    bits: &mut Reader<'_>,
+    buffer: &mut Column,
+    usual_length: u16,
+    mut visit: impl FnMut(usize, u64),
+) -> Option<()> {
+    for_each(bits, buffer, |cell, count| {
+        visit(cell, count);
+        visit(cell + 2 * usize::from(usual_length), count.wrapping_neg());
+    })?;
+    for_each(bits, buffer, &mut visit)?;
+    for_each(bits, buffer, |cell, count| visit(cell, count.wrapping_neg()))
 }
 
 /// Visits the cells and counts of the next column. A cell may come several times.

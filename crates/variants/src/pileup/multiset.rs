@@ -9,12 +9,11 @@
 
 use super::Column;
 use super::bits::{Reader, RiceRoom, STEP, Writer};
+use std::array::from_fn;
+use std::hint::black_box;
 
 /// A shorter column is soon decoded whole.
 const MIN_CELLS: usize = 96;
-
-/// Puts a number into each of the four quarters of a word.
-const FOUR: u64 = u64::MAX / 0xffff;
 
 /// For each byte, how many zeros lie below each of its ones, and how many ones it has.
 static ONES: [([u16; 8], u16); 256] = {
@@ -86,10 +85,9 @@ impl<'a> Multiset<'a> {
     /// Replaces `cells` with all members, and moves `bits` past the last.
     ///
     /// No step branches on a single member. A table gives the buckets of those in one byte of the sizes,
-    /// and their low bits are added four at a time.
+    /// and their low bits are added eight at a time.
     pub fn decode(&self, bits: &mut Reader<'_>, cells: &mut Vec<u16>) -> Option<()> {
-        let Multiset { members, first, shift, lows } = *self;
-        (4 * shift <= STEP).then_some(())?;
+        let Multiset { members, shift, .. } = *self;
         bits.skip(members * shift as usize);
         cells.resize(members + STEP as usize + 8, 0);
         let (mut found, mut passed) = (0, 0);
@@ -103,19 +101,37 @@ impl<'a> Multiset<'a> {
             }
         }
         bits.skip(cells[..members].last().map_or(0, |bucket| members + usize::from(*bucket)));
-
-        let (of_one, of_two) = (((1 << shift) - 1) * (1 | 1 << 32), (1 << (2 * shift)) - 1);
-        let fours = &mut cells.as_chunks_mut::<4>().0[..members.div_ceil(4)];
-        for (index, four) in fours.iter_mut().enumerate() {
-            let word = lows.peek_at(4 * index * shift as usize);
-            let pairs = word & of_two | (word >> (2 * shift) & of_two) << 32;
-            let lows = pairs & of_one | (pairs >> shift & of_one) << 16;
-            let buckets = four.iter().rfold(0, |all, next| all << 16 | u64::from(*next));
-            let sums = (buckets << shift | lows).wrapping_add((first as u64).wrapping_mul(FOUR));
-            *four = [0, 16, 32, 48].map(|place| (sums >> place) as u16);
-        }
+        self.add_lows(cells);
         cells.truncate(members);
         Some(())
+    }
+
+    /// Turns each member's bucket into its cell. There must be room for seven more.
+    fn add_lows(&self, cells: &mut [u16]) {
+        let (&Multiset { members, shift, lows, .. }, first) = (self, self.first as u16);
+        let lows_of = |member: usize| lows.peek_at(member * shift as usize);
+        let cell = |bucket: u16, low: u16| (bucket << shift | low).wrapping_add(first);
+        if !(1..=4).contains(&shift) {
+            for (member, bucket) in cells[..members].iter_mut().enumerate() {
+                let low = if shift == 0 { 0 } else { lows_of(member) % (1 << shift) };
+                *bucket = cell(*bucket, low as u16);
+            }
+            return;
+        }
+        // Not every processor can shift the lanes of a vector by different amounts, but all can multiply.
+        // If the compiler saw that these are powers of two, it would shift each lane by itself.
+        let below = u16::BITS - shift;
+        let to_top: [u16; 8] = black_box(from_fn(|lane| 1 << (below - lane as u32 % 4 * shift)));
+        for (index, eight) in cells.as_chunks_mut().0[..members.div_ceil(8)].iter_mut().enumerate()
+        {
+            let word = lows_of(8 * index);
+            let [early, late] = [word as u16, (word >> (4 * shift)) as u16];
+            let fours = [early, early, early, early, late, late, late, late];
+            let buckets: [u16; 8] = *eight;
+            *eight = from_fn(|lane| {
+                cell(buckets[lane], fours[lane].wrapping_mul(to_top[lane]) >> below)
+            });
+        }
     }
 
     /// Replaces `column`, and moves `bits` past the last member.
