@@ -67,6 +67,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [One reader for tables](tables.md)
 - [`--overwrite` keeps the old folder](overwrite-keeps-the-old-folder.md), and [workers keep a trash](trash.md)
 - [The cohort store](cohort-store.md)
+- [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)
 - [Copies in two racks](racks.md), and [a third copy after the commit](third-copies.md)
 - [Admitting a scheduler that has no log](admitting-a-scheduler.md), and [checking a right at every use](rights-at-every-use.md)
