@@ -73,6 +73,9 @@ Rendering is in none of these figures. It took 4 to 9 s with the old build, and 
 
 A log is taken over only for the same parts, formats and shards, so the dead client's late writes can do no harm. If a try that has taken over fails, the command begins afresh once.
 
+The test that overwrites a chunk failed now and then. We first blamed the parts' lengths and loosened it, which was wrong. SeaweedFS lists every write of a chunk, in no fixed order, and
+the client believed the last one listed. It now writes a chunk again if the store lists two different ETags for it, and the test is as strict as it first was.
+
 ## Shards
 
 Shards end where parts do, so that no part is rendered twice or cut. The client writes the header at the start of each, which for 200 shards is little.

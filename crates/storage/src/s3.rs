@@ -446,20 +446,24 @@ impl Object {
     }
 
     /// The ETags of the chunks that an upload has, by their numbers from 0. It fails if there is no such upload.
+    /// Some stores list every write of a chunk, in any order. If those differ, the chunk is left out.
     pub fn chunks(&self, upload: &Secret) -> Result<BTreeMap<u32, String>> {
         // Some stores list an upload that is gone as an empty one.
         if !self.unfinished_uploads()?.iter().any(|(_, id)| id == upload) {
             return Err(Failure::Fatal(format!("{}: the upload is gone", self.url())));
         }
-        let mut chunks = BTreeMap::new();
+        let mut chunks = BTreeMap::<u32, Option<String>>::new();
         loop {
             let (known, last) =
                 (chunks.len(), chunks.keys().next_back().map_or(0, |last| last + 1));
             let query = [("part-number-marker", &*last.to_string()), ("uploadId", &upload.0)];
-            let page = self.ask_for_listing(&query)?.part.into_iter();
-            chunks.extend(page.map(|chunk| (chunk.part_number.saturating_sub(1), chunk.e_tag)));
+            for Listing { part_number, e_tag, .. } in self.ask_for_listing(&query)?.part {
+                let sole = chunks.entry(part_number.saturating_sub(1));
+                sole.or_insert_with(|| Some(e_tag.clone())).take_if(|first| *first != e_tag);
+            }
             if chunks.len() == known {
-                return Ok(chunks);
+                let sure = chunks.into_iter().filter_map(|(number, etag)| Some((number, etag?)));
+                return Ok(sure.collect());
             }
         }
     }

@@ -196,6 +196,9 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
 
 #[test]
 fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
+    if !has_tool(&format!("{WEED} version")) {
+        return;
+    }
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
     dense_cohort(&sandbox);
@@ -218,13 +221,12 @@ fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
     let upload = r#"id=$(s3 '?uploads=' | grep -oP '(?<=gz</Key><UploadId>)[^<]*')
         upload=/out/variants.vcf.gz"#;
     let fragments = "s3 '?list-type=2&prefix=out' | grep -oP '(?<=<Key>)[^<]*/[0-9a-f]{64}'";
-    // The parts' lengths vary, and with them which chunks are made of fragments.
     for (harm, words) in [
-        (r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py"#, "of 9 parts are taken over"),
+        (r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py"#, "9 of 9 parts are taken over"),
         (r#"s3 "$upload?uploadId=$id" -X DELETE"#, "output is in"),
         (
             &format!(
-                r#"for n in $(seq 9); do s3 "$upload?partNumber=$n&uploadId=$id" -T noise.py; done
+                r#"s3 "$upload?partNumber=1&uploadId=$id" -T noise.py
                 for key in $({fragments}); do s3 /$key -T noise.py; done"#
             ),
             "afresh",
