@@ -54,7 +54,10 @@ impl Client {
                 failed if destination.through_client => return failed,
                 // A part's place was chosen by one machine's rendering, and no other can repeat it.
                 Err(Error::Local(why)) if why == rendered_differently().to_string() => {
-                    "the workers render the output differently"
+                    match status.is_version {
+                        true => "the workers cannot write all of the output",
+                        false => "the workers render the output differently",
+                    }
                 }
                 Err(Error::Local(why)) if why == LOST_WRITE => {
                     "some of what the workers wrote has not reached the output's folder"
