@@ -54,7 +54,7 @@ position, I estimate 13,000 cycles, or 0.06 ms for a sample. We measured 0.3 ms,
 That is a fifteenth of mapping and appending her.
 
 A cell costs one such decoding for all rows of its window, which are about 200 at 9,000 samples, and then its text and its
-compression. The stored table shows what is left without the pileups: 150 to 170 ns a cell, against our 240 to 250. The
+compression. The stored table shows what is left without the pileups: 150 to 170 ns a cell, against our 220 to 250. The
 compressor is the largest part of both. An earlier release's later night took about 350 ns a cell, on a whole cluster and on
 another day; the two were not run side by side.
 
@@ -65,7 +65,7 @@ another day; the two were not run side by side.
 | its low bits are added eight at a time | 0.31 s | 0.38 s |
 
 I expected these to speed up the VCF too, and here they did not. Looking up the holes at 80 rows of a window was already as cheap
-as decoding all of them. At 200 rows the VCF gained 2 to 6%, which is within the noise. The last change at first gained next to
+as decoding all of them. At 200 rows it went from 5.6 to 4.8 s, under unequal load. The last change at first gained next to
 nothing, because the compiler turned one multiplication of eight lanes back into eight shifts.
 
 An export holds 16 million cells at a time, at 4 bytes each. A window with more is read once for each such band: about five
@@ -75,3 +75,4 @@ times for 800 rows of 100,000 samples. No cohort of that size was run.
 
 Its nights on a store showed that no delivery was ever recorded, so that every night called every sample new, and that an
 ordinary output with `--min-cohort-alt-reads` could not be the job since which changes are told. It found no wrong count.
+Afterwards 194 new cases, with 1,682 nights on a store, found nothing.

@@ -261,6 +261,33 @@ fn a_top_up_can_earn_a_row_and_can_take_one_away() {
     }
 }
 
+/// Its sums take several chunks, and its rows several bands.
+#[test]
+fn a_site_with_very_many_alleles_is_brought_up_to_date_piece_by_piece() {
+    let (bench, options) = (bench!(), "--min-alt-reads 1 --genotypes");
+    let barcodes = |sample, numbers: std::ops::Range<usize>| {
+        let reads = Vec::from_iter(numbers.map(|number| {
+            let letters = (0..8).map(|place| char::from(b"ACGT"[number >> (2 * place) & 3]));
+            format!("0 one 1 1M8I1M A{}G *", String::from_iter(letters))
+        }));
+        lane(sample, &Vec::from_iter(reads.iter().map(String::as_str)))
+    };
+    let job = &*bench.job(options).unwrap();
+    let mut cohort = Cohort::new(&bench, job);
+    cohort.put(job, "ann-1.sam", barcodes("ann", 0..9000));
+    cohort.put(job, "bea.sam", barcodes("bea", 5000..15_000));
+    let first = cohort.night(job, [None; 2]);
+    cohort.put(job, "ann-2.sam", barcodes("ann", 8000..10_000));
+    cohort.put(job, "bea.sam", barcodes("bea", 0..5000));
+    let second = cohort.night(job, [Some(&first), None]);
+    assert!(second.summaries == cohort.night(job, [None; 2]).summaries);
+    let plain = count_plainly(&bench, options, &cohort.files);
+    assert_same_lines(
+        text("vcf", &cohort.store.parts(&second)).lines(),
+        text("vcf", &plain).lines(),
+    );
+}
+
 /// A file in memory that counts the bytes that are read of it.
 struct Counted<'a>(&'a Vec<u8>, &'a AtomicUsize);
 

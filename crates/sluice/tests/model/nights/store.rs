@@ -93,7 +93,7 @@ impl Source {
 }
 
 /// How each sample differs from one night to another, if she does.
-fn changes<'a>([before, now]: [&'a BTreeSet<Source>; 2]) -> Vec<(&'a str, &'static str)> {
+fn changes([before, now]: [&BTreeSet<Source>; 2]) -> Vec<(&str, &'static str)> {
     let mut samples = BTreeMap::<&str, [BTreeSet<&Source>; 2]>::new();
     for (night, sources) in [before, now].into_iter().enumerate() {
         for source in sources {
