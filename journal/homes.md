@@ -53,6 +53,7 @@ records every earlier blob had, and an erasure reaches exactly those in the tras
 - `torture --biobanks` left blobs on the disks in two of its first three runs. A cold start had set an unfinished job's blobs aside. An erasure then named them, so a purge passed them over, but the sweep was not told to look again.
 - That test at first expected every sample to be new once all outputs were removed. But the head still knows the last job, so the test was wrong. It now also checks which job `changes.tsv` names, and demands the samples that are new since that one.
 - It found a download of a version that failed while two homes were paused and the third one's disk was full. Such a download now waits for another holder.
+- The selections that workers make for a download went to the trash, with erased samples in them. They now have ids of their own, by which any leader deletes them.
 - A night whose batch had lost every copy waited for it, although the store had given it up. It now takes those files in again.
 
 ## Not solved

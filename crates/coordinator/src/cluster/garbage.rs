@@ -5,6 +5,7 @@
 //! | is one that a user has removed | deleted, from the workers' trash too |
 //! | was made for a job that this leader ran, and was not committed | deleted |
 //! | was made for a cohort store, perhaps of a file that has been dropped, and was not committed | deleted |
+//! | is a selection that an export has made for a client, under whichever leader | deleted |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
 //!
@@ -24,6 +25,9 @@ use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+/// The ids of selections begin here, far above all others. So any leader knows one, and that no data set has it.
+const FIRST_SELECTION: u64 = 3 << 62;
 
 /// What the workers may have in their trash. They do not say when they empty it.
 #[derive(Default)]
@@ -50,6 +54,11 @@ impl Trash {
 }
 
 impl Cluster {
+    /// A number for a try of an export, which is also the id of any blob that it makes.
+    pub fn fresh_export_id(&mut self) -> u64 {
+        FIRST_SELECTION | self.fresh_id()
+    }
+
     /// Takes in the trash of a worker that joins, once its blobs are counted.
     pub(super) fn note_trash(&mut self, worker: NodeId, inventory: &Inventory) {
         match inventory.epochs.iter().all(|epoch| self.meta.has_had_epoch(*epoch)) {
@@ -172,6 +181,7 @@ impl Cluster {
         self.was_issued_since_cold_start(id)
             || self.meta.was_removed(id)
             || self.meta.has_expired(id)
+            || id.0 >= FIRST_SELECTION
             || self.meta.is_withdrawn_scratch(id) && self.may_have_been_removed(id)
     }
 
@@ -184,7 +194,7 @@ impl Cluster {
         match last_owner {
             Some(Owner::Catalog) => self.meta.was_removed(id),
             Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
-            _ if self.meta.is_withdrawn_scratch(id) => true,
+            _ if id.0 >= FIRST_SELECTION || self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
                     && (self.was_issued_since_cold_start(id)

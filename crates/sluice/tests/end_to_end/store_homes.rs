@@ -113,6 +113,7 @@ fn a_withdrawn_sample_leaves_every_disk_with_her_last_version() {
     found(&sandbox, &["Ada", HER]);
     let first = night(&sandbox);
     first.reads_back(&sandbox);
+    sandbox.ok("fetch 1 --deliver changes --download -o downloaded");
     for number in 0..8 {
         add(&sandbox, &format!("Later{number}"));
         night(&sandbox).remove(&sandbox);
