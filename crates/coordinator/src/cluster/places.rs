@@ -100,6 +100,7 @@ impl Cluster {
         if let Some(worker) = self.workers.find(name).filter(|_| !self.meta.workers.contains(name))
         {
             self.workers[worker].rack = None;
+            self.places.noted.remove(&worker);
             self.survey_places();
             self.repair.review_soon(self.now);
         }

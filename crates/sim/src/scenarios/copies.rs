@@ -108,6 +108,20 @@ fn a_commit_waits_for_a_second_rack_under_any_leader_until_that_is_back_or_given
 }
 
 #[test]
+fn the_rack_of_a_forgotten_worker_is_recorded_again_when_it_returns() {
+    let mut world = cluster(0);
+    world.name_racks();
+    world.kill(0);
+    world.run(ms(10_000), |_| false);
+    let operator = world.add_client(OPERATOR, Request::EditRoster(RosterEdit::Forget("w0".into())));
+    assert_eq!(world.refusal(operator), None);
+    assert!(!world.quorum.meta.racks.contains_key("w0"));
+
+    world.start(0);
+    assert!(world.run(ms(10_000), |world| world.quorum.meta.racks.contains_key("w0")));
+}
+
+#[test]
 fn only_the_default_gets_a_third_copy_after_it_is_confirmed() {
     let mut world = cluster(0);
     let cases = [(Copies::Default, 2, 3), (Copies::Exactly(2), 2, 2), (Copies::Exactly(3), 3, 3)];
