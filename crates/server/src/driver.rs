@@ -51,6 +51,8 @@ pub struct Driver {
     /// The sessions that are [decoding](Arrival::Decoding), and when the leader last heard so.
     decoding: FxHashMap<SessionId, Time>,
     last_tick: Time,
+    /// When commands were last carried out.
+    last_commands: Time,
     next_explanation: Time,
     pub pacing: Arc<Pacing>,
 }
@@ -76,6 +78,7 @@ impl Driver {
             held,
             decoding: FxHashMap::default(),
             last_tick: now(),
+            last_commands: now(),
             next_explanation,
             pacing,
         }
@@ -95,6 +98,7 @@ impl Driver {
     }
 
     pub fn arrived(&mut self, id: SessionId, arrival: Arrival) {
+        self.run_commands_if_late();
         if self.decoding.remove(&id).is_some() {
             self.handle(Event::Receiving(id));
         }
@@ -128,6 +132,7 @@ impl Driver {
 
     /// `is_behind` says that sessions have gone unread, because too many messages were waiting.
     pub fn tick(&mut self, is_behind: bool) {
+        self.run_commands_if_late();
         if now() >= self.next_explanation
             && let Some(why) = self.proposer.slow_commit()
         {
@@ -199,9 +204,22 @@ impl Driver {
         }
     }
 
+    /// Several long steps in one round would leave the nodes without a word until they hung up.
+    fn run_commands_if_late(&mut self) {
+        if now() - self.last_commands >= HEARTBEAT_INTERVAL {
+            self.run_commands();
+        }
+    }
+
     /// Carries out all that the events so far have caused. Each session is handed its messages in a
     /// row, so that they leave in one packet.
     pub fn run_commands(&mut self) {
+        let now = now();
+        let silence = now - std::mem::replace(&mut self.last_commands, now);
+        if silence >= HEARTBEAT_INTERVAL {
+            // That sends the nodes a heartbeat before the next step, which may be as long.
+            self.leader.note_backlog(now, silence);
+        }
         while let Some(first) = self.leader.poll() {
             let mut commands = vec![first];
             commands.extend(std::iter::from_fn(|| self.leader.poll()));
