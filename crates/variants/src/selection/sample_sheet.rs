@@ -99,8 +99,7 @@ impl SampleSheet {
         if let Some(tail) =
             shorter.find(|tail| has_unnamed || self.groups_of(tail).next().is_some())
         {
-            let problem =
-                format!("the sample sheet also has a line for a read group of any {tail}");
+            let problem = format!("the sample sheet also has a line for any {tail}");
             return Err((
                 problem,
                 "write more of the path in that line, or give each group a line",
