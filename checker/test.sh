@@ -9,13 +9,14 @@ cd "$(dirname "$0")/.."
 
 # What follows `python3 -m`. A run that is given a FOLDER keeps it if it fails.
 declare -A runs=(
-    [judge]="unittest checker.test_judge"
+    [judge]="unittest checker.test_judge checker.nights.test_judge"
     [power]="checker.power"
     [faults]="checker FOLDER --seconds 40"
     [owners]="checker FOLDER --seconds 30 --analysts 4 --also edits lazy-adoption links overwrite users rollback"
     [rules]="checker FOLDER --seconds 40 --analysts 4 --also racks replacements roll-call refusals unshare admission trash"
     [disk]="checker FOLDER --seconds 140 --analysts 4 --also stalling-disk"
     [partition]="checker FOLDER --seconds 140 --analysts 4 --also lasting-partition"
+    [nights]="checker.nights FOLDER --seconds 45"
     [paused-reader]="checker.paused_reader FOLDER"
     [slow-disks]="checker.slow_disks FOLDER"
 )
