@@ -107,6 +107,24 @@ fn versions_outlast_a_rack_move_to_new_workers_and_leave_one_that_drains() {
 }
 
 #[test]
+fn a_version_is_fetched_while_its_ranges_move() {
+    let sandbox = Sandbox::with_cluster("--workers 5 --threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let first = night(&sandbox);
+    for (index, worker) in ["worker-1", "worker-2"].into_iter().enumerate() {
+        sandbox.ok(&format!("admin drain {worker}"));
+        until("it is drained", || {
+            let said = sandbox.shell("sluice fetch 1 -o fetched --overwrite 2>&1");
+            assert!(
+                sandbox.vcf("fetched") == first.vcf && !said.contains("this machine"),
+                "{said}"
+            );
+            sandbox.nodes().workers[index].drained
+        });
+    }
+}
+
+#[test]
 fn a_withdrawn_sample_leaves_every_disk_with_her_last_version() {
     const HER: &str = "Wilhelmina";
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
