@@ -9,7 +9,7 @@ use sluice_protocol::{
     Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
     Sharing, Unproved,
 };
-use sluice_protocol::{Copies, Legend};
+use sluice_protocol::{CohortSpec, CohortUse, Copies, Legend};
 pub use sluice_protocol::{encoded_size as size_of, shorten};
 use std::collections::BTreeSet;
 
@@ -34,6 +34,9 @@ pub const MAX_LAZY_FILES: usize = 50_000;
 pub const MAX_REMEMBERED_READERS: usize = 256;
 /// A job's report names at most so many files whose copies differ.
 pub const MAX_NOTED_DIFFERENCES: usize = 10;
+/// Each range of a cohort store costs the leader a record in every batch, and the grid goes to every worker.
+const MAX_STORE_RANGES: usize = 4096;
+const MAX_GRID_BYTES: u64 = 128_000;
 const MAX_ATTACHMENTS: usize = 8;
 const MAX_STAGES: u32 = 8;
 const MAX_WAVES: u32 = 64;
@@ -185,6 +188,19 @@ fn check_program(
     attachments.iter().try_for_each(|it| check_name("an attachment's name", &it.name))
 }
 
+fn check_grid(cohort: &CohortSpec) -> Result<(), Refusal> {
+    if cohort.grid.len() >= MAX_STORE_RANGES || size_of(&cohort.grid) > MAX_GRID_BYTES {
+        return Err(Refusal::too_large(format!(
+            "a cohort store has {MAX_STORE_RANGES} ranges at most, whose bounds may take {}",
+            show_bytes(MAX_GRID_BYTES)
+        )));
+    }
+    match cohort.ranges().0.is_sorted_by(|bound, next| bound < next) {
+        true => Ok(()),
+        false => Err(Refusal::invalid("the bounds of a cohort store's ranges must ascend")),
+    }
+}
+
 /// Checks a job, and returns its [`plan_size`].
 pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
     // Every field is named, so that none can be added without a decision about its check.
@@ -195,6 +211,7 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         staged,
         stages,
         partition_bytes,
+        cohort,
         // These are checked below,
         waves: _,
         reducers: _,
@@ -210,13 +227,15 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         refuses_equal_inputs: _,
         selectivity: _,
         series: _,
-        cohort: _,
         changes: _,
         reuse: _,
     } = spec;
     check_name("a token", token)?;
     check_name("a user's name", user)?;
     check_program(program)?;
+    if let CohortUse::Fit(cohort) = cohort {
+        check_grid(cohort)?;
+    }
     if *partition_bytes == Some(0) {
         return Err(Refusal::invalid("a partition needs room for at least one byte"));
     }

@@ -310,6 +310,7 @@ impl Footprint {
         let files = meta.files(spec).unwrap_or_default();
         let listed = |input: &Input| if let Input::File(file) = input { weigh(file) } else { 0 };
         let stored = size_of(&(&spec.program, &spec.bound_hints, &spec.delivered_inputs))
+            + size_of(&spec.cohort)
             + spec.inputs.iter().map(listed).sum::<u64>();
         let bytes = ENTRY_BYTES + stored + ITEM_BYTES * plan_size(&files);
         self.stored_for_jobs += stored;

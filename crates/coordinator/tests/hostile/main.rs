@@ -361,6 +361,23 @@ fn an_analysts_share_of_the_metadata_is_bounded() {
 }
 
 #[test]
+fn the_grid_of_a_cohort_store_is_bounded_and_ascends() {
+    let mut scenario = Scenario::new();
+    let mut submit = |grid| {
+        let (key, summary_key, is_worth_filling) = Default::default();
+        let cohort = CohortUse::Fit(CohortSpec { key, summary_key, grid, is_worth_filling }.into());
+        scenario.submit(CLIENT, JobSpec { cohort, ..spec(1) }).err()
+    };
+    let even = |ranges: u32| (1..ranges).map(|cut| cut.to_be_bytes().into()).collect();
+    assert_eq!(submit(even(4096)), None);
+    assert_eq!(submit(even(4097)), Some(RefusalCode::TooLarge));
+    assert_eq!(submit(vec![vec![1; 1 << 20]]), Some(RefusalCode::TooLarge));
+    for grid in [vec![vec![2], vec![1]], vec![vec![1], vec![1]], vec![vec![]]] {
+        assert_eq!(submit(grid), Some(RefusalCode::Invalid));
+    }
+}
+
+#[test]
 fn an_analyst_who_fills_every_place_keeps_nobody_else_from_running() {
     let (mut scenario, settings) = (Scenario::new(), Settings::default());
     let states: Vec<_> = (0..2000).map_while(|_| scenario.submit(CLIENT, spec(1)).ok()).collect();
