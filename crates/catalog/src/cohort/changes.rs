@@ -271,7 +271,10 @@ impl MetaState {
             }
             StoreChange::Head(version) => {
                 store.traces.commit(&version.summaries, &version.members);
-                store.set_head(last_job, Some(version.clone()));
+                // The next night tells its changes since that job, whose output may be gone.
+                let alike = store.head.as_ref().filter(|head| head.members == version.members);
+                let job = version.job.or(alike.and_then(|head| head.job));
+                store.set_head(last_job, Some(Version { job, ..Version::clone(version) }.into()));
             }
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
@@ -311,6 +314,7 @@ impl MetaState {
             files: Default::default(),
             head: None,
             versions: Default::default(),
+            readers: Default::default(),
             released: Default::default(),
             traces: Default::default(),
         };
@@ -334,6 +338,8 @@ impl MetaState {
         if *moves_head {
             store.spec = template(spec);
             store.set_head(self.last_job, Some(version.clone()));
+        } else {
+            store.readers.insert(job, spec.user.clone());
         }
         Ok(version.files())
     }

@@ -93,6 +93,7 @@ impl MetaState {
                 && let Some(version) = store.versions.remove(&job)
             {
                 store.release(self.last_job, Release::Version(version, fate));
+                store.readers.remove(&job);
                 was_version = true;
             }
         }

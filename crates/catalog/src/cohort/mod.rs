@@ -66,7 +66,7 @@ impl Batch {
 /// Some members, and what their records add up to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// The job that made it, unless that was an internal one.
+    /// The user's job that made it, or that made the head with the same members which it has replaced.
     pub job: Option<JobId>,
     pub members: Members,
     /// The [`CohortSpec::summary_key`] of the job that made it.
@@ -113,6 +113,8 @@ pub struct Store {
     files: files::Files,
     head: Option<Arc<Version>>,
     versions: BTreeMap<JobId, Arc<Version>>,
+    /// The user of each of those that is neither the owner's nor an operator's.
+    readers: BTreeMap<JobId, String>,
     released: VecDeque<lifetime::Released>,
     traces: traces::Traces,
 }
@@ -134,6 +136,16 @@ impl Store {
     /// The versions that are kept as outputs.
     pub fn versions(&self) -> &BTreeMap<JobId, Arc<Version>> {
         &self.versions
+    }
+
+    /// The versions whose summaries a job may bring up to date: the head, and then the newest first.
+    ///
+    /// Nothing proves that a job's keys stand for its options. So only a reader herself builds on hers.
+    pub fn trusted_by(&self, spec: &JobSpec) -> impl Iterator<Item = &Arc<Version>> {
+        let is_own = |reader: &String| *reader == spec.user && !may_write(spec, &self.owner);
+        let trusted =
+            self.versions.iter().filter(move |(job, _)| self.readers.get(job).is_none_or(is_own));
+        self.head.iter().chain(trusted.rev().map(|(_, version)| version))
     }
 
     /// Every version whose summaries must be kept. One may come twice.
@@ -219,6 +231,11 @@ impl Version {
     pub fn is(&self, other: &Version) -> bool {
         self.summaries.first() == other.summaries.first()
     }
+}
+
+/// Whether the job is that of the data set's owner, or of an operator.
+pub fn may_write(spec: &JobSpec, owner: &str) -> bool {
+    spec.program.folders.is_none() || spec.user == owner
 }
 
 fn cohort_of(spec: &JobSpec) -> Option<&CohortSpec> {

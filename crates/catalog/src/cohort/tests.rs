@@ -199,6 +199,38 @@ fn no_order_of_changes_takes_a_member_from_whoever_needs_her_or_leaves_one_who_i
     );
 }
 
+#[test]
+fn only_a_reader_herself_builds_on_her_version() {
+    let (meta, proposed, committed, token, absences) = Default::default();
+    let mut world =
+        World { meta, random: StdRng::seed_from_u64(0), proposed, committed, counter: 0 };
+    let (dataset, store) = (world.files().into(), StoreId(1));
+    world.meta.apply(&Change::Add { dataset, owner: "ada".into(), token, absences });
+    world.meta.apply(&StoreChange::Open(spec(0)).of(store));
+    let of = |user: &str, is_analyst: bool| {
+        let mut spec = JobSpec { user: user.into(), ..JobSpec::clone(&spec(0)) };
+        spec.program.folders = is_analyst.then(Default::default);
+        spec
+    };
+    for (job, user) in [(JobId(1), "ada"), (JobId(2), "bob")] {
+        world.meta.apply(&Change::Submit { spec: of(user, false).into(), unix_ms: 0 });
+        let (members, summary_key, names_withdrawn, fresh) = Default::default();
+        let summaries = world.blobs();
+        let version =
+            Version { job: Some(job), members, summary_key, summaries, names_withdrawn, fresh };
+        let new = NewVersion { store, version: version.into(), moves_head: user == "ada" };
+        world.meta.apply(&end(job, Ending::Version(new.into())));
+    }
+    let trusted = |spec: JobSpec| {
+        let versions = world.meta.stores[&store].trusted_by(&spec);
+        BTreeSet::from_iter(versions.map(|version| version.job.unwrap().0))
+    };
+    assert_eq!(trusted(of("bob", true)), [1, 2].into());
+    for other in [of("ada", true), of("eve", true), of("bob", false)] {
+        assert_eq!(trusted(other), [1].into());
+    }
+}
+
 /// Prints the figures of `journal/homes.md`.
 #[test]
 #[ignore = "it measures time"]

@@ -169,6 +169,18 @@ fn batches_are_merged_and_a_withdrawn_sample_is_erased_with_her_last_version() {
 }
 
 #[test]
+fn a_night_whose_output_is_removed_is_still_the_baseline_after_an_erasure() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    withdraw(&sandbox, "a");
+    assert_eq!(changes(&sandbox, "", ""), ("a withdrawn".into(), 0));
+    (1..=2).for_each(|job| _ = sandbox.ok(&format!("data rm job-{job}")));
+    until("the head is moved", || store(&sandbox).is_some_and(|store| !store.summary_to_erase));
+    add(&sandbox, "g", "g", 7000);
+    assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 1));
+}
+
+#[test]
 fn a_reader_only_reads_the_store_and_bad_input_fails_a_night_as_it_would_any_job() {
     let sandbox = cluster_and_cohort();
     sandbox.ok("credentials issue cluster/credentials --user bob");

@@ -5,6 +5,7 @@
 //! So no reason names a file.
 
 use crate::cluster::Cluster;
+pub(super) use sluice_catalog::cohort::may_write;
 use sluice_catalog::cohort::{Coverage, Store, StoreChange, StoreId};
 use sluice_catalog::{Entry, MetaState, dataset_names};
 use sluice_protocol::{CohortUse, DataFile, Input, JobId, JobSpec, Members, Refusal, Reuse};
@@ -12,11 +13,6 @@ use std::sync::Arc;
 
 pub(in crate::job) fn bytes_of(files: &[&DataFile]) -> u64 {
     files.iter().map(|file| file.bytes).fold(0, u64::saturating_add)
-}
-
-/// Whether the job is that of the data set's owner, or of an operator.
-pub(super) fn may_write(spec: &JobSpec, owner: &str) -> bool {
-    spec.program.folders.is_none() || spec.user == owner
 }
 
 /// The job's data set, if its options and its input leave it free to use a store.

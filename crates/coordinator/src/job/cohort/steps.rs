@@ -66,8 +66,7 @@ impl Order<'_> {
         let distance = |version: &Version| {
             version.members.difference(&members).len() + members.difference(&version.members).len()
         };
-        let kept = store.head().into_iter().chain(store.versions().values().rev());
-        let mut near = Vec::from_iter(kept.filter(|version| {
+        let mut near = Vec::from_iter(store.trusted_by(spec).filter(|version| {
             spec.reuse == Reuse::All
                 && version.summary_key == summary_key
                 && distance(version) < members.len()
