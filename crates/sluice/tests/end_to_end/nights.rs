@@ -181,6 +181,20 @@ fn a_night_whose_output_is_removed_is_still_the_baseline_after_an_erasure() {
 }
 
 #[test]
+fn a_check_that_fails_takes_no_file_from_the_store() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    sandbox.write("bad.bam", "not a BAM file");
+    sandbox.ok("data add reads bad.bam");
+    for delivery in ["", "--deliver changes"] {
+        sandbox
+            .fails(&format!("run {VARIANTS} --reuse none {delivery} -o no data:reads"), "bad.bam");
+    }
+    sandbox.ok("data drop reads bad.bam");
+    assert_eq!(changes(&sandbox, "", ""), (String::new(), 0));
+}
+
+#[test]
 fn a_reader_only_reads_the_store_and_bad_input_fails_a_night_as_it_would_any_job() {
     let sandbox = cluster_and_cohort();
     sandbox.ok("credentials issue cluster/credentials --user bob");

@@ -150,10 +150,20 @@ pub(super) fn for_changes(refusal: Refusal) -> Refusal {
     Refusal { reason: format!("changes cannot be delivered: {}", refusal.reason), ..refusal }
 }
 
-/// Has the stores that a job may write to forget what they have of its files, which it reads afresh.
-pub(in crate::job) fn retire_members(cluster: &mut Cluster, job: JobId, spec: &JobSpec) {
+/// If a job that commits has read its files afresh, the stores that it may write to forget what they have
+/// of them, except the one that it has `renewed`. A job that fails retires nothing: a file may be gone.
+pub(in crate::job) fn retire_members(
+    cluster: &mut Cluster,
+    job: JobId,
+    spec: &JobSpec,
+    renewed: Option<StoreId>,
+) {
+    if spec.reuse != Reuse::None {
+        return;
+    }
     let meta = cluster.meta();
     let stores = dataset_names(&spec.inputs).flat_map(|name| meta.stores_of(name));
+    let stores = stores.filter(|store| Some(store.id) != renewed);
     let retire =
         |store: &Store| StoreChange::Retire(meta.coverage(store, Some(job)).members).of(store.id);
     let changes = Vec::from_iter(stores.filter(|store| may_write(spec, &store.owner)).map(retire));

@@ -35,9 +35,9 @@ pub(super) struct Night {
     started: Time,
     queued_for: Duration,
     state: State,
-    /// Whether its files' members have yet to be retired, as `--reuse none` asks.
-    must_retire: bool,
-    /// The members that it would label otherwise.
+    /// Whether all of its files' members have yet to be called stale, as `--reuse none` asks.
+    must_reread: bool,
+    /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
     stale: Members,
     /// How many of its steps were in vain.
     setbacks: u32,
@@ -81,7 +81,7 @@ impl Night {
                 cluster.unix_ms().saturating_sub(record.submitted_unix_ms),
             ),
             state: if is_inherited && has_store { State::Recovering } else { State::Ready },
-            must_retire: record.spec.reuse == Reuse::None,
+            must_reread: record.spec.reuse == Reuse::None,
             stale: Members::default(),
             setbacks: 0,
             so_far: JobReport::default(),
@@ -114,6 +114,11 @@ impl Night {
             return Ok(Next::Wait);
         }
         let (meta, entry) = (cluster.meta(), choice::dataset(cluster, spec)?);
+        if let Some(store) = meta.store_for(spec)
+            && std::mem::take(&mut self.must_reread)
+        {
+            self.stale = meta.coverage(store, Some(job)).members;
+        }
         let coverage = choice::coverage(cluster, Some(job), spec, &self.stale)?;
         self.count(&coverage);
         self.so_far.absent = entry.absent_for(Some(job));
@@ -123,10 +128,6 @@ impl Night {
             cluster.propose(opening, None);
             return Ok(Next::Wait);
         };
-        if std::mem::take(&mut self.must_retire) {
-            choice::retire_members(cluster, job, spec);
-            return Ok(Next::Wait);
-        }
 
         let id = store.id;
         let mut step = if coverage.lacking.is_empty() {
@@ -212,6 +213,7 @@ impl Night {
         store: StoreId,
         version: Arc<Version>,
     ) {
+        choice::retire_members(cluster, self.job, &self.spec, Some(store));
         let owner = cluster.meta().stores.get(&store).map(|store| &store.owner);
         let moves_head = owner.is_some_and(|owner| choice::may_write(&self.spec, owner));
         self.end(
