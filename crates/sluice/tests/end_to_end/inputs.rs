@@ -227,6 +227,9 @@ fn a_line_of_a_sheet_does_not_reach_another_persons_read_group() {
     sandbox.ok(job);
     assert_eq!(sandbox.shell("bcftools query -l out/variants.vcf.gz"), "ann\ntwo\n");
 
+    sandbox.write("sheet", "sample,file,read_group\nann,,x\nann,,y\nbob,2/a.sam,\n");
+    sandbox.fails(job, "and bob in");
+
     sandbox.shell("sed -i '1i@RG\tID:unnamed\tSM:eve' 2/a.sam");
     sandbox.write("sheet", "sample,file,read_group\nann,a.sam,\nbob,2/a.sam,x\n");
     sandbox.fails(job, "also has a line for");

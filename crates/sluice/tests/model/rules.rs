@@ -180,17 +180,21 @@ pub fn remove_refused(
     let is_for_unlisted = |line: &SheetLine| {
         line.file.is_none() && line.read_group.as_ref().is_some_and(|id| unlisted.contains(id))
     };
+    let in_sheet = |file: Option<&String>, group: Option<&String>| {
+        let mut lines = given.sample_sheet.iter();
+        lines.find(|line| (line.file.as_ref(), line.read_group.as_ref()) == (file, group))
+    };
+    let is_named_alone = |file: &SamFile, id: &String| {
+        in_sheet(None, Some(id)).is_some() && in_sheet(Some(&file.name), Some(id)).is_none()
+    };
     let joins_two_samples = |line: &SheetLine| {
-        let has_own_line = |file: &&SamFile| {
-            let mut lines = given.sample_sheet.iter();
-            lines.any(|own| {
-                own.file.as_ref() == Some(&file.name) && own.read_group == line.read_group
-            })
-        };
-        let owners = files.iter().filter(|file| !has_own_line(file)).filter_map(|file| {
-            let group =
-                file.groups.iter().find(|group| Some(&group.id) == line.read_group.as_ref())?;
-            group.sample.as_deref().or(Some(file.name.rsplit_once('.')?.0))
+        let owners = files.iter().filter_map(|file| {
+            let id = line.read_group.as_ref().filter(|id| is_named_alone(file, id))?;
+            let group = file.groups.iter().find(|group| group.id == *id)?;
+            let is_overruled = file.groups.iter().all(|group| is_named_alone(file, &group.id));
+            let own_line = in_sheet(Some(&file.name), None).filter(|_| is_overruled);
+            let named = own_line.map(|line| &line.sample[..]).or(group.sample.as_deref());
+            named.or(Some(file.name.rsplit_once('.')?.0))
         });
         line.file.is_none() && BTreeSet::from_iter(owners).len() > 1
     };
