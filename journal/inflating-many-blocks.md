@@ -82,5 +82,8 @@ Before that it overflowed the pause, which now has a limit.
 Under QEMU 7.2, the AVX2 kernel never returned. That emulator ignores a gather's index if it is in register 4, which four lines of C confirmed. It showed that a run
 ended only because the tables were right, so a lane now also stops at the end of the input.
 
-The same fault spoils the AVX2 decoder of CRAM 3.1, so do not emulate AVX2 with that release. Under QEMU 10.0, as `qemu64`, Sandy Bridge, Haswell and EPYC Rome, twelve files
+Here the checksum catches that fault, and libdeflate takes the block. CRAM has no checksum of what it decodes, and gave wrong rows. So its gather is now written in assembly, with
+the mask in register 4. A test with a known answer was rejected, since it would have to reach each compiled form of the round.
+
+Under QEMU 10.0, as `qemu64`, Sandy Bridge, Haswell and EPYC Rome, twelve files
 gave the rows of 43c42085: binned, unbinned, HiFi and nanopore reads, each as BAM, CRAM 3.0 and CRAM 3.1. So did an unoptimized build for aarch64, under QEMU 7.2.

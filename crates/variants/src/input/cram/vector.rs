@@ -246,9 +246,34 @@ impl Vector for Lanes8 {
         }
         fn gather(self, table: &[u32]) -> Self {
             let indexes = self.min(Self(x86::_mm256_set1_epi32(last_index(table))));
-            Self(x86::_mm256_i32gather_epi32::<4>(table.as_ptr().cast(), indexes.0))
+            Self(gather_eight(table, indexes.0))
         }
     }
+}
+
+/// AVX2's gather. QEMU 7.2 ignores the indexes if they are in register 4, and no checksum would show
+/// it. So that register is given to the mask.
+///
+/// # Safety
+/// Each index must lie within the table.
+#[inline]
+#[target_feature(enable = "avx2")]
+unsafe fn gather_eight(table: &[u32], indexes: __m256i) -> __m256i {
+    let found;
+    // SAFETY: it reads only the table's values at those indexes.
+    unsafe {
+        std::arch::asm!(
+            "vpcmpeqd ymm4, ymm4, ymm4",
+            "vpxor {found}, {found}, {found}",
+            "vpgatherdd {found}, [{table} + 4 * {indexes}], ymm4",
+            found = out(ymm_reg) found,
+            table = in(reg) table.as_ptr(),
+            indexes = in(ymm_reg) indexes,
+            out("ymm4") _,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+    }
+    found
 }
 
 impl Avx512 {
