@@ -42,7 +42,7 @@ and its bases were turned into letters and then back into codes. Reads are now r
 the counter holds anyway.
 
 The kernel then took 23% of the time, since each stretch between two indels was an interval with its own bookkeeping. A read with many
-operations is now laid out along the reference and counted as one interval with holes (`count/projection.rs`), and short insertions
+operations is now laid out along the reference and counted as one interval with holes (since replaced by [masks](counting-by-masks.md)), and short insertions
 need no allocation. Nanopore reads in BAM gain too: 0.90 of the old time, in eight pairs of runs that each shared a core.
 
 What is left is spread thin. The codecs take a quarter, as long as they take in samtools. Rebuilding reads takes a sixth, the kernel

@@ -61,7 +61,8 @@ rollback. The torture test's audit therefore purges in runs that killed every pr
 Hashing every read of an adopted file would need its chunk hashes stored on each worker, and would
 cost the nightly job CPU time on every byte. Instead the catalog records `ctime`, which no program
 can set back. If it has moved, the worker hashes the file again, once, and fails the job only if the
-content differs. Silent damage on the disk is still left to the file format's own checksums.
+content differs. Silent damage on the disk was left to the file format's own checksums.
+That [gave a wrong count](bugs/adopted-file-rots-unnoticed.md), so every read is now hashed after all.
 
 A shared file's `ctime` is part of a job's token, but workers do not compare it, because sites do
 put equal copies at one path on every machine.

@@ -77,6 +77,21 @@ fn detect() -> Width {
     Width::Portable
 }
 
+/// For each byte, the places of the bits that are set. AVX2 needs them to compress a vector.
+#[cfg(target_arch = "x86_64")]
+pub static SET_BITS: [[u8; 8]; 256] = {
+    let (mut places, mut byte) = ([[0; 8]; 256], 0usize);
+    while byte < 256 {
+        let (mut rest, mut count) = (byte, 0);
+        while rest != 0 {
+            places[byte][count] = rest.trailing_zeros() as u8;
+            (rest, count) = (rest & (rest - 1), count + 1);
+        }
+        byte += 1;
+    }
+    places
+};
+
 #[cfg(test)]
 mod tests {
     use super::{Simd, Width};

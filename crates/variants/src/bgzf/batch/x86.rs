@@ -11,7 +11,7 @@ use super::copies::Room;
 use super::kernel::Kernel;
 use super::lanes::{Lanes, Work};
 use super::vector::Vector;
-use crate::simd::{Simd, Width};
+use crate::simd::{SET_BITS, Simd, Width};
 use std::arch::x86_64::{self as arch, __m256i, __m512i};
 
 /// The kernels that `simd` allows.
@@ -137,20 +137,6 @@ impl Vector for Avx512 {
 /// Without `GATHERS`, it loads each lane by itself, which is faster on some processors.
 #[derive(Clone, Copy)]
 struct Avx2<const GATHERS: bool>(__m256i);
-
-/// For each byte, the places of the bits that are set.
-static SET_BITS: [[u8; 8]; 256] = {
-    let (mut places, mut byte) = ([[0; 8]; 256], 0usize);
-    while byte < 256 {
-        let (mut rest, mut count) = (byte, 0);
-        while rest != 0 {
-            places[byte][count] = rest.trailing_zeros() as u8;
-            (rest, count) = (rest & (rest - 1), count + 1);
-        }
-        byte += 1;
-    }
-    places
-};
 
 impl<const GATHERS: bool> Avx2<GATHERS> {
     /// The lanes, by way of memory. Left alone, the compiler extracts each, which is slower.

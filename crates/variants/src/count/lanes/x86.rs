@@ -2,7 +2,7 @@
 //! instructions. Vectors are made from arrays of their own size, so no pointer is involved.
 
 use super::{BIT_OF_BYTE, BITS_AT_ONCE, LANES, Lanes, Lists, list_by_bits};
-use crate::simd::{Simd, Width};
+use crate::simd::{SET_BITS, Simd, Width};
 use bytemuck::must_cast as cast;
 use std::arch::x86_64 as x86;
 
@@ -81,17 +81,6 @@ impl Avx2 {
     }
 }
 
-/// For each byte, the places of its ones.
-static ONES_OF_BYTE: [[u8; 8]; 256] = {
-    let (mut table, mut index) = ([[0; 8]; 256], 0usize);
-    while index < 256 * 8 {
-        let (byte, bit) = (index / 8, index % 8);
-        table[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u8;
-        index += 1;
-    }
-    table
-};
-
 impl Lanes for Avx2 {
     #[inline(always)]
     fn below(self, bytes: &[u8; LANES], threshold: u8) -> u64 {
@@ -150,7 +139,7 @@ impl Lanes for Avx2 {
         for (number, bits) in used.to_le_bytes().into_iter().enumerate() {
             // SAFETY: `self` proves that the processor has the instructions.
             let (cells, counts): ([u16; 8], i64) = unsafe {
-                let order = x86::_mm_cvtsi64_si128(cast(ONES_OF_BYTE[usize::from(bits)]));
+                let order = x86::_mm_cvtsi64_si128(cast(SET_BITS[usize::from(bits)]));
                 let eight = x86::_mm_cvtsi64_si128(part::<8, _>(counters, number));
                 let start = x86::_mm_set1_epi16(8 * number as i16);
                 let start = x86::_mm_add_epi16(start, x86::_mm_set1_epi16(first as i16));
