@@ -112,8 +112,15 @@ impl Cluster {
                     worker.free_bytes.saturating_sub(item.bytes()) > **reserve
                 })
                 .map(|((id, _), _)| id);
-            let roomy = FxHashSet::<NodeId>::from_iter(roomy);
-            let is_busy = |id| idle.receiving.contains(&id) || !roomy.contains(&id);
+            // A worker that only a busy holder reaches must wait for that one.
+            let is_any_busy =
+                self.replicas.holders(blob).iter().any(|id| idle.sending.contains(id));
+            let is_reached = |to: &NodeId| {
+                !is_any_busy
+                    || senders.iter().any(|from| !self.workers.are_cut_off(now, *from, *to))
+            };
+            let open = FxHashSet::<NodeId>::from_iter(roomy.filter(is_reached));
+            let is_busy = |id| idle.receiving.contains(&id) || !open.contains(&id);
             match self.start_repair(blob, Purpose::ThirdCopy, &senders, is_busy) {
                 Some(ends) => idle.take(ends),
                 // No worker is busy, so none will do for some time.
