@@ -123,7 +123,7 @@ These ten, in this order, explain most of the design. They use today's names and
 **Bugs and checks**
 - [Every bug that was fixed case by case](bugs/README.md), with its cause, its fix and its test
 - [What those fixes cost](what-the-fixes-cost.md): a first night takes twice as long
-- [Checking the promises](checking-the-promises.md), and [those of version 6](checking-version-6.md)
+- [Checking the promises](checking-the-promises.md), [those of version 6](checking-version-6.md) and [those of the cohort store](checking-nights.md)
 - [Tests that were made strict again](strict-tests.md)
 
 ## Former names

@@ -1,0 +1,55 @@
+# Checking the cohort store from outside
+
+The store, `--deliver changes`, shards, the takeover of a delivery and a new map all landed in one day, and no run of the independent check was aimed at them.
+[`checker.nights`](../checker/README.md#nights-on-a-cohort-store) is. Its author wrote none of those changes.
+
+## Choices
+
+- **Right answers come from samtools,** since the map was new too. Counts add up over lanes, so 36 lanes are counted once and any cohort's table is a sum of them.
+- **Edits race with nights,** so a job may rightly have counted any of several states. The judge demands that one of them explains every folder that the job ever gave.
+- **Erasure is judged on the disks,** and not by the status. Both findings below had a status that showed nothing pending.
+- **The clients rest** for a third of the time, since a store is filled and merged only while the cluster is idle. The record does not show how many faults met a merge.
+
+## Findings
+
+No run had a wrong answer, a lost output, a leak to another user or an exceeded slot.
+
+1. **Downloads left their selections in the workers' trash,** with an erased sample's name and counts. That needed no fault. After a restart of all schedulers they were set aside instead. Fixed in 19ef36dd.
+2. **Blobs of a job that is under way when all schedulers restart are set aside, and outlive an erasure.** That is deliberate, since a rolled-back log may have committed them, and the manual now says
+   to purge them. The store's status does not show them. The check at first demanded erasure without a purge. It now purges, but only once every remaining trace may be such a blob: a purge also empties the trash, and
+   would have hidden the first finding.
+3. **Removing the last delivered output can lose a withdrawal.** Drop a sample, remove that output as the recipe for erasure says, and run a night. It warns, counts from `none` and calls everyone new, so no
+   `changes.tsv` says that she went. Each file is true to its own `#since`, and the judge allows it.
+4. A fetch that raced the removal of its output once blamed "a malformed blob", and advised `--reuse none`.
+
+## Runs
+
+All ran on a busy machine. A is a quick build from about ca13256a, and B an optimized one of 10261d68. C is a quick build with the fix of the first finding, and D an optimized one of e32aeffb.
+Only the runs on D could purge, and all but seed 1 did.
+
+| `checker.nights`, seed | Shape | A | B | C | D |
+|---|---|---|---|---|---|
+| 180004 | 80 s | finding 1 | | held | |
+| 180005 | 150 s | | finding 1 | finding 2 | held |
+| 180007 | 150 s, 3 cohorts, 12 workers of 2 threads, 2 Mbit/s | | findings 1 and 4 | held | |
+| 180010 | 200 s, 6 workers, 2 slots of 1 Mbit/s | | finding 1 | finding 2 | held |
+| 180012 | 150 s, 3 cohorts, 6 workers, 2 slots of 2 Mbit/s | | | finding 2 | held |
+| 180013 | 45 s | | | finding 2 | |
+| 180014 | 45 s | | | held | |
+| 180016 | 80 s | | | | held |
+| 1, as in `make test` | 45 s, about 45 CPU seconds | | | held | held |
+
+The five runs on D had 626 faults, 644 commits and 1,099 folders. Seed 180003 showed only two mistakes of the checker: a sheet must name every file, and `--shared` takes no files.
+
+| Other runs | Seed | Build | |
+|---|---|---|---|
+| `--nightly 3 --also users edits` | 180001 | A | held |
+| `--also racks replacements roll-call refusals unshare admission trash` | 180002 | A | held |
+| `--aim-at delivery`; `--aim-at waves` | 180008; 180009 | B | held, with only 5 and 11 jobs |
+| `--nightly 2 --also edits lazy-adoption links overwrite users rollback` | 180011 | B | held |
+| 105 nights without faults, byte for byte against 43c42085 on one machine, with CRAM, genotypes, ploidy, sites, cohort thresholds and `--pooled`. That script was not kept. | 180006; 180015 | A; B | equal |
+
+## Can the judge fail?
+
+Its tests have 20 forgeries. A real record that held was also falsified in five ways: another version's table, a withdrawal left out of `changes.tsv`, a baseline that was never delivered,
+one slot fewer, and a guest who was served. The judge named the right promise for each.
