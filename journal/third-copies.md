@@ -28,3 +28,8 @@ gives a worker to return, although no worker had left. Such a blob is now repair
 **Tests that count copies** on the disks ask for `--copies 2`, so their scenes are as they were. The simulator and the checker demand three at rest.
 
 **Not measured.** The time that a job loses if it arrives while third copies are under way. By the design it is one blob's crossing for each port.
+
+## Across a cut link
+
+Seeds 9182 and 9349 of the simulator's `lasting-cuts` left a blob at two copies for 300 s. The target was chosen because one of the holders reached it, but the sender was then chosen
+among those that were idle, and might be the other. While such a try waited for its timeout, its sender was not idle for the next blob either. A target that only a busy holder reaches now waits for that one.
