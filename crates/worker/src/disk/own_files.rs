@@ -17,6 +17,10 @@ pub fn is_workers_path(path: &str) -> bool {
         "blobs" => is_blob(name) || is_draft("tmp-"),
         "damaged" => is_blob(name.trim_end_matches(".part")),
         "mismatched" => name.split_once('-').is_some_and(|it| is_blob(it.0) && is_hash(it.1)),
+        "trash" => match name.strip_prefix("minute-") {
+            Some(minute) => is_blob(minute),
+            None => name.split('-').map(is_blob).eq([true; 3]),
+        },
         "scratch" => crate::disk::context::is_own(name),
         "kept" => crate::disk::kept::is_own_name(name),
         "kept/in-use" => is_hex(name, 32),
@@ -31,4 +35,11 @@ pub fn is_workers_path(path: &str) -> bool {
         }
         _ => false,
     }
+}
+
+#[cfg(test)]
+#[test]
+fn the_trash_is_the_workers_but_a_stray_file_in_it_is_not() {
+    assert!(is_workers_path("trash/1099511627794-12-5113") && is_workers_path("trash/minute-12"));
+    assert!(!is_workers_path("trash/notes.txt") && !is_workers_path("trash/7-1"));
 }
