@@ -73,6 +73,8 @@ struct Study<'a> {
     members: BTreeMap<String, Member>,
     /// Those that have left, whose files are still there.
     former: BTreeMap<String, Member>,
+    /// The names that the data set has dropped.
+    dropped: Vec<String>,
     /// Where its files may be.
     places: &'static [Place],
     /// The data set, which exists while it has a member.
@@ -116,6 +118,7 @@ impl<'a> Study<'a> {
             genome,
             members: BTreeMap::new(),
             former: BTreeMap::new(),
+            dropped: Vec::new(),
             places: pick(&mut rng, places),
             dataset: format!("cohort-{seed}"),
             options,
@@ -132,6 +135,17 @@ impl<'a> Study<'a> {
 
     /// Runs tonight's job on one machine and on the cluster.
     fn count(&mut self) {
+        // Our sheets have bare names, and a dropped file's line is refused for one that comes by its path.
+        let mut returned = self.dropped.iter().filter_map(|name| self.members.get(name));
+        if !returned.any(|member| member.place == Place::Shared) {
+            return self.count_as_it_is();
+        }
+        let sheet = std::mem::take(&mut self.options.sample_sheet);
+        self.count_as_it_is();
+        self.options.sample_sheet = sheet;
+    }
+
+    fn count_as_it_is(&mut self) {
         let (files, rng) = (self.files(), &mut self.rng);
         options::update_sheet(&mut self.options.sample_sheet, &files, rng);
         let (setting, story) = ((self.sandbox, &self.genome), self.story.clone());
@@ -272,8 +286,14 @@ impl<'a> Study<'a> {
         let (member, dataset) = (self.members.remove(name).unwrap(), &self.dataset);
         match (member.place, self.in_dataset()) {
             (Place::Shared, _) => {}
-            (_, 0) => drop(self.sandbox.ok(&format!("data rm {dataset}"))),
-            _ => drop(self.sandbox.ok(&format!("data drop {dataset} {name}"))),
+            (_, 0) => {
+                self.sandbox.ok(&format!("data rm {dataset}"));
+                self.dropped.clear();
+            }
+            _ => {
+                self.sandbox.ok(&format!("data drop {dataset} {name}"));
+                self.dropped.push(name.into());
+            }
         }
         member
     }
