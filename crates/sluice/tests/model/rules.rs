@@ -192,7 +192,8 @@ pub fn remove_refused(
             let id = line.read_group.as_ref().filter(|id| is_named_alone(file, id))?;
             let group = file.groups.iter().find(|group| group.id == *id)?;
             let is_overruled = file.groups.iter().all(|group| is_named_alone(file, &group.id));
-            let own_line = in_sheet(Some(&file.name), None).filter(|_| is_overruled);
+            let own_line = in_sheet(Some(&file.name), None)
+                .filter(|own| is_overruled && own.sample != line.sample);
             let named = own_line.map(|line| &line.sample[..]).or(group.sample.as_deref());
             named.or(Some(file.name.rsplit_once('.')?.0))
         });

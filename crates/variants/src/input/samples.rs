@@ -66,7 +66,8 @@ impl Samples {
             if is_named_alone(id) {
                 let in_header =
                     if own.is_empty() { stem.into() } else { String::from_utf8_lossy(own) };
-                let otherwise = overruled.unwrap_or(&in_header);
+                let otherwise =
+                    overruled.filter(|own| Some(*own) != named(Some(id))).unwrap_or(&in_header);
                 named_by_group.insert(id.escape_ascii().to_string(), otherwise.to_owned());
             }
             let sample = match named(Some(id)) {
