@@ -2,7 +2,7 @@
 //! the engine may be of another build. The aliases are the names that commit 0f80847 uses.
 
 use serde::{Deserialize, de::IgnoredAny};
-use sluice_protocol::{DatasetSummary, JobId, JobState};
+use sluice_protocol::{JobId, JobState};
 use std::collections::BTreeMap;
 
 #[derive(Deserialize)]
@@ -57,6 +57,15 @@ impl JobReport {
 #[derive(Deserialize)]
 pub struct Catalog {
     pub datasets: Vec<DatasetSummary>,
+}
+
+#[derive(Deserialize)]
+pub struct DatasetSummary {
+    pub name: String,
+    pub copies: u32,
+    pub wanted_copies: u8,
+    pub unproved_copies: u64,
+    pub differing_files: u64,
 }
 
 #[derive(Deserialize)]
