@@ -399,7 +399,7 @@ impl ReadAt for SplitFile<'_> {
             return Ok(0);
         }
         // What is learnt of the disk outlasts the split.
-        static STEP: Mutex<ReadStep> = Mutex::new(ReadStep::UNLIMITED);
+        static STEP: Mutex<ReadStep> = Mutex::new(ReadStep::FIRST);
         let direct = lock(&self.shortcut).as_mut().and_then(|shortcut| {
             let mut step = lock(&STEP);
             let read = shortcut.read_at(offset, step.clip(buffer));

@@ -6,11 +6,12 @@ use std::time::Duration;
 const TARGET: Duration = Duration::from_millis(100);
 const MIN_BYTES: usize = 8 << 10;
 
-/// How many bytes to ask a disk for at once. There is no limit until a read has been slow.
+/// How many bytes to ask a disk for at once. It grows for as long as reads are prompt.
 pub struct ReadStep(usize);
 
 impl ReadStep {
-    pub const UNLIMITED: ReadStep = ReadStep(usize::MAX);
+    /// A small job starts a new executor, whose first read for a large one must not hold it up.
+    pub const FIRST: ReadStep = ReadStep(64 << 10);
 
     /// As much of `buffer` as the next read should fill.
     pub fn clip<'a>(&self, buffer: &'a mut [u8]) -> &'a mut [u8] {
@@ -34,13 +35,13 @@ mod tests {
 
     #[test]
     fn reads_are_short_only_while_the_disk_is_slow() {
-        let (mut step, mut buffer) = (ReadStep::UNLIMITED, vec![0; 256 << 10]);
+        let (mut step, mut buffer) = (ReadStep::FIRST, vec![0; 256 << 10]);
         let mut read_at_rate = |bytes_per_s: f64| {
             let bytes = step.clip(&mut buffer).len();
             step.note(bytes, Duration::from_secs_f64(bytes as f64 / bytes_per_s));
             bytes >> 10
         };
-        assert_eq!([2e6; 2].map(&mut read_at_rate), [256, 256]);
+        assert_eq!([4e6; 4].map(&mut read_at_rate), [64, 128, 256, 256]);
         assert_eq!([1e5; 3].map(&mut read_at_rate), [256, 9, 9]);
         assert_eq!([1e8; 6].map(&mut read_at_rate), [9, 19, 39, 78, 156, 256]);
     }
