@@ -53,3 +53,8 @@ The five runs on D had 626 faults, 644 commits and 1,099 folders. Seed 180003 sh
 
 Its tests have 20 forgeries. A real record that held was also falsified in five ways: another version's table, a withdrawal left out of `changes.tsv`, a baseline that was never delivered,
 one slot fewer, and a guest who was served. The judge named the right promise for each.
+
+## A small job that was late once
+
+In one run of CI on a3eebbfb, the first small job of the slow disks' case `uncached-100` was delivered after 4.3 s, against a limit of 3. It did not recur in 128 tries, whose slowest took 2.9 s.
+The 2 s that were lost fit an executor's first read, which had no limit until it had proved slow. That read now has 64 KiB, after which the slowest of 48 tries took 2.5 s. The cause is not confirmed.
