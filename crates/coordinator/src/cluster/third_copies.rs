@@ -39,6 +39,8 @@ pub(super) struct IdleSlots {
     /// The workers that may send no more, and those that may receive no more.
     pub sending: FxHashSet<NodeId>,
     pub receiving: FxHashSet<NodeId>,
+    /// Whether a running job may want them again at any moment, and should still be waited for.
+    pub is_within_a_job: bool,
 }
 
 impl IdleSlots {
@@ -87,7 +89,8 @@ impl Cluster {
             let has_slot = !self.is_stalled(from) && !self.is_stalled(to);
             free_slots = free_slots.saturating_sub(has_slot.into());
         }
-        Some(IdleSlots { slots: free_slots, sending, receiving })
+        let is_within_a_job = !is_idle && !is_overdue;
+        Some(IdleSlots { slots: free_slots, sending, receiving, is_within_a_job })
     }
 
     pub(super) fn start_third_copies(&mut self) {

@@ -98,6 +98,8 @@ impl Cluster {
         }
         if self.has_unhurried_shipments()
             && let Some(mut idle) = self.idle_slots()
+            // A shipment has its ports for far longer than a job pauses between two of its stages.
+            && !idle.is_within_a_job
         {
             let mut waiting = std::mem::take(&mut self.homes.shipments.unhurried);
             waiting.retain(|&id, &mut to| {
