@@ -40,6 +40,11 @@ We expected the mapping to be the largest cost left. But adding 100 files to 29,
 
 Together these gave 0.45 to 0.57 s; they were not timed one by one. With `--overwrite`, the client was also sent 512 kB of paths to resolve, and now gets one for each folder of alignments.
 
+## The store's third copies held up the next night
+
+Once a first night was followed by a fill, `second-night` took 21 to 23 s in place of 2.9 s. The fill had taken 33 s and 841 MB, and the first sums 10 s more. The night came while the batch's third copies were
+due. Each began in a pause between two of its stages, when the slots looked idle, and then held a port for five seconds. No such shipment now begins while a job runs, unless it is overdue.
+
 ## Bases stay for now
 
 A job over a data set and some files on shared storage has no store, and neither has one that comes straight after a first night. Both still build on the earlier output.
