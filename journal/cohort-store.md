@@ -44,6 +44,7 @@ Together these gave 0.45 to 0.57 s; they were not timed one by one. With `--over
 
 Once a first night was followed by a fill, `second-night` took 21 to 23 s in place of 2.9 s. The fill had taken 33 s and 841 MB, and the first sums 10 s more. The night came while the batch's third copies were
 due. Each began in a pause between two of its stages, when the slots looked idle, and then held a port for five seconds. No such shipment now begins while a job runs, unless it is overdue.
+One run then took 8.4 s, with 63 MB metered in place of 7.6. The rest is probably the shipments that were under way when it began, which do not give way.
 
 ## Bases stay for now
 
