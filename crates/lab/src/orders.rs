@@ -26,7 +26,7 @@ pub enum Order {
     /// Asks for the [`NodeEntry`] of a node. If none is named, it is that of the least busy client,
     /// which counts as busy while the connection lasts.
     Enter(Option<Node>),
-    /// Sets the core's rate.
+    /// Sets the rate of the core and of every uplink.
     CoreRate(u64),
     Calibrate,
     Calibration,

@@ -4,7 +4,7 @@ use crate::{CONTROL_PORT, DATA_PORT, Node, WEB_PORT};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -52,6 +52,9 @@ pub struct Shape {
     pub workers: Vec<Machine>,
     /// How many racks they are in, if they are told of any.
     pub racks: Option<NonZeroUsize>,
+    /// How many ports' worth each rack's uplink carries, each way. Without this, the racks have no
+    /// switches of their own, and all of their traffic crosses the core.
+    pub uplink_slots: Option<NonZeroU32>,
     /// Whether they read their blobs at no cost, as a machine does that has just written them.
     pub caches_blobs: bool,
     /// How many schedulers there are.
@@ -62,7 +65,7 @@ pub struct Shape {
     pub slots: u32,
     /// What a port carries each way, in bytes a second, headers included.
     pub port_rate: u64,
-    /// The core's drop-tail queue.
+    /// The core's drop-tail queue, and each uplink's.
     pub core_buffer_bytes: u64,
     /// Each port's drop-tail queue.
     pub port_buffer_bytes: u64,
@@ -103,6 +106,7 @@ impl Shape {
         Shape {
             workers: vec![Machine::default(); workers],
             racks: None,
+            uplink_slots: None,
             caches_blobs: false,
             schedulers: 3,
             clients: 8,
@@ -153,8 +157,28 @@ impl Shape {
 
     /// The name of a worker's rack. Worker `i` of `N` is in rack `i * racks / N`.
     pub fn rack_of(&self, node: Node) -> Option<String> {
+        self.rack_number(node).map(|rack| format!("rack-{rack}"))
+    }
+
+    /// The number of that rack.
+    pub fn rack_number(&self, node: Node) -> Option<usize> {
         let Node::Worker(number) = node else { return None };
-        Some(format!("rack-{}", number * self.racks?.get() / self.workers.len()))
+        Some(number * self.racks?.get() / self.workers.len())
+    }
+
+    /// The number of the rack whose uplink lies between a node and the core, if any does.
+    pub fn uplink_of(&self, node: Node) -> Option<usize> {
+        self.uplink_slots.and(self.rack_number(node))
+    }
+
+    /// The numbers of the racks that have uplinks.
+    pub fn uplinks(&self) -> std::ops::Range<usize> {
+        0..self.uplink_slots.and(self.racks).map_or(0, usize::from)
+    }
+
+    /// What an uplink carries each way, in bytes a second.
+    pub fn uplink_rate(&self) -> Option<u64> {
+        Some(self.port_rate.saturating_mul(self.uplink_slots?.get().into()))
     }
 
     /// The workers in the rack of this name.
@@ -185,6 +209,11 @@ impl Shape {
         self.machine(node).port_rate.unwrap_or(self.port_rate)
     }
 
+    /// The rate of the slower of two nodes' ports.
+    pub fn rate_between(&self, from: Node, to: Node) -> u64 {
+        self.port_rate_of(from).min(self.port_rate_of(to))
+    }
+
     /// The place in `boxes` of a node's box. The first has the switch, the schedulers and the
     /// clients.
     pub fn box_of(&self, node: Node) -> usize {
@@ -201,6 +230,10 @@ impl Shape {
         ensure!(self.nodes().count() >= 2, "a lab needs two nodes");
         let racks = self.racks.map_or(0, usize::from);
         ensure!(racks <= self.workers.len(), "a lab cannot have more racks than workers");
+        if self.uplink_slots.is_some() {
+            ensure!(racks > 0, "only racks have uplinks: give --racks too");
+            ensure!(self.boxes.len() <= 1, "a lab with uplinks must be on one box");
+        }
         ensure!(self.schedulers > 0 || !self.engine, "the engine needs a scheduler");
         ensure!(
             self.nodes().all(|node| self.port_rate_of(node) >= 1000),

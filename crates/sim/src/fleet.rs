@@ -46,6 +46,17 @@ pub fn relative_speeds(workers: usize, rng: &mut StdRng) -> Vec<f64> {
 /// proportion to its speed, or equally many if there is one copy. Who shares a file with whom is
 /// random, and owes nothing to when they start.
 pub fn holders(sizes: &[u64], speeds: &[f64], copies: usize, rng: &mut StdRng) -> Vec<Vec<usize>> {
+    holders_apart(sizes, speeds, copies, |worker| worker, rng)
+}
+
+/// The same, with a file's copies in different failure domains while there are enough of those.
+pub fn holders_apart(
+    sizes: &[u64],
+    speeds: &[f64],
+    copies: usize,
+    domain_of: impl Fn(usize) -> usize,
+    rng: &mut StdRng,
+) -> Vec<Vec<usize>> {
     let weights = if copies == 1 { &vec![1.0; speeds.len()] } else { speeds };
     let (mut holders, mut held) = (vec![Vec::new(); sizes.len()], vec![0.0; weights.len()]);
     let mut files: Vec<usize> = (0..sizes.len()).collect();
@@ -59,9 +70,13 @@ pub fn holders(sizes: &[u64], speeds: &[f64], copies: usize, rng: &mut StdRng) -
         for &file in &files {
             let size = sizes[file] as f64;
             let fullness = |worker: usize| (held[worker] + size / 2.0) / weights[worker];
+            let is_near =
+                |worker| holders[file].iter().any(|other| domain_of(*other) == domain_of(worker));
             let emptiest = (0..weights.len())
                 .filter(|worker| !holders[file].contains(worker))
-                .min_by(|&a, &b| fullness(a).total_cmp(&fullness(b)))
+                .min_by(|&a, &b| {
+                    is_near(a).cmp(&is_near(b)).then(fullness(a).total_cmp(&fullness(b)))
+                })
                 .expect("there are at least two workers");
             held[emptiest] += size;
             holders[file].push(emptiest);

@@ -16,6 +16,7 @@ mod growing_cohort;
 mod human;
 mod kernel;
 mod kinds;
+mod mixed_ports;
 mod night;
 mod nightly;
 mod one_machine;
@@ -106,6 +107,7 @@ impl Options {
             | Name::Thousand
             | Name::Congested
             | Name::Congested400
+            | Name::Racks
             | Name::OneCopy => nightly::plain(&self, scratch),
             Name::NightlyTight => nightly::tight(&self, scratch),
             Name::NightlyLoss => disturbed::nightly_loss(&self, scratch),
@@ -119,6 +121,7 @@ impl Options {
             Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),
+            Name::MixedPorts => mixed_ports::run(&self, scratch),
             Name::Skew => skew::run(&self, scratch),
             Name::Plans => plans::run(&self, scratch),
             Name::Forecast => forecast::run(&self, scratch),

@@ -12,11 +12,15 @@ use sluice_cohort::Cohort;
 use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate, show_bytes};
 use sluice_sim::Benchmark;
 use std::net::Ipv4Addr;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// How much deeper than the default the deep buffers are.
 const DEEP: u64 = 32;
+/// The racks of a benchmark that has uplinks, and how many of those carry as much as the core.
+const RACKS: usize = 5;
+const UPLINKS_PER_CORE: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -40,6 +44,8 @@ pub enum Name {
     CongestedLossLate,
     /// The same as `congested`, but one fast reducer gets a slow link and another slow syncs.
     CongestedSick,
+    /// The same as `congested`, in 5 racks whose uplinks have 3 slots each.
+    Racks,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
     /// The same as `congested`, but the client reads shared storage no faster than its port carries.
@@ -61,6 +67,9 @@ pub enum Name {
     Exchange,
     /// The same, but the leader dies with 20,000 transfers waiting.
     Failover,
+    /// `sort` of 60 MB on 24 workers with 3 slots of 20 Mbit/s: first with equal ports, and then with
+    /// half of them at a tenth of that rate.
+    MixedPorts,
     /// A job with uneven keys (see --keys): 32 workers that can map it in 4 s, and 4 slots.
     Skew,
     /// `variants` on many shapes of data and network, each in one stage, in two, and as the planner
@@ -88,6 +97,11 @@ pub enum Name {
 }
 
 impl Name {
+    /// Whether its workers are in racks with uplinks.
+    fn has_uplinks(self) -> bool {
+        self == Name::Racks
+    }
+
     /// The cluster and the input of a benchmark that runs the nightly job.
     pub fn nightly(self) -> Benchmark {
         match self {
@@ -95,6 +109,7 @@ impl Name {
             | Name::CongestedLoss
             | Name::CongestedLossLate
             | Name::CongestedSick
+            | Name::Racks
             | Name::SlowClient
             | Name::FirstNight => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
@@ -235,6 +250,12 @@ pub struct Options {
     /// How many transfers the core carries.
     #[arg(long, help_heading = "Shape")]
     pub(super) slots: Option<u32>,
+    /// How many racks the workers are in.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) racks: Option<NonZeroUsize>,
+    /// How many transfers each rack's uplink carries.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) uplink_slots: Option<NonZeroU32>,
     /// What a port carries.
     #[arg(long, help_heading = "Shape", value_parser = parse_rate)]
     pub(super) port_rate: Option<u64>,
@@ -301,7 +322,7 @@ pub struct Options {
     #[arg(long, help_heading = "Shape", value_parser = parse_bytes, value_name = "SIZE")]
     pub(super) sends: Option<u64>,
     /// The undisturbed job's `delivered_s`, from an earlier run: spares the variations of `congested` their
-    /// rehearsal.
+    /// rehearsal. For `mixed-ports` it is the `wall_s` with equal ports.
     // Off by default: see --sends above, and journal/benchmark-method.md.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration, value_name = "TIME")]
     pub(super) undisturbed: Option<Duration>,
@@ -327,6 +348,12 @@ impl Options {
         let slots = self.slots.unwrap_or(Benchmark::slots_for(workers));
         let mut shape = Shape::new(workers as usize, slots, self.port_rate.unwrap_or(port_rate));
         (shape.tls, shape.shapes_control) = (!self.plaintext, self.control_through_switch);
+        (shape.racks, shape.uplink_slots) = (self.racks, self.uplink_slots);
+        if self.name.has_uplinks() {
+            shape.racks = self.racks.or(NonZeroUsize::new(RACKS.min(workers as usize)));
+            shape.uplink_slots =
+                self.uplink_slots.or(NonZeroU32::new(slots.div_ceil(UPLINKS_PER_CORE)));
+        }
         if self.storage_behind_switch {
             shape.worker_flags.push("--storage-behind-switch".into());
         }

@@ -7,7 +7,6 @@ use super::{Figures, Options, is_right};
 use anyhow::Result;
 use serde_json::json;
 use sluice_cohort::{Barcodes, Text};
-use sluice_slots::LeaseTerms;
 use std::path::Path;
 
 /// So few files are each many splits long.
@@ -32,10 +31,7 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         trial.times_delivery = false;
         // A sorted file's first split yields nothing like its last.
         trial.yields_alike = false;
-        // A new leader grants no slot until any earlier grant would have run out. On slow ports that
-        // takes longer than the lab's preparation, and it is no cost of the job's.
-        let LeaseTerms { length, margin, .. } = LeaseTerms::new(trial.lab.shape().port_rate);
-        std::thread::sleep(length + margin);
+        trial.await_grants();
         let (outcome, ()) = trial.time(job, &[], |_| Ok(()))?;
         let correct = is_right(check(&trial.output()));
         Ok(trial.figures(&outcome)?.with(json!({ "correct": correct, "keys": options.keys })))

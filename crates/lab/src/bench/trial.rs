@@ -14,6 +14,7 @@ use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::JobId;
 use sluice_sim::bound::{self, HeldFile};
 use sluice_sim::fleet;
+use sluice_slots::LeaseTerms;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -135,7 +136,8 @@ impl<'a> Trial<'a> {
         }
         let rng = &mut StdRng::seed_from_u64(options.seed);
         let copies = options.name.nightly().copies;
-        let mut holders = fleet::holders(&sizes, &speeds, copies, rng);
+        let domain_of = |worker| lab.shape().rack_number(Node::Worker(worker)).unwrap_or(worker);
+        let mut holders = fleet::holders_apart(&sizes, &speeds, copies, domain_of, rng);
         for (file, holders) in files.iter().zip(&holders) {
             for &holder in holders {
                 let folder = lab.input_dir(Node::Worker(holder)).join(INPUT);
@@ -185,6 +187,13 @@ impl<'a> Trial<'a> {
 
     pub fn client(&self) -> Client<'_> {
         Client { lab: &self.lab, timeout: self.options.timeout, loud: true }
+    }
+
+    /// A new leader grants no slot until any earlier grant would have run out. On slow ports that
+    /// takes longer than the lab's preparation, and it is no cost of the job's.
+    pub fn await_grants(&self) {
+        let LeaseTerms { length, margin, .. } = LeaseTerms::new(self.lab.shape().port_rate);
+        std::thread::sleep(length + margin);
     }
 
     /// Stops every worker, and waits until the leader has noticed.
@@ -423,6 +432,7 @@ impl<'a> Trial<'a> {
         });
         let metered = json!({
             "peak_transfers": last_reading.peak_transfers, "transfers": reading.transfers,
+            "peak_unweighted": last_reading.peak_unweighted,
             "slot_use": outcome.shuffle_rate(load).map(|rate| rate / long_transfers),
             "slot_use_overall": reading.goodput_bytes_per_s / long_transfers,
             "metered_bytes": reading.payload_bytes, "resent_bytes": reading.resent_bytes,
@@ -444,7 +454,11 @@ impl<'a> Trial<'a> {
             "leader_cpu_s": leader.cpu_s, "leader_cores": leader.cpu_s / job.wall_s,
             "leader_peak_bytes": leader.peak_resident_bytes,
         });
-        Ok(Figures::default().with(setting).with(times).with(metered).with(engine))
+        let uplinks = json!(shape.uplink_slots.map(|slots| json!({
+            "racks": shape.racks, "uplink_slots": slots,
+            "peak_uplink_transfers": last_reading.peak_uplink_transfers,
+        })));
+        Ok(Figures::default().with(setting).with(times).with(metered).with(uplinks).with(engine))
     }
 
     fn logs(&self) -> std::io::Result<Option<PathBuf>> {

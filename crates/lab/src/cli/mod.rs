@@ -180,8 +180,16 @@ fn describe(reading: &Reading) -> String {
         reading.other_bytes,
     ]
     .map(show_bytes);
+    let mut more_peaks = String::new();
+    if reading.peak_unweighted != *peak_transfers {
+        more_peaks += &format!(", counted by rate; {} by number", reading.peak_unweighted);
+    }
+    if let Some(slots) = reading.uplink_slots {
+        let peak = reading.peak_uplink_transfers;
+        more_peaks += &format!("\nuplinks    {peak} at once on one, with {slots} slots");
+    }
     format!(
-        "peak       {peak_transfers} at once, with {slots} slots\n\
+        "peak       {peak_transfers} at once, with {slots} slots{more_peaks}\n\
          transfers  {transfers}, carrying {payload} in {:.2} s: {:.1} Mbit/s\n\
          left out   {left_out} of requests and handshakes, {resent} resent, \
          {other} on other ports\n\

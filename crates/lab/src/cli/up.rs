@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use sluice_protocol::units::{parse_bytes, parse_duration, parse_rate};
 use std::net::Ipv4Addr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -71,8 +71,8 @@ pub struct Up {
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     cpu_shares: Vec<f64>,
     /// Port rates that differ from --port-rate, dealt in turn
-    // Models mixed ports; there is no measured gain. It is off since a slot stands for one port's
-    // rate. Give it to try slow ports from the start. No journal entry treats it.
+    // This and --uplink-slots model the network of a mixed site. They are off since most tests are
+    // about one switch with equal ports. Give them to try admission by rate. See journal/links.md.
     #[arg(long, help_heading = "Workers", value_name = "LIST", value_delimiter = ',')]
     #[arg(value_parser = parse_rate)]
     port_rates: Vec<u64>,
@@ -87,7 +87,11 @@ pub struct Up {
     #[arg(long, help_heading = "Workers", value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
 
-    /// The core's queue [default: 96kB]
+    /// Give each rack a switch of its own, whose uplink carries so many full-rate transfers each way
+    // Off by default: see --port-rates above, and journal/links.md.
+    #[arg(long, help_heading = "Switch", value_name = "U", requires = "racks")]
+    uplink_slots: Option<NonZeroU32>,
+    /// The core's queue, and each uplink's [default: 96kB]
     #[arg(long, help_heading = "Switch", value_name = "SIZE", value_parser = parse_bytes)]
     core_buffer: Option<u64>,
     /// Each port's queue [default: 32kB]
@@ -239,6 +243,7 @@ impl Up {
         Shape {
             workers: (0..self.workers).map(machine).collect(),
             racks: self.racks,
+            uplink_slots: self.uplink_slots,
             caches_blobs: self.cache_blobs,
             schedulers: self.schedulers,
             clients: self.clients,

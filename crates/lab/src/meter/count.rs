@@ -1,7 +1,7 @@
 //! From packets to transfers. No I/O and no clock.
 //!
 //! A *transfer* is a burst of new payload in one direction of one TCP connection on a data port,
-//! with no gap longer than ten full packets take at the port's rate. Payload is *new* if those
+//! with no gap longer than ten full packets take on the slower port. Payload is *new* if those
 //! sequence numbers have not left the core before, so resending what the core dropped counts, and
 //! resending what it passed does not. [Requests and handshakes](super::requests) are left out, and
 //! their bytes are reported.
@@ -9,10 +9,11 @@
 use super::packet::{Packet, Tcp};
 use super::requests::{self, Dialogue, Payload};
 use super::{FULL_PACKET_BYTES, Transfer};
-use crate::Node;
+use crate::{Node, Shape};
 use rustc_hash::FxHashMap;
 use std::net::SocketAddrV4;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 const GAP_PACKETS: u64 = 10;
 
@@ -35,7 +36,7 @@ pub struct Totals {
 
 pub struct Count {
     data_ports: Vec<RangeInclusive<u16>>,
-    gap_ns: u64,
+    shape: Arc<Shape>,
     /// By their ends, in ascending order.
     connections: FxHashMap<[SocketAddrV4; 2], Connection>,
     ended: Vec<Transfer>,
@@ -97,10 +98,9 @@ impl Seen {
 }
 
 impl Count {
-    pub fn new(data_ports: Vec<RangeInclusive<u16>>, port_rate: u64) -> Count {
-        let gap_ns = GAP_PACKETS * FULL_PACKET_BYTES * 1_000_000_000 / port_rate;
+    pub fn new(data_ports: Vec<RangeInclusive<u16>>, shape: Arc<Shape>) -> Count {
         let (connections, totals) = Default::default();
-        Count { data_ports, gap_ns, connections, ended: Vec::new(), totals, swept_ns: 0 }
+        Count { data_ports, shape, connections, ended: Vec::new(), totals, swept_ns: 0 }
     }
 
     pub fn see(&mut self, packet: &Packet) {
@@ -153,7 +153,8 @@ impl Count {
         if new_bytes == 0 {
             return;
         }
-        if now_ns > direction.last_ns + self.gap_ns {
+        let rate = self.shape.rate_between(opening.from, opening.to);
+        if now_ns > direction.last_ns + GAP_PACKETS * FULL_PACKET_BYTES * 1_000_000_000 / rate {
             self.ended.extend(direction.transfer.take());
             direction.burst_bytes = 0;
         }
@@ -202,7 +203,8 @@ mod tests {
     /// Counts packets of (milliseconds, sequence number, payload) on one connection to `port`. A
     /// payload of 0 is a SYN, a negative one comes from the callee, and ten full packets take 10 ms.
     fn count_on(port: u16, packets: &[(u64, u32, i32)]) -> Counted {
-        let mut count = Count::new(vec![port..=port], FULL_PACKET_BYTES * 1000);
+        let shape = Shape::new(2, 1, FULL_PACKET_BYTES * 1000);
+        let mut count = Count::new(vec![port..=port], Arc::new(shape));
         let [caller, callee] = [(0, 40000), (1, port)]
             .map(|(n, port)| SocketAddrV4::new(Node::Worker(n).address(), port));
         for &(at_ms, sequence, bytes) in packets {

@@ -34,7 +34,10 @@ pub(crate) const CALIBRATION_PORT: u16 = 7399;
 /// The ring is emptied on a timer, so that no packet has to wake a thread.
 const DRAIN_EVERY: Duration = Duration::from_millis(20);
 
-pub(crate) struct Meter(Mutex<Tap>);
+pub(crate) struct Meter {
+    shape: Arc<Shape>,
+    tap: Mutex<Tap>,
+}
 
 struct Tap {
     ring: Ring,
@@ -45,13 +48,14 @@ struct Tap {
 
 impl Meter {
     /// Watches what `device` sends, for the life of the process.
-    pub fn start(device: &str, shape: &Shape, pcap: &Path) -> Result<Arc<Meter>> {
+    pub fn start(device: &str, shape: Arc<Shape>, pcap: &Path) -> Result<Arc<Meter>> {
         let ring =
             Ring::open(device).context("cannot capture packets: the meter needs AF_PACKET")?;
         let mut ports = shape.data_ports.clone();
         ports.push(CALIBRATION_PORT..=CALIBRATION_PORT);
-        let (count, pcap) = (Count::new(ports, shape.port_rate), Pcap::create(pcap)?);
-        let meter = Arc::new(Meter(Mutex::new(Tap { ring, count, pcap, missed_packets: 0 })));
+        let (count, pcap) = (Count::new(ports, shape.clone()), Pcap::create(pcap)?);
+        let tap = Mutex::new(Tap { ring, count, pcap, missed_packets: 0 });
+        let meter = Arc::new(Meter { shape, tap });
         let drained = meter.clone();
         std::thread::spawn(move || {
             loop {
@@ -91,7 +95,7 @@ impl Meter {
             left_out_bytes,
             hand_offs,
             resent_bytes,
-            ..timeline::summarize(&transfers)
+            ..timeline::summarize(&transfers, &self.shape)
         })
     }
 
@@ -101,7 +105,7 @@ impl Meter {
     }
 
     fn up_to_date(&self) -> MutexGuard<'_, Tap> {
-        let mut guard = self.0.lock().expect("the meter does not panic");
+        let mut guard = self.tap.lock().expect("the meter does not panic");
         let Tap { ring, count, pcap, missed_packets } = &mut *guard;
         *missed_packets += ring.drain(|at_ns, wire_bytes, head| {
             let packet = Packet::parse(at_ns, wire_bytes, head);

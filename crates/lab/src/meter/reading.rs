@@ -35,9 +35,9 @@ pub struct Transfer {
 pub struct Step {
     /// When the step begins, in seconds after the first transfer did.
     pub at_s: f64,
-    /// The most transfers at one instant.
+    /// The most slots' worth of transfers at one instant, rounded up.
     pub peak: u32,
-    /// Their mean number.
+    /// The mean of that, not rounded up.
     pub mean: f64,
 }
 
@@ -46,10 +46,19 @@ pub struct Step {
 pub struct Reading {
     /// The lab's slots.
     pub slots: u32,
-    /// The most transfers at one instant.
+    /// The most transfers in the core at one instant, rounded up. Each counts as its slower port's share
+    /// of the full rate.
     pub peak_transfers: u32,
     /// The first such instant, in seconds since 1970.
     pub peak_unix_s: f64,
+    /// The most at one instant if each counts as one.
+    pub peak_unweighted: u32,
+    /// The slots of each rack's uplink, if the lab has uplinks.
+    pub uplink_slots: Option<u32>,
+    /// As `peak_transfers`, for the busiest direction of any uplink.
+    pub peak_uplink_transfers: u32,
+    /// When that was.
+    pub peak_uplink_unix_s: f64,
     /// How many transfers there were.
     pub transfers: u64,
     /// Their payload, each byte once.
@@ -76,7 +85,7 @@ pub struct Reading {
     pub control_packets: u64,
     /// Their bytes, IP headers included.
     pub control_bytes: u64,
-    /// Packets that found the core's queue full.
+    /// Packets that found the queue of the core or of an uplink full.
     pub core_drops: u64,
     /// Packets that found the queue of their receiver's port full.
     pub port_drops: u64,

@@ -23,12 +23,36 @@ const WINDOW: (Duration, u32) = (Duration::from_secs(1), 100);
 const POLL: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Nodes with full-rate ports, workers first, in an order in which each one's stream to the next crosses
+/// the core, and no uplink has more than it carries.
+fn ring(shape: &Shape) -> Vec<Node> {
+    let mut spare =
+        Vec::from_iter(shape.nodes().filter(|&node| shape.port_rate_of(node) == shape.port_rate));
+    let (mut ring, length) = (Vec::<Node>::new(), shape.slots.max(2) as usize);
+    let are_near = |one: &Node, other: &Node| {
+        shape.uplink_of(*one).is_some_and(|rack| shape.uplink_of(*other) == Some(rack))
+    };
+    while ring.len() < length {
+        let crowd = |node: &Node| ring.iter().filter(|other| are_near(node, other)).count();
+        let neighbours = [ring.last(), ring.first().filter(|_| ring.len() + 1 == length)];
+        let suits = |node: &&Node| {
+            shape.uplink_slots.is_none_or(|slots| crowd(node) < slots.get() as usize)
+                && !neighbours.iter().flatten().any(|other| are_near(node, other))
+        };
+        let rank = |node: &&Node| (!matches!(node, Node::Worker(_)), crowd(node));
+        let Some(&next) = spare.iter().filter(suits).min_by_key(rank) else { break };
+        spare.retain(|node| *node != next);
+        ring.push(next);
+    }
+    if matches!(&ring[..], [first, .., last] if are_near(first, last)) {
+        ring.pop();
+    }
+    ring
+}
+
 /// Runs a ring of streams, so that each port sends one and receives one.
 pub fn measure(shape: &Shape, boxes: &Boxes, meter: &Meter) -> Result<Calibration> {
-    let mut nodes: Vec<Node> =
-        shape.nodes().filter(|&node| shape.port_rate_of(node) == shape.port_rate).collect();
-    nodes.sort_by_key(|node| !matches!(node, Node::Worker(_)));
-    nodes.truncate(shape.slots.max(2) as usize);
+    let nodes = ring(shape);
     ensure!(nodes.len() >= 2, "calibration needs two nodes whose ports have the lab's rate");
     let streams = shape.slots.min(nodes.len() as u32);
     let packet_time = Duration::from_secs_f64(FULL_PACKET_BYTES as f64 / shape.port_rate as f64);

@@ -12,6 +12,7 @@ mod netns;
 mod processes;
 mod shaper;
 mod switch;
+mod uplinks;
 mod wiring;
 
 pub use boxes::join;
@@ -83,7 +84,7 @@ impl Supervisor {
         let boxes = Boxes::gather(&layout, &shape, &host)?;
         let supervisor = Supervisor {
             switch: Mutex::new(Switch::build(&shape, &boxes.egress_devices())?),
-            meter: Meter::start(CORE, &shape, &layout.pcap())?,
+            meter: Meter::start(CORE, shape.clone(), &layout.pcap())?,
             baseline: Mutex::default(),
             calibration: Mutex::default(),
             started: Mutex::default(),
@@ -222,6 +223,7 @@ impl Supervisor {
         let (reading, now) = (self.meter.reading()?, self.counters()?);
         Ok(Reading {
             slots: self.shape.slots,
+            uplink_slots: self.shape.uplink_slots.map(u32::from),
             control_packets: now.control_packets - then.control_packets,
             control_bytes: now.control_bytes - then.control_bytes,
             cut_packets: now.cut_packets - then.cut_packets,

@@ -55,6 +55,23 @@ pub fn matches(ports: &[u16]) -> impl Iterator<Item = String> {
     ports.iter().flat_map(move |port| [one(port, "sport"), one(port, "dport")])
 }
 
+/// The condition that every packet meets.
+pub const ANY: &str = "match u32 0 0";
+
+/// Has a block of filters leave alone the packets that meet any of these conditions.
+pub fn pass(block: usize, conditions: impl Iterator<Item = String>) -> String {
+    conditions.map(|condition| in_block(block, &condition, "flowid 1:1")).collect()
+}
+
+/// Has a block of filters send the packets that meet a condition through `device`.
+pub fn divert(block: usize, condition: &str, device: &str) -> String {
+    in_block(block, condition, &format!("action mirred egress redirect dev {device}"))
+}
+
+fn in_block(block: usize, condition: &str, verdict: &str) -> String {
+    format!("filter add block {block} protocol ip prio 1 u32 {condition} {verdict}\n")
+}
+
 /// What the shapers of the chosen devices in this namespace have dropped.
 pub fn drops(chosen: impl Fn(&str) -> bool) -> Result<u64> {
     let queues: Vec<Value> = serde_json::from_str(&tc("qdisc show\n")?)?;

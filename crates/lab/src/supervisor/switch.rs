@@ -6,8 +6,8 @@
 //! number does not scale down with the port rate.
 
 use super::netns::{ip, nft, nft_counters, tc};
-use super::shaper;
 use super::wiring::NO_OFFLOAD;
+use super::{shaper, uplinks};
 use crate::{Node, Shape};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -20,6 +20,8 @@ const DROP: &str = "counter name cut drop";
 
 /// The switch's faults, as nftables rules.
 pub struct Switch {
+    /// The devices of the core and the uplinks.
+    shared: Vec<String>,
     partitions: Vec<String>,
     losses: BTreeMap<Node, f64>,
 }
@@ -35,6 +37,11 @@ pub struct Counters {
     pub port_drops: u64,
 }
 
+/// The number of the filters for what is sent to the nodes behind an uplink, or behind none.
+fn last_block(rack: Option<usize>) -> usize {
+    rack.map_or(1, |rack| uplinks::blocks(rack)[1])
+}
+
 impl Switch {
     /// Builds the core, and puts it in front of each of these devices.
     pub fn build(shape: &Shape, devices: &[String]) -> Result<Switch> {
@@ -42,17 +49,22 @@ impl Switch {
         tc(&shaper::install(CORE, shape.core_rate(), shape.core_buffer_bytes, &[]))?;
         ip(&format!("link set {CORE} up\n"))?;
 
-        let filter = "filter add block 1 protocol ip prio 1 u32";
-        let mut script: String = devices
-            .iter()
-            .map(|device| format!("qdisc add dev {device} egress_block 1 clsact\n"))
-            .collect();
-        script.extend(
-            shaper::matches(shape.unshaped_ports())
-                .map(|port| format!("{filter} {port} flowid 1:1\n")),
-        );
-        script += &format!("{filter} match u32 0 0 action mirred egress redirect dev {CORE}\n");
+        let mut script = String::new();
+        for device in devices {
+            let node = device.parse::<Node>().ok();
+            let ingress = node.and_then(|node| uplinks::first_block(shape, node));
+            let ingress = ingress.map_or(String::new(), |block| format!("ingress_block {block}"));
+            let egress = last_block(node.and_then(|node| shape.uplink_of(node)));
+            script += &format!("qdisc add dev {device} {ingress} egress_block {egress} clsact\n");
+        }
+        for rack in shape.uplinks().map(Some).chain([None]) {
+            let local = rack.into_iter().flat_map(|rack| uplinks::matches(shape, "src", rack));
+            let passing = shaper::matches(shape.unshaped_ports()).chain(local);
+            script += &shaper::pass(last_block(rack), passing);
+            script += &shaper::divert(last_block(rack), shaper::ANY, CORE);
+        }
         tc(&script)?;
+        uplinks::build(shape)?;
 
         let count = |port| {
             ["sport", "dport"].map(|end| format!("tcp {end} {port} counter name control accept\n"))
@@ -62,11 +74,13 @@ impl Switch {
              chain forward {{\n type filter hook forward priority 0\n jump cuts\n {} }}\n}}\n",
             shape.control_ports.iter().flat_map(count).collect::<String>()
         ))?;
-        Ok(Switch { partitions: Vec::new(), losses: BTreeMap::new() })
+        let shared = uplinks::devices(shape).chain([CORE.into()]).collect();
+        Ok(Switch { shared, partitions: Vec::new(), losses: BTreeMap::new() })
     }
 
+    /// Gives the core and every uplink this rate.
     pub fn set_rate(&mut self, rate: u64) -> Result<()> {
-        tc(&shaper::set_rate(CORE, rate)).map(drop)
+        self.shared.iter().try_for_each(|device| tc(&shaper::set_rate(device, rate)).map(drop))
     }
 
     /// Cuts `side` off from `other`, or from everyone else if that is empty.
@@ -114,7 +128,7 @@ impl Switch {
             control_packets: read("control", "packets")?,
             control_bytes: read("control", "bytes")?,
             cut_packets: read("cut", "packets")?,
-            core_drops: shaper::drops(|device| device == CORE)?,
+            core_drops: shaper::drops(|device| self.shared.iter().any(|shared| shared == device))?,
             port_drops: 0,
         })
     }

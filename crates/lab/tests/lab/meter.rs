@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use sluice_lab::Node::{Client, Worker};
-use sluice_lab::Shape;
+use sluice_lab::{Fault, Shape};
 use std::collections::BTreeSet;
 use std::process::Command;
 
@@ -113,4 +113,26 @@ fn a_meter_that_missed_packets_gives_no_reading() {
     assert!(rig.transfers().is_err() && rig.write_pcap(&rig.dir.path().join("void.pcap")).is_err());
     rig.reset_meter().unwrap();
     rig.meter().unwrap();
+}
+
+#[test]
+fn an_uplink_limits_what_leaves_its_rack_and_nothing_that_stays_in_it() {
+    let (racks, uplink_slots) = (3.try_into().ok(), 1.try_into().ok());
+    let Some(rig) = Rig::start(Shape { racks, uplink_slots, ..bare(9, 3, MBIT) }) else { return };
+    let _listener = rig.listen(Worker(2), "7401");
+    said(rig.peer(Worker(0), "send worker-2 7401 50000"));
+    assert_eq!(rig.meter().unwrap().transfers, 0);
+
+    for pairs in [[(0, 3), (1, 6)], [(2, 7), (4, 8)]] {
+        let _streams = pairs.map(|(from, to)| rig.stream(from, to));
+        rig.reset_meter().unwrap();
+        eventually(|| rig.meter().unwrap().peak_uplink_transfers == 2);
+        rig.reset_meter().unwrap();
+        eventually(|| rig.carried_bytes().unwrap() > 200_000);
+        let reading = rig.meter().unwrap();
+        assert!(reading.goodput_bytes_per_s < 1.1 * MBIT as f64, "{reading:?}");
+        // Their kernels would go on sending what they hold.
+        let side = pairs.map(|(from, _)| Worker(from)).into();
+        rig.fault(Fault::Partition { side, other: Vec::new(), one_way: false }).unwrap();
+    }
 }
