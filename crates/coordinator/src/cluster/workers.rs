@@ -225,13 +225,24 @@ impl WorkerRegistry {
         self.iter().filter(move |(_, worker)| worker.is_schedulable(now))
     }
 
-    /// Those of the schedulable workers that can run this program.
+    /// Whether a worker should be given tasks of a program. One that drains is, if others are at work and
+    /// none of them can run it, since the job would otherwise fail.
+    pub fn takes_tasks(&self, now: Time, id: NodeId, program: &Program) -> bool {
+        let is_last_resort = || {
+            let mut others = self.schedulable(now).peekable();
+            others.peek().is_some() && !others.any(|(_, other)| other.can_run(program))
+        };
+        let worker = &self[id];
+        worker.can_work(now) && worker.can_run(program) && (!worker.draining || is_last_resort())
+    }
+
+    /// The workers that [take the tasks](Self::takes_tasks) of this program.
     pub fn schedulable_for(
         &self,
         now: Time,
         program: &Program,
     ) -> impl Iterator<Item = (NodeId, &WorkerInfo)> {
-        self.schedulable(now).filter(move |(_, worker)| worker.can_run(program))
+        self.iter().filter(move |(id, _)| self.takes_tasks(now, *id, program))
     }
 
     /// How many machines these workers are on.

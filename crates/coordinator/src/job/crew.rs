@@ -116,9 +116,7 @@ fn review_choice(cx: &mut Context, map: &MapStage) -> bool {
 }
 
 fn is_usable(cluster: &Cluster, job: &JobCore, id: NodeId) -> bool {
-    let worker = &cluster.workers()[id];
-    worker.is_schedulable(cluster.now())
-        && worker.can_run(&job.program)
+    cluster.workers().takes_tasks(cluster.now(), id, &job.program)
         && !job.crew.avoided.contains_key(&id)
 }
 

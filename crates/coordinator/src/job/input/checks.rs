@@ -147,10 +147,7 @@ impl MapStage {
         let asked = self.checks.finish(worker);
         let is_read = |file: &&u32| failures.iter().all(|(failed, _)| failed != *file);
         for &file in asked.iter().filter(is_read) {
-            // A draining worker maps nothing, so the job goes on saying that it waits for that one.
-            if !(cx.cluster.workers()[worker].draining && self.readers.is_barred(file)) {
-                self.readers.has_read(file, worker);
-            }
+            self.readers.has_read(file, worker);
         }
         for (file, failure) in failures.into_iter().filter(|(file, _)| asked.contains(file)) {
             match failure {

@@ -6,7 +6,8 @@
 //! Most workers will do for a file that is missing, but each has roots of its own, and speaks only for those.
 //!
 //! Under a partition the job's [crew](crate::job::crew) has to include a worker that can read each
-//! file. So while none of the crew is known to, the others are asked to check it too.
+//! file. So while none of the crew is known to, the others are asked to check it too. Likewise a draining
+//! worker is asked about the files that no other is known to read, and maps those that it can.
 
 use super::*;
 use crate::job::blame::Backoff;
@@ -50,11 +51,6 @@ impl Readers {
         self.note_verdict(file, worker, true);
     }
 
-    /// Whether no worker has read the file, and it is outside the roots of some.
-    pub fn is_barred(&self, file: u32) -> bool {
-        self.refused.get(&file).is_some_and(|it| !it.barred.is_empty())
-    }
-
     pub fn note_verdict(&mut self, file: u32, worker: NodeId, can_read: bool) {
         if let Some(verdicts) = self.verdicts.get_mut(&file) {
             self.version += u64::from(verdicts.insert(worker, can_read) != Some(can_read));
@@ -93,7 +89,6 @@ fn who_may_have_the_root(cx: &Context, refused: &BTreeSet<NodeId>) -> Option<Str
         let known = workers.find(name).map(|id| (id, &workers[id]));
         let state = match known {
             Some((id, it)) if refused.contains(&id) || it.refuses(&cx.job.program) => return None,
-            Some((_, it)) if it.up && it.draining => "draining",
             Some((_, it)) if it.up => "not usable now",
             _ => "down",
         };
@@ -112,6 +107,9 @@ impl MapStage {
     /// Puts first a piece that is not thought to be outside a worker's roots, if the group has one.
     /// Otherwise workers with different roots would pause at each other's pieces all through the job.
     pub(super) fn put_readable_first(&mut self, group: usize, worker: NodeId) {
+        if let Some(file) = self.locality.last_readers.get(&worker) {
+            return self.shares.put_first(group, *file);
+        }
         let Some(outside) = self.readers.outside.get(&worker) else { return };
         let may_read = |file: &u32| {
             folder_of(self.locality.file(*file)).is_none_or(|it| !outside.contains(it))
@@ -128,14 +126,48 @@ impl MapStage {
         workers.map(|(id, _)| id).filter(|id| !self.locality.is_excluded(*id)).collect()
     }
 
+    /// The draining workers that could stand in for those.
+    fn reserves(&self, cx: &Context) -> Vec<NodeId> {
+        let draining = cx.cluster.meta().draining.iter();
+        let draining = draining.filter_map(|name| cx.cluster.workers().find(name));
+        let is_fit = |id: &NodeId| {
+            cx.cluster.can_work_on(*id, &cx.job.program) && !self.locality.is_excluded(*id)
+        };
+        draining.filter(is_fit).collect()
+    }
+
+    /// Finds the draining workers without which some file would not be mapped.
+    fn find_last_readers(&mut self, cx: &mut Context) {
+        self.locality.last_readers.clear();
+        let reserves = self.reserves(cx);
+        if reserves.is_empty() || self.readers.verdicts.is_empty() {
+            return;
+        }
+        let witnesses = self.witnesses(cx);
+        let is_stranded = |(file, verdicts): &(&u32, &BTreeMap<NodeId, bool>)| {
+            !self.input.is_claimed(**file)
+                && !witnesses.iter().any(|id| verdicts.get(id) == Some(&true))
+        };
+        let stranded = self.readers.verdicts.iter().filter(is_stranded).map(|(file, _)| *file);
+        let stranded = Vec::from_iter(stranded.take(FILES_PER_CHECK));
+        for worker in reserves {
+            let reads = |file: &&u32| self.readers.verdicts[*file].get(&worker) == Some(&true);
+            match stranded.iter().find(reads) {
+                Some(file) => _ = self.locality.last_readers.insert(worker, *file),
+                None => self.ask_to_check(cx, vec![worker], &stranded),
+            }
+        }
+    }
+
     /// Fails the job if a file's path is wrong, and else asks those workers that have yet to say.
     fn look_into_refusals(&mut self, cx: &mut Context) {
         let most = self.readers.refused.iter().max_by_key(|(_, it)| it.by.len());
         let Some((&file, Refusals { by, barred, reason })) = most else { return };
-        let workers = cx.cluster.workers();
-        let mut others =
-            Vec::from_iter(self.witnesses(cx).into_iter().filter(|id| !by.contains(id)));
+        let reserves = self.reserves(cx);
+        let others = self.witnesses(cx).into_iter().chain(reserves.iter().copied());
+        let others = Vec::from_iter(others.filter(|id| !by.contains(id)));
         let are_enough = by.len() - barred.len() >= ENOUGH_REFUSALS
+            && reserves.iter().all(|id| by.contains(id))
             && self.attempts.iter().all(|(_, it)| it.split.file != file);
         if are_enough || others.is_empty() && barred.is_empty() && are_most(cx, by.len()) {
             return cx.job.fail(reason.clone());
@@ -144,9 +176,6 @@ impl MapStage {
             let Some(who) = who_may_have_the_root(cx, by) else {
                 return cx.job.fail(reason.clone());
             };
-            let can_say =
-                |id: &NodeId| workers[*id].draining && cx.cluster.can_work_on(*id, &cx.job.program);
-            others.extend(workers.ids().filter(can_say).filter(|id| !by.contains(id)));
             let reason = format!("waiting for {who}, since the other workers say: {reason}");
             cx.wait_for(Need::Worker, reason);
         }
@@ -266,6 +295,7 @@ impl MapStage {
     pub fn review_readers(&mut self, cx: &mut Context) {
         self.look_into_refusals(cx);
         self.look_beyond_crew(cx);
+        self.find_last_readers(cx);
         let (now, workers) = (cx.now(), cx.cluster.workers());
         if cx.job.faults.review_bench(now) {
             self.shares.replan_soon();

@@ -97,7 +97,7 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
     let worker = &cluster.workers()[id];
     let offers = |it: &&MapView| {
         it.job.is_running()
-            && cluster.workers()[id].can_run(&it.job.program)
+            && it.may_map(id)
             && it.strategy().next_group(*it, id).is_some()
             && cluster.has_attachments(id, &it.job.program)
     };

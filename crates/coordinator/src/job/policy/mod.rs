@@ -149,6 +149,13 @@ impl MapView<'_> {
         output_rate > crate::tuning::TIGHT_SWITCH_LOAD * self.cluster.topology().switch().capacity()
     }
 
+    /// Whether a worker should be given splits. One that drains is only while no other will do.
+    pub fn may_map(&self, worker: NodeId) -> bool {
+        self.cluster.workers().takes_tasks(self.now(), worker, &self.job.program)
+            || self.locality.last_readers.contains_key(&worker)
+                && self.cluster.can_work_on(worker, &self.job.program)
+    }
+
     /// Whether a worker can read all of a split without a transfer.
     pub fn is_local(&self, split: &Split, worker: NodeId) -> bool {
         self.holders_of(split).contains(worker)

@@ -38,7 +38,7 @@ fn size_of(blobs: &[BasePart]) -> u64 {
 }
 
 fn can_be_asked(cluster: &Cluster, program: &Program, id: NodeId) -> bool {
-    cluster.workers()[id].is_schedulable(cluster.now()) && cluster.workers()[id].can_run(program)
+    cluster.workers().takes_tasks(cluster.now(), id, program)
 }
 
 /// The workers that hold all of these blobs, and can be given a task that reads them.
