@@ -40,3 +40,13 @@ The quotas refuse a request only after it is decoded, so a client that ignored r
 leader's thread busy. Refusing by the frame's length would need the request's number, which is inside
 it. Instead a session whose user is over her allowance is not read for a while, which also covers
 heartbeats and reports.
+
+## Nodes that all expire on one day
+
+An installation issues every node's credential within an hour, so a year later the whole cluster stopped. The only warning was in the nodes' logs.
+
+Renewing them by itself would need the authority's key on the schedulers, and then a stolen scheduler could not be revoked. So nodes' credentials last for over ten years, and revocation is what ends a stolen one.
+Each is also a week longer than the one before, modulo a year, so the first expiry costs one node.
+
+Schedulers export the end of their own credential, for an alert. The workers' could have been read from their sessions, but a session goes on under the old credential after a renewal, and the alert would
+have stayed on for a month. Instead the workers' last a year longer than the schedulers', and `renew` replaces all.

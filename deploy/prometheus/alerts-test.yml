@@ -5,6 +5,7 @@ tests:
     input_series:
       - { series: sluice_scheduler_leads, values: 1x60 0x60 }
       - { series: 'sluice_schedulers{state="down"}', values: 0x60 1x60 }
+      - { series: sluice_credential_expiry_timestamp_seconds, values: 2597000x121 }
       - { series: sluice_term, values: 1x50 2x9 3+1x60 }
       - { series: sluice_datasets_at_risk, values: 0x40 1x19 0 1x60 }
       - { series: sluice_differing_files, values: 0x60 1x60 }
@@ -25,6 +26,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="SluiceHasNoLeader"}', value: 1 }
           - { labels: '{alertname="SluiceSchedulerIsDown"}', value: 1 }
+          - { labels: '{alertname="SluiceCredentialsExpire"}', value: 1 }
           - { labels: '{alertname="SluiceLeaderKeepsChanging"}', value: 1 }
           - { labels: '{alertname="SluiceDataIsAtRisk"}', value: 1 }
           - { labels: '{alertname="SluiceCopiesDiffer"}', value: 1 }

@@ -20,6 +20,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A scheduler is down. Start or replace it before another one fails.
+      - alert: SluiceCredentialsExpire
+        expr: sluice_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A scheduler's credential ends within 30 days, and the workers' may too. Run `sluice credentials renew`.
       - alert: SluiceLeaderKeepsChanging
         expr: max(sluice_term) - min(min_over_time(sluice_term[15m])) > 3
         labels: { severity: warning }

@@ -5,6 +5,7 @@ After the next election all workers were down until they were restarted with the
 
 **Cause.** A worker knows only the addresses in its `--cluster`, and that of its last leader.
 
-**Fix.** None was tried. The leader would have to tell the workers its peers' addresses, which changes the protocol, and this was found too late for that.
+**Fix.** The leader sends each worker the schedulers' addresses after its welcome, and again when one changes. The worker stores those that it was not given, together with its `--cluster`, and ignores them
+once that differs. Otherwise a worker that was pointed at restored schedulers could go back to the old ones.
 
-**Test.** `known-issues/workers-lose-schedulers-that-have-all-moved` is expected to fail.
+**Test.** `workers_follow_schedulers_that_have_all_moved_until_they_are_given_others`.

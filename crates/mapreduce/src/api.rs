@@ -275,6 +275,12 @@ pub trait Job: Send + Sync {
         Vec::new()
     }
 
+    /// The file from which a worker makes that one, if there is any. A client that will not stay uploads
+    /// it at once if most workers lack this.
+    fn on_demand_source(&self, _file: ContentHash) -> Option<PathBuf> {
+        None
+    }
+
     /// About how much the job makes of its input, for the first plan and for judging whether it
     /// fits the disks.
     fn selectivity(&self) -> Selectivity {

@@ -283,6 +283,8 @@ pub enum FromLeader {
     Recover(Vec<(BlobId, ContentHash)>),
     /// Read all of these blobs, which should have these hashes. The number is for the answer.
     ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
+    /// To a worker: the addresses that the schedulers have now.
+    Schedulers(Vec<String>),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

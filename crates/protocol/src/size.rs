@@ -207,6 +207,8 @@ impl FromLeader {
             }
             // The worker goes without the file, as it would if nobody sent it.
             FromLeader::Attach(_) => Instead::Send(Vec::new()),
+            // The worker keeps the addresses that it knows.
+            FromLeader::Schedulers(_) => Instead::Send(Vec::new()),
             FromLeader::Welcome { .. }
             | FromLeader::Redirect(_)
             | FromLeader::Goodbye(_)

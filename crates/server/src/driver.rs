@@ -27,6 +27,9 @@ const WORKER_OUTBOX_MESSAGES: usize = 1 << 19;
 /// How often a slow commit is explained, in the log and to the clients.
 const EXPLANATION_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How often the leader looks whether a scheduler has moved.
+const ADDRESSES_INTERVAL: Duration = Duration::from_millis(250);
+
 /// What a session passes on.
 #[allow(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Arrival {
@@ -54,6 +57,8 @@ pub struct Driver {
     /// When commands were last carried out.
     last_commands: Time,
     next_explanation: Time,
+    /// The schedulers' addresses as the workers have been told them, and when they were looked up.
+    addresses: (Vec<String>, Time),
     pub pacing: Arc<Pacing>,
 }
 
@@ -62,6 +67,7 @@ struct Session {
     /// Whether the leader has been told of it.
     known: bool,
     is_client: bool,
+    is_welcomed_worker: bool,
     /// Its user, if she is an analyst, who pays for the leader's time.
     analyst: Option<String>,
 }
@@ -72,6 +78,7 @@ impl Driver {
         Driver {
             leader,
             proposer,
+            addresses: (scheduler.addresses(), now()),
             scheduler,
             sessions,
             next_session,
@@ -92,7 +99,10 @@ impl Driver {
         let (id, (outbox, outgoing)) = (SessionId(self.next_session), mpsc::channel(room));
         let (is_client, analyst) =
             (hello.worker.is_none(), (role == Role::Client).then(|| hello.name.clone()));
-        self.sessions.insert(id, Session { outbox, known: false, is_client, analyst });
+        self.sessions.insert(
+            id,
+            Session { outbox, known: false, is_client, is_welcomed_worker: false, analyst },
+        );
         self.hold(id, Event::Opened(id, hello, role));
         (id, outgoing)
     }
@@ -143,6 +153,7 @@ impl Driver {
                 self.send(id, FromLeader::SlowCommit(why.clone()));
             }
         }
+        self.tell_of_moved_schedulers();
         for (id, heard) in &mut self.decoding {
             if now() - *heard >= HEARTBEAT_INTERVAL {
                 *heard = now();
@@ -157,6 +168,19 @@ impl Driver {
             self.leader.excuse_silence(now, now - last);
         }
         step(&mut self.leader, Event::Tick);
+    }
+
+    fn tell_of_moved_schedulers(&mut self) {
+        if now() - self.addresses.1 < ADDRESSES_INTERVAL {
+            return;
+        }
+        let (told, _) = std::mem::replace(&mut self.addresses, (self.scheduler.addresses(), now()));
+        if told != self.addresses.0 {
+            let workers = self.sessions.iter().filter(|(_, session)| session.is_welcomed_worker);
+            for id in Vec::from_iter(workers.map(|(id, _)| *id)) {
+                self.send(id, FromLeader::Schedulers(self.addresses.0.clone()));
+            }
+        }
     }
 
     pub fn applied(&mut self, change: Change) {
@@ -243,9 +267,14 @@ impl Driver {
             cluster.schedulers = self.scheduler.status().members;
             cluster.slow_commit = self.proposer.slow_commit();
         }
-        if self.sessions.get(&id).is_some_and(|session| session.outbox.try_send(message).is_err()) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let welcomes_worker = matches!(message, FromLeader::Welcome { .. }) && !session.is_client;
+        if session.outbox.try_send(message).is_err() {
             tracing::warn!("session {} does not read what it is sent, and is dropped", id.0);
             self.forget(id);
+        } else if welcomes_worker {
+            session.is_welcomed_worker = true;
+            self.send(id, FromLeader::Schedulers(self.addresses.0.clone()));
         }
     }
 

@@ -34,6 +34,10 @@ impl Handle {
         self.member.status()
     }
 
+    pub(crate) fn addresses(&self) -> Vec<String> {
+        self.status().members.into_iter().map(|member| member.address).collect()
+    }
+
     /// The address of the leader, if that is believed to be another scheduler.
     pub fn other_leader(&self) -> Option<String> {
         let status = self.status();

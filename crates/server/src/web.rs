@@ -48,7 +48,11 @@ impl Backend for Web {
     }
 
     fn health(&self) -> Option<SchedulerHealth> {
-        Some(SchedulerHealth { ready: self.scheduler.is_ready(), leads: self.scheduler.leads() })
+        Some(SchedulerHealth {
+            ready: self.scheduler.is_ready(),
+            leads: self.scheduler.leads(),
+            expires_unix_s: self.security.expires_unix_s(),
+        })
     }
 }
 

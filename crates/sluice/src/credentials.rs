@@ -9,9 +9,7 @@ use serde_json::json;
 use sluice_client::Error;
 use sluice_protocol::units::parse_duration;
 use sluice_protocol::{Credential, Request, RevokedHolder, Role};
-use sluice_wire::{
-    Authority, DEFAULT_LIFETIME, Identity, describe_credential, sync_folder, unix_ns,
-};
+use sluice_wire::{Authority, Identity, describe_credential, sync_folder, unix_ns};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -85,7 +83,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Lifetime {
-    /// How long until it expires [default: 365d]
+    /// How long until it expires [default: a year for users, and over ten for nodes]
     #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
     valid_for: Option<Duration>,
 }
@@ -133,13 +131,13 @@ fn init(dir: &Path) -> Result<Outcome> {
   authority.pem  signs new credentials; keep it secret, and off the nodes
   scheduler.pem  any scheduler can use this, and any worker worker.pem. To be able to
   worker.pem     revoke one node, give each its own with `sluice credentials issue`
-They last for a year; `sluice credentials renew` makes new ones."
+Yours lasts for a year, and the nodes' for over ten; `sluice credentials renew` makes new ones."
     );
     Ok(Outcome::new(json!({ "dir": dir }), text))
 }
 
 fn issue(authority: &Authority, holders: Vec<Identity>, lifetime: Lifetime) -> Result<Outcome> {
-    authority.issue_all(&holders, lifetime.valid_for.unwrap_or(DEFAULT_LIFETIME))?;
+    authority.issue_all(&holders, lifetime.valid_for)?;
     let paths =
         Vec::from_iter(holders.iter().map(|it| authority.path_of(it).display().to_string()));
     Ok(Outcome::new(json!({ "credential": paths.first(), "credentials": paths }), paths.join("\n")))

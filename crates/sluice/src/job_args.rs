@@ -259,6 +259,14 @@ pub struct Submission {
     copied_urls: Vec<PathBuf>,
 }
 
+/// The request for the cluster, and what else the client needs of the job's code.
+pub struct OpenedJob {
+    pub spec: JobSpec,
+    pub format: Box<dyn OutputFormat>,
+    /// Where workers look for each on-demand file.
+    pub sources: Vec<(sluice_protocol::ContentHash, PathBuf)>,
+}
+
 impl Submission {
     pub fn new(
         all: &ArgMatches,
@@ -365,13 +373,8 @@ impl Submission {
         Ok((run, destination))
     }
 
-    /// The request for the cluster, and the output's format. Opening the job here also finds most
-    /// mistakes before they are submitted.
-    pub fn spec(
-        mut self,
-        user: &str,
-        registry: &Registry,
-    ) -> Result<(JobSpec, Box<dyn OutputFormat>)> {
+    /// Opens the job, which also finds most mistakes before they are submitted.
+    pub fn spec(mut self, user: &str, registry: &Registry) -> Result<OpenedJob> {
         let folder = sluice_client::private_folder()?;
         let host = Host { folder: folder.path().into(), ..Host::of_user() };
         let job = registry.open(&self.program, &host)?;
@@ -422,7 +425,9 @@ impl Submission {
             changes: (self.args.deliver == Deliver::Changes)
                 .then_some(self.args.since.map_or(Since::LastDelivered, Since::Job)),
         };
-        Ok((spec, job.output_format()))
+        let source = |file: &OnDemand| Some((file.hash, job.on_demand_source(file.hash)?));
+        let sources = spec.program.on_demand.iter().filter_map(source).collect();
+        Ok(OpenedJob { spec, format: job.output_format(), sources })
     }
 }
 

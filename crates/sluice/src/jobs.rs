@@ -2,7 +2,7 @@
 
 use crate::global::Global;
 use crate::interrupt::{Interrupted, Interrupts};
-use crate::job_args::{OutputArgs, PieceArgs, Submission};
+use crate::job_args::{OpenedJob, OutputArgs, PieceArgs, Submission};
 use crate::outcome::{Outcome, on_one_line, say};
 use crate::progress::Progress;
 use crate::show;
@@ -27,7 +27,7 @@ pub async fn run(
     if let Some(destination) = &destination {
         interrupts.or(client.spare_inputs(None, destination)).await?;
     }
-    let (spec, format) = submission.spec(&client.user, registry)?;
+    let OpenedJob { spec, format, .. } = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption)?;
     let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
     let of_whole = destination.as_ref().filter(|destination| destination.deliver == Deliver::All);
@@ -187,19 +187,28 @@ pub async fn submit(
     interrupts: &mut Interrupts,
 ) -> Result<Outcome> {
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
-    let (spec, _) = submission.spec(&client.user, registry)?;
+    let OpenedJob { spec, sources, .. } = submission.spec(&client.user, registry)?;
     let command = command_for(&adoption)?;
     let submitted = submit_and_note(&mut client, &command, &spec, adoption.clone());
     Ok(match interrupts.or(submitted).await {
         Ok(status) => {
-            if let Some(NewAdoption { name, folder, options }) = &adoption {
-                // The job is submitted, so Ctrl-C only ends the wait.
-                let noted = async {
+            let leaving = async {
+                if !status.state.is_final()
+                    && let Err(error) = client.supply_if_lacked(&sources).await
+                {
+                    let job = status.job;
+                    say(format_args!(
+                        "warning: most workers may lack a file that the job needs, and it was not \
+                         uploaded ({error}); `sluice wait {job}` sends it"
+                    ));
+                }
+                if let Some(NewAdoption { name, folder, options }) = &adoption {
                     client.note_once_listed(name, folder, options).await;
-                    anyhow::Ok(())
-                };
-                let _ = interrupts.or(noted).await;
-            }
+                }
+                anyhow::Ok(())
+            };
+            // The job is submitted, so Ctrl-C only ends the wait.
+            let _ = interrupts.or(leaving).await;
             Outcome::new(&status, status.job.to_string())
                 .with("token", spec.token)
                 .with_cluster_of(&client)
@@ -210,7 +219,7 @@ pub async fn submit(
 
 pub async fn plan(global: &Global, submission: Submission, registry: &Registry) -> Result<Outcome> {
     let mut client = global.client()?;
-    let forecast = client.plan(&submission.spec(&client.user, registry)?.0).await?;
+    let forecast = client.plan(&submission.spec(&client.user, registry)?.spec).await?;
     Ok(Outcome::new(&forecast, show::forecast(&forecast)))
 }
 

@@ -33,6 +33,8 @@ const OWN_NAMES: &[&str] = &[
     "revoked.new",
     "sluice-epochs",
     "sluice-epochs.new",
+    "sluice-schedulers",
+    "sluice-schedulers.new",
     // Version 5 wrote these two.
     "sluice-landmarks",
     "sluice-landmarks.new",

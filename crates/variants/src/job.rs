@@ -80,6 +80,10 @@ impl Job for Counting {
         self.reference().ok().and_then(Reference::store).into_iter().collect()
     }
 
+    fn on_demand_source(&self, _: ContentHash) -> Option<std::path::PathBuf> {
+        Some(self.options.reference.clone())
+    }
+
     fn combines(&self) -> bool {
         true
     }

@@ -51,4 +51,6 @@ pub struct SchedulerHealth {
     pub ready: bool,
     /// Whether it is the leader.
     pub leads: bool,
+    /// When its credential expires, if it has one.
+    pub expires_unix_s: Option<u64>,
 }

@@ -12,11 +12,19 @@ use std::fmt::Write;
 pub(crate) struct Exposition(pub String);
 
 impl Exposition {
-    pub fn scheduler(&mut self, SchedulerHealth { ready, leads }: SchedulerHealth) {
+    pub fn scheduler(&mut self, health: SchedulerHealth) {
+        let SchedulerHealth { ready, leads, expires_unix_s } = health;
         self.singles([
             ("scheduler_ready", "Whether it has caught up and knows a leader.", ready.into()),
             ("scheduler_leads", "Whether it is the leader.", leads.into()),
         ]);
+        if let Some(time) = expires_unix_s {
+            self.singles([(
+                "credential_expiry_timestamp_seconds",
+                "When its credential ends.",
+                time,
+            )]);
+        }
     }
 
     pub fn cluster(&mut self, cluster: &ClusterStatus) {

@@ -29,9 +29,22 @@ const REVOKING: &str = "revoking-";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
-/// How long a credential lasts, unless the operator chooses.
-pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
-const MAX_LIFETIME: Duration = DEFAULT_LIFETIME.saturating_mul(100);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const YEAR: Duration = DAY.saturating_mul(365);
+const MAX_LIFETIME: Duration = YEAR.saturating_mul(100);
+
+/// How long the authority's `nth` credential lasts, unless the operator chooses.
+///
+/// An expired node stops work, so nodes' credentials last long, and those that are issued together end on
+/// different days. The schedulers' end first, since those are the ones that monitoring sees.
+fn default_lifetime(role: Role, nth: usize) -> Duration {
+    let spread = DAY * (nth * 7 % 365) as u32;
+    match role {
+        Role::Client | Role::Operator => YEAR,
+        Role::Scheduler => 10 * YEAR + spread,
+        Role::Worker => 11 * YEAR + spread,
+    }
+}
 
 /// The key that signs a cluster's credentials, and the folder that holds them.
 pub struct Authority {
@@ -64,7 +77,7 @@ impl Authority {
         let authority = Authority::open(dir)?;
         let shared = [Role::Scheduler, Role::Worker, Role::Operator]
             .map(|role| Identity { role, name: word(role).to_owned() });
-        authority.issue_all(&shared, DEFAULT_LIFETIME)?;
+        authority.issue_all(&shared, None)?;
         // Any of the folders above it may be new too.
         let whole = dir.canonicalize().or_else(|_| std::path::absolute(dir))?;
         whole.ancestors().skip(1).try_for_each(sync_folder)?;
@@ -95,23 +108,27 @@ impl Authority {
         Ok(authority_in(&bundle) == authority_in(self.certificate_pem.as_bytes()))
     }
 
-    /// Issues one credential of the [`DEFAULT_LIFETIME`].
+    /// Issues one credential of the default lifetime.
     pub fn issue(&self, identity: &Identity) -> io::Result<PathBuf> {
-        self.issue_all(std::slice::from_ref(identity), DEFAULT_LIFETIME)?;
+        self.issue_all(std::slice::from_ref(identity), None)?;
         Ok(self.path_of(identity))
     }
 
     /// Writes credentials that only their owner can read. Each replaces the holder's earlier file,
-    /// but copies of that stay valid until they expire or are revoked.
-    pub fn issue_all(&self, holders: &[Identity], lifetime: Duration) -> io::Result<()> {
+    /// but copies of that stay valid until they expire or are revoked. Without a `lifetime`, a user's
+    /// lasts for a year, and a node's for over ten.
+    pub fn issue_all(&self, holders: &[Identity], lifetime: Option<Duration>) -> io::Result<()> {
         if let Some(Identity { name, .. }) = holders.iter().find(|it| !it.is_well_named()) {
             let advice = "use 1 to 64 ASCII letters, digits, '.', '_', '-' or '@'";
             let problem = format!("{name:?} is not a name: {advice}");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }
-        let expires_unix_s = u128::from(unix_s() + lifetime.min(MAX_LIFETIME).as_secs());
-        let serial = || Serial(expires_unix_s << 64 | u128::from(rand::random::<u64>()));
-        let issued = Vec::from_iter(holders.iter().map(|holder| (holder, serial())));
+        let earlier = self.issued().map_or(0, |all| all.len());
+        let issued = Vec::from_iter(holders.iter().zip(earlier..).map(|(holder, nth)| {
+            let lifetime = lifetime.unwrap_or_else(|| default_lifetime(holder.role, nth));
+            let expires_unix_s = u128::from(unix_s() + lifetime.min(MAX_LIFETIME).as_secs());
+            (holder, Serial(expires_unix_s << 64 | u128::from(rand::random::<u64>())))
+        }));
         // The record comes first, so that no credential exists which is not listed.
         self.record(&issued).map_err(|error| at(self.dir.join(RECORD_FILE).display(), error))?;
         for (holder, serial) in issued {

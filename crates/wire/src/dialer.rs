@@ -80,6 +80,11 @@ impl Dialer {
         Dialer { schedulers, security, last_leader: None, latest: None }
     }
 
+    /// Has later searches ask at these addresses.
+    pub fn set_schedulers(&mut self, schedulers: Vec<String>) {
+        self.schedulers = schedulers;
+    }
+
     /// Asks the schedulers until one accepts a session. It gives up when all have answered or after
     /// a few seconds. The error's kind is `PermissionDenied` if the node is refused for good;
     /// otherwise pause and try again.

@@ -25,7 +25,7 @@ mod tls;
 mod validity;
 
 pub use accept::{PerUser, Unauthenticated, accept_all, accept_all_or_tell};
-pub use authority::{Authority, DEFAULT_LIFETIME, describe_credential};
+pub use authority::{Authority, describe_credential};
 pub use clock::{instant, now, thread_time};
 pub use dialer::{Dialer, Opening};
 pub use durable::{sync_folder, write_durably};

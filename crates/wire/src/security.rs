@@ -99,6 +99,11 @@ impl Security {
         self.tls()?.expiry_warning()
     }
 
+    /// When this credential expires, in seconds since 1970.
+    pub fn expires_unix_s(&self) -> Option<u64> {
+        Some(self.tls()?.current().serial.expires_unix_s())
+    }
+
     /// No encryption and no authentication.
     pub fn plaintext(beyond_loopback: bool) -> Security {
         Security(Mode::Plain { beyond_loopback })

@@ -132,7 +132,11 @@ impl Config {
     }
 
     /// Asked anew for each session, since the network may come up after the worker does.
-    pub(crate) async fn advertise(&self, listening: SocketAddr) -> io::Result<String> {
+    pub(crate) async fn advertise(
+        &self,
+        listening: SocketAddr,
+        schedulers: &[String],
+    ) -> io::Result<String> {
         if let Some(address) = &self.advertise {
             let host = address.strip_suffix(":0");
             return Ok(host.map_or(address.clone(), |host| format!("{host}:{}", listening.port())));
@@ -141,7 +145,7 @@ impl Config {
             return Ok(listening.to_string());
         }
         let mut loopback = None;
-        for scheduler in &self.cluster {
+        for scheduler in schedulers {
             for remote in lookup_host(scheduler).await.into_iter().flatten() {
                 let Ok(local) = route_to(remote).await else { continue };
                 let address = SocketAddr::new(local, listening.port()).to_string();

@@ -1,17 +1,19 @@
 //! Options that are too large for the control port travel as an attachment of their job. This
 //! happens below the jobs, which see their options as they gave them.
 //!
-//! A job's on-demand files are uploaded later, and only if a worker turns out to lack them.
+//! A job's on-demand files are uploaded later, and only if a worker turns out to lack them. A client
+//! that will not wait for its job asks the workers before it leaves.
 
 use crate::error::{Error, Result, at};
 use crate::{Client, LocalFile};
 use sluice_mapreduce::{Cache, disk};
 use sluice_protocol::{
-    Attachment, ContentHash, Copies, JobSpec, OnDemand, Program, units::show_bytes,
+    Attachment, ContentHash, Copies, JobSpec, OnDemand, Program, Reply, Request, Sighting,
+    units::show_bytes,
 };
 use std::fs;
 use std::io::{self, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Small enough that a transfer which fails loses a few seconds.
 const ON_DEMAND_BLOCK_BYTES: u64 = 128 << 20;
@@ -54,6 +56,27 @@ impl Client {
     pub(crate) fn hold(&mut self, files: &[OnDemand]) {
         let open = |it: &OnDemand| Some((it.hash, Cache::of_user()?.get(it.hash)?));
         self.held = files.iter().filter_map(open).collect();
+    }
+
+    /// Uploads those of a submitted job's on-demand files whose sources most workers lack, so that the
+    /// job can do without this client.
+    pub async fn supply_if_lacked(&mut self, sources: &[(ContentHash, PathBuf)]) -> Result<()> {
+        for (hash, source) in sources {
+            let bytes = source.metadata().map_err(at(source))?.len();
+            let question = Request::Examine(vec![source.to_string_lossy().into()]);
+            let Reply::Sightings(answers) = self.ask(question).await? else { continue };
+            let is_alike = |found: &Sighting| found.bytes == bytes;
+            let having = answers.iter().flatten().flatten().filter(|found| is_alike(found)).count();
+            // With fewer workers the upload would wait for more.
+            if answers.len() < Copies::MIN.into() || 2 * having > answers.len() {
+                continue;
+            }
+            let file = OnDemand { hash: *hash, dataset: OnDemand::dataset_of(&self.user, *hash) };
+            if self.dataset(&file.dataset).await.is_err() {
+                self.supply(&file).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Uploads a file that a worker lacks, from this user's cache.

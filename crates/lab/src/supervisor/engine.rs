@@ -4,7 +4,7 @@
 use crate::layout::Layout;
 use crate::{CONTROL_PORT, DATA_PORT, Node, Shape, WEB_PORT};
 use anyhow::{Context, Result, bail, ensure};
-use sluice_wire::{Authority, DEFAULT_LIFETIME, Identity, Role};
+use sluice_wire::{Authority, Identity, Role};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -23,7 +23,7 @@ pub fn found_cluster(layout: &Layout, shape: &Shape) -> Result<()> {
             String::from_utf8_lossy(&output.stderr)
         );
         let nodes = Vec::from_iter(shape.nodes().filter_map(identity));
-        Authority::open(&folder)?.issue_all(&nodes, DEFAULT_LIFETIME)?;
+        Authority::open(&folder)?.issue_all(&nodes, None)?;
         format!("credential = {}", serde_json::to_string(&folder.join("operator.pem"))?)
     } else {
         fs::create_dir_all(&folder)?;

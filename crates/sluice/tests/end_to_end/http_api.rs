@@ -147,6 +147,7 @@ fn a_leader_that_waits_for_its_first_worker_gives_an_analyst_its_own_metrics() {
     sandbox.ok("nodes");
     let (code, text) = curl(&sandbox, 0, "client-prometheus", "GET /metrics");
     assert!(code == 200 && text.contains("sluice_scheduler_leads 1"), "{code}: {text}");
+    assert!(text.contains("\nsluice_credential_expiry_timestamp_seconds "), "{text}");
     assert!(!text.contains("sluice_slots"), "{text}");
 }
 

@@ -14,6 +14,7 @@ mod duplicates;
 mod edits;
 mod faults;
 mod first_night;
+mod first_year;
 mod full_schedulers;
 mod greed;
 mod http_api;

@@ -40,6 +40,28 @@ fn uploaded_bytes(sandbox: &Sandbox) -> u64 {
     moved.get(&sluice_protocol::Purpose::Upload).copied().unwrap_or(0)
 }
 
+/// Submits a job while no worker can be asked whether it has the reference.
+fn submit_before_the_workers_start(sandbox: &Sandbox) {
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+    sandbox.restart();
+}
+
+#[test]
+fn a_submitted_job_needs_no_client_though_every_worker_lacks_it() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(4_000_000);
+    cluster(&sandbox, 4);
+    let uploaded = [1, 2].map(|job| {
+        sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+        until("the job has ended", || sandbox.status(job).state.is_final());
+        sandbox.ok(&format!("fetch {job} -o out --overwrite"));
+        assert!(sandbox.vcf("out") == expected);
+        uploaded_bytes(&sandbox)
+    });
+    assert!(uploaded[0] > 0 && uploaded[1] == uploaded[0], "{uploaded:?}");
+}
+
 #[test]
 fn nothing_is_sent_if_every_worker_has_it() {
     let sandbox = Sandbox::new();
@@ -73,7 +95,7 @@ fn a_submitted_job_says_what_it_lacks_and_gets_it_under_a_new_leader_though_the_
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(4_000_000);
     cluster(&sandbox, 4);
-    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+    submit_before_the_workers_start(&sandbox);
     until("the job asks for its reference", || {
         sandbox.status(1).message.is_some_and(|message| message.contains("`sluice wait 1`"))
     });
@@ -123,6 +145,7 @@ fn a_submitted_job_does_without_a_worker_that_lacks_it() {
         sandbox.ok(&format!("fetch {job} -o out --overwrite"));
         assert!(sandbox.vcf("out") == expected);
     }
+    assert_eq!(uploaded_bytes(&sandbox), 0);
 }
 
 #[test]
@@ -164,7 +187,7 @@ fn its_upload_is_tried_until_it_succeeds() {
     sandbox.set("SLUICE_CACHE", cache.to_string_lossy());
     let expected = sandbox.cohort(4_000_000);
     cluster(&sandbox, 4);
-    sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+    submit_before_the_workers_start(&sandbox);
     sandbox.shell("mkdir away; mv cache/* away");
     let mut wait = sandbox.start("wait 1 -o out");
     wait.until_it_says("cannot upload");

@@ -1,5 +1,6 @@
 //! The worker's process, and its session with the leader.
 
+mod schedulers;
 pub(crate) mod serve;
 pub(crate) mod speed;
 pub(crate) mod sync_timer;

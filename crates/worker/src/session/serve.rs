@@ -10,6 +10,7 @@ use crate::input::list::{Listing, Listings};
 use crate::input::unproved::UnprovedCopies;
 use crate::item_store::WorkerItemStore;
 use crate::pool::Pool;
+use crate::session::schedulers::Schedulers;
 use crate::session::sync_timer::{self, SyncTimer};
 use crate::tasks;
 use crate::upkeep::kept_runs;
@@ -111,6 +112,7 @@ struct Node {
     speed: f64,
     worker: Arc<Worker>,
     dialer: Dialer,
+    schedulers: Schedulers,
     security: Security,
     memos: Remembered<Memo>,
     epochs: Remembered<u64>,
@@ -179,6 +181,10 @@ impl Node {
         Ok(Node {
             speed: speed::calibrate(budget.threads.min(cores)),
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
+            schedulers: Schedulers {
+                given: config.cluster.clone(),
+                learnt: Remembered::open(config.dir.join("sluice-schedulers"), encoding::decode),
+            },
             security: security.clone(),
             memos: Remembered::open(config.dir.join("withdrawals"), migrations::memos),
             epochs: Remembered::open(config.dir.join("sluice-epochs"), encoding::decode),
@@ -231,7 +237,9 @@ impl Node {
 
     async fn connect(&mut self) -> io::Result<Session> {
         self.worker.scrub_watch.check()?;
-        let address = self.config.advertise(self.listening).await?;
+        let schedulers = self.schedulers.addresses();
+        let address = self.config.advertise(self.listening, &schedulers).await?;
+        self.dialer.set_schedulers(schedulers);
         let store = self.worker.store.clone();
         let free_bytes = kept_runs::measure_room(&self.worker, self.config.keep_limit);
         let hello = || {
@@ -348,6 +356,7 @@ impl Node {
                 let store = worker.store.clone();
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
+            FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
             FromLeader::Memos(more) => self.memos.add(more),
             FromLeader::Revoked(revoked) => _ = self.security.revoke(revoked),
             FromLeader::Recover(blobs) => _ = spawn_blocking(worker.store.recover(blobs)),
