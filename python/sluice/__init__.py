@@ -4,7 +4,7 @@ It drives the `sluice` program, because output crosses the switch only with a gr
 to grants should exist once.
 """
 
-from ._cluster import Cluster, Job
+from ._cluster import Cluster, Job, NewestOutput
 from ._errors import Busy, Conflict, Forbidden, JobFailed, NotFound, SluiceError, UnknownOutcome
 from ._status import Status
 from ._tables import read_output
@@ -16,6 +16,7 @@ __all__ = [
     "Forbidden",
     "Job",
     "JobFailed",
+    "NewestOutput",
     "NotFound",
     "SluiceError",
     "Status",

@@ -14,15 +14,11 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
 from ._errors import Busy, SluiceError, error_in
+from ._questions import Questions, as_option
 from ._status import Status, show
-from ._tables import read_output
-
-if TYPE_CHECKING:
-    import pandas
-    import pyarrow
 
 Place = str | os.PathLike[str]
 Option = Place | int | float | bool | Sequence[Place] | None
@@ -68,7 +64,7 @@ class Cluster:
 
     # The options that are off by default are explained at their flags, in crates/sluice/src/job_args.rs and in the
     # job's own crate, with their journal entries.
-    def submit(self, kind: str, inputs: Place | Job | Iterable[Place | Job], **options: Option) -> Job:
+    def submit(self, kind: str, inputs: Place | Job | Iterable[Place | Job], **options: Option | Job) -> Job:
         """Submits a job, and returns when the cluster has accepted it.
 
         An input is a file, `"data:NAME"`, or a committed job of this cluster. The options are those of `sluice run KIND --help`,
@@ -89,6 +85,13 @@ class Cluster:
     def job(self, id: int) -> Job:
         """A job that was submitted before, to the cluster that first answers about it."""
         return Job(self, id)
+
+    def output(self, name: str) -> NewestOutput:
+        """The newest output that counts all of a data set, that its owner or an operator has made, and that you may read.
+
+        Each answer warns if the data set has changed since.
+        """
+        return NewestOutput(self, name.removeprefix("data:"))
 
     def jobs(self) -> list[Status]:
         """Every job that the cluster remembers, oldest first."""
@@ -142,9 +145,10 @@ class Cluster:
         options |= {"without": without or None, "shared": shared, "for": for_job, "flat": flat}
         self._ask(["data", "add"], [name, *listed], options | {"allow_unguarded": allow_unguarded})
 
-    def drop(self, name: str, *files: str, token: str | None = None) -> None:
+    def drop(self, name: str, *files: str | Iterable[str], token: str | None = None) -> None:
         """Takes files out of a data set, in one step."""
-        self._ask(["data", "drop"], [name, *files], {"token": token})
+        listed = [one for some in files for one in ([some] if isinstance(some, (str, os.PathLike)) else some)]
+        self._ask(["data", "drop"], [name, *listed], {"token": token})
 
     def files(self, name: str) -> list[str]:
         """The names of a data set's files."""
@@ -174,15 +178,18 @@ class Cluster:
         self,
         verb: Sequence[str],
         arguments: Iterable[Place] = (),
-        options: Mapping[str, Option] | None = None,
+        options: Mapping[str, Option | Job] | None = None,
         meanwhile: Callable[[], None] = lambda: None,
         jobs: Sequence[Job] = (),
     ) -> dict[str, Any]:
         """Runs a command. If it names `jobs`, only their cluster may answer, since a new one counts from 1 again."""
+        given = (options or {}).items()
+        jobs = [*jobs, *(value for _, value in given if isinstance(value, Job))]
+        named = {name: self._output_of(value).removeprefix("data:") if isinstance(value, Job) else value for name, value in given}
         cluster_ids = [*{job._cluster_id for job in jobs if job._cluster_id}]
         if len(cluster_ids) > 1:
             raise ValueError("these jobs are of different clusters, which have had the same address")
-        flags = _flags({**self._options, "cluster_id": cluster_ids or None, **(options or {})})
+        flags = _flags({**self._options, "cluster_id": cluster_ids or None, **named})
         words: list[Place] = [self._program, *verb, "--json", *flags, "--", *arguments]
         pipe = subprocess.PIPE
         environment = {name: value for name, value in os.environ.items() if name not in _SETTINGS} | self._settings
@@ -209,12 +216,13 @@ class Cluster:
 
 
 @dataclass(frozen=True)
-class Job:
+class Job(Questions):
     """A job on a cluster. It runs on if this object, or this process, goes away."""
 
     cluster: Cluster
     id: int
     _cluster_id: str | None = field(default=None, repr=False, hash=False)
+    _kind: str | None = field(default=None, repr=False, hash=False)
 
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Job) or (self.cluster, self.id) != (other.cluster, other.id):
@@ -284,24 +292,35 @@ class Job:
         made = self._fetch(options, regions, samples)["folder"]
         return str(made) if made.startswith("s3://") else Path(made)
 
-    def to_arrow(self, *, regions: Names = None, samples: Names = None) -> pyarrow.Table:
-        """Waits for the commit, and returns the output or a piece as `read_output` does. It passes through `TMPDIR`."""
-        with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
-            answer = self._fetch({"output": Path(scratch, "output"), "deliver": "all"}, regions, samples)
-            return read_output(answer["folder"], answer["kind"])
+    def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
+        if self._committed_kind() == "variants":
+            options["format"] = "parquet"
+        return self.cluster._ask(["fetch"], [str(self.id)], options, jobs=[self])
 
-    def to_pandas(self, *, regions: Names = None, samples: Names = None) -> pandas.DataFrame:
-        """The same, as a data frame."""
-        return self.to_arrow(regions=regions, samples=samples).to_pandas()
+    def _committed_kind(self) -> str | None:
+        """Waits for the commit. That is never taken back, so it is asked about only once."""
+        if self._kind is None:
+            object.__setattr__(self, "_kind", self.wait(progress=None).kind)
+        return self._kind
 
     def _fetch(self, options: dict[str, Option], regions: Names, samples: Names) -> dict[str, Any]:
-        if isinstance(samples, (list, tuple)) and any("," in str(name) for name in samples):
-            raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
         if regions is None and samples is None:
             return self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self])
-        self.wait(progress=None)
-        options |= {"regions": regions, "samples": samples}
-        return self.cluster._ask(["fetch"], [str(self.id)], options, jobs=[self])
+        self._committed_kind()
+        with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
+            options |= [("regions", regions), as_option("samples", samples, Path(scratch))]
+            return self.cluster._ask(["fetch"], [str(self.id)], options, jobs=[self])
+
+
+@dataclass(frozen=True)
+class NewestOutput(Questions):
+    """Whichever output a data set's name stands for when a question is asked."""
+
+    cluster: Cluster
+    name: str
+
+    def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
+        return self.cluster._ask(["fetch"], [f"data:{self.name}"], options | {"format": "parquet"})
 
 
 def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]:

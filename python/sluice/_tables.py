@@ -20,8 +20,8 @@ def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
     UTF-8 stays bytes.
     """
     folder = Path(folder)
-    if (folder / "variants.parquet").exists():
-        return pq.read_table(folder / "variants.parquet")
+    if len(tables := list(folder.glob("*.parquet"))) == 1:
+        return pq.read_table(tables[0])
     # Hidden files, such as Sluice's own marks, are no parts.
     files = sorted(file for file in folder.iterdir() if not file.name.startswith("."))
     if any(file.suffix != ".tsv" for file in files):

@@ -77,6 +77,28 @@ class Client(unittest.TestCase):
         self.assertGreater(len(due), 0)
         self.assertEqual(piece.values.tolist(), due.values.tolist())
 
+    def test_a_data_sets_newest_output_answers_questions_and_is_not_delivered_by_them(self):
+        *old, new = sorted(Path("cohort").glob("*.bam"))
+        options = {"reference": "cohort/reference.fa", "genotypes": True, "deliver": "changes", "format": "vcf"}
+        first = self.cluster.submit("variants", self.cluster.put("asked", old), **options)
+        before = first.to_pandas()
+        self.cluster.add("asked", new)
+        cohort = self.cluster.output("asked")
+        with self.assertWarnsRegex(UserWarning, f"has changed since job {first.id}"):
+            self.assertEqual(cohort.to_pandas().attrs["sluice_job"], first.id)
+        self.assertFalse(json.loads(run(f"sluice status {first.id} --json"))["delivered"])
+
+        whole = self.cluster.submit("variants", "data:asked", since=first, **options).to_pandas()
+        carriers = cohort.carriers(exclude_samples=whole["sample"][:1]).to_pandas()
+        due = whole[(whole.alt_forward + whole.alt_reverse >= 3) & (whole["sample"] != whole["sample"][0])]
+        self.assertEqual(carriers.values.tolist(), due[carriers.columns].values.tolist())
+
+        def alleles(frame):
+            return set(zip(frame.chrom, frame.pos, frame.ref, frame.alt))
+
+        self.assertEqual(alleles(cohort.to_pandas(new_since=first)), alleles(whole) - alleles(before))
+        self.assertTrue(alleles(whole) - alleles(before))
+
     def test_an_empty_selection_is_not_everything(self):
         bams, reference = list(Path("cohort").glob("*.bam")), "cohort/reference.fa"
         job = self.cluster.submit("variants", bams, reference=reference)
@@ -147,7 +169,7 @@ class Client(unittest.TestCase):
             Path(name).write_text(name)
         words = self.cluster.put("words", "a")
         self.cluster.add("words", ["b", "c"], remove=["a"])
-        self.cluster.drop("words", "b")
+        self.cluster.drop("words", ["b"])
         self.assertEqual(self.cluster.files("words"), ["c"])
         self.assertEqual(rows(self.cluster.submit("wordcount", words).to_arrow()), [("c", 1)])
 
@@ -224,7 +246,8 @@ class Client(unittest.TestCase):
             self.cluster.submit("wordcount", "text", no_such_option=1)
         with self.assertRaisesRegex(sluice.SluiceError, "parquet"):
             bam = next(Path("cohort").glob("*.bam"))
-            self.cluster.submit("variants", bam, reference="cohort/reference.fa", format="vcf").to_arrow()
+            job = self.cluster.submit("variants", bam, reference="cohort/reference.fa", format="vcf")
+            sluice.read_output(job.fetch("one-vcf"), "variants")
         with self.paused("worker"):
             job = self.cluster.submit("wordcount", "text")
             self.assertEqual(job.cancel().state, "cancelled")

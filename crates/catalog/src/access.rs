@@ -359,9 +359,17 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         }
         Request::Export(export) => {
             let delivery = export.destination.as_ref().map(|it| format!("delivery to {it}"));
-            let detail = delivery.as_deref().unwrap_or("export");
-            vec![of(Action::Read, Resource::in_catalog(&export.dataset), detail)]
+            let otherwise = if export.setup.look_up.is_some() { "look-up" } else { "export" };
+            let further = facts.meta.also_read(&export.dataset, export.setup.reach())?;
+            let read = [Resource::in_catalog(&export.dataset)].into_iter().chain(further);
+            read.map(|what| of(Action::Read, what, delivery.as_deref().unwrap_or(otherwise)))
+                .collect()
         }
+        Request::Topic(name) => match Resource::in_catalog(name) {
+            job @ Resource::Job(_) => vec![of(Action::List, job, "")],
+            // A data set stands only for a job that the caller may read.
+            _ => vec![],
+        },
         Request::RemoveStore { name, store } => {
             vec![of_edit(name, format!("removal of the cohort store {store:.16}"), &[])]
         }

@@ -25,6 +25,7 @@ pub mod migrations;
 mod profiles;
 mod receipts;
 mod rereads;
+mod topics;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -118,6 +119,7 @@ pub struct JobRecord {
     pub fingerprint: Fingerprint,
     /// Its [`MetaState::lineage`], as of its submission.
     pub lineage: Option<ContentHash>,
+    pub counted: Option<topics::Counted>,
     pub plan: Option<Arc<JobPlan>>,
     pub end: Option<(JobState, Option<String>, JobReport)>,
     /// See [`MetaState::was_delivered`].
@@ -801,6 +803,7 @@ impl MetaState {
             spec: accepted,
             fingerprint: self.fingerprint(spec),
             lineage: self.lineage(spec),
+            counted: self.counted_by(spec),
             submitted_unix_ms,
             plan: None,
             end: None,

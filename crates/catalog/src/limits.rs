@@ -6,8 +6,8 @@ use crate::MetaState;
 use sluice_protocol::FileId;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
-    Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal, Request,
-    Sharing, Unproved,
+    BatchesRead, Cautions, DataFile, Export, Input, JobSpec, Location, Principal, Program, Refusal,
+    Request, Sharing, Unproved,
 };
 use sluice_protocol::{CohortSpec, CohortUse, Copies, Legend};
 pub use sluice_protocol::{encoded_size as size_of, shorten};
@@ -123,7 +123,10 @@ fn check_sharing(Sharing { resource, with }: &Sharing) -> Result<(), Refusal> {
 fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(), Refusal> {
     check_name("a job's kind", &setup.kind)?;
     check_name("a format's name", &setup.format)?;
-    if !Export::has_room_for(tasks) || setup.context.len() > Export::MAX_CONTEXT_BYTES {
+    if !Export::has_room_for(tasks)
+        || setup.context.len() > Export::MAX_CONTEXT_BYTES
+        || matches!(&setup.batches, BatchesRead::Of(few) if few.len() > BatchesRead::MAX_MEMBERS)
+    {
         return Err(Refusal::too_large("this export is too large; ask for less at a time"));
     }
     destination.as_deref().map(check_path).transpose()?;
@@ -225,6 +228,7 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
         bound_hints: _,
         delivered_inputs: _,
         refuses_equal_inputs: _,
+        stands_for_input: _,
         selectivity: _,
         series: _,
         changes: _,

@@ -36,6 +36,7 @@ pub use local_file::LocalFile;
 pub use output::destination::{Deliver, Destination, StagingFolder};
 pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};
 pub use output::folder::marks::delivered_among;
+pub use output::look_up::Inquiry;
 pub use output::s3::early_upload::EarlyUpload;
 pub use session::call::{Client, Command, Notice, own_token};
 pub use session::contact::Contact;

@@ -71,6 +71,16 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// The names of the formats that together tell what has [changed](crate::cohort::Changes) since an
     /// earlier job.
     const CHANGE_FORMATS: &'static [&'static str] = &[];
+
+    /// Adds to `sluice fetch` the options by which questions are asked of the job's output.
+    fn look_up_options(fetch: clap::Command) -> clap::Command {
+        fetch
+    }
+
+    /// The question that those options ask, unless none of them is given. Runs at the client.
+    fn look_up(_options: &clap::ArgMatches) -> Result<Option<Box<dyn crate::LookUp>>> {
+        Ok(None)
+    }
 }
 
 /// The name for a thread or process that only keeps looking at a task. Its time is not taken for progress.
@@ -169,6 +179,12 @@ pub trait Job: Send + Sync {
     // logs or tables may well be two. Turn it on if equal files cannot arise by chance, and give
     // the job an option `--allow-duplicates`, which the refusal names. See journal/file-versions.md.
     fn refuses_equal_inputs(&self) -> bool {
+        false
+    }
+
+    /// Whether its output describes all of its input, so that a [look-up](crate::LookUp) may mean it by the
+    /// name of that data set.
+    fn stands_for_its_input(&self) -> bool {
         false
     }
 

@@ -26,6 +26,7 @@ mod input;
 pub mod kept;
 mod layout;
 mod local;
+mod look_up;
 mod merge;
 mod output;
 mod partitioner;
@@ -50,6 +51,7 @@ pub use input::{COMPACT_PART_END, Lines, Reader, hidden_content};
 pub use kept::Reusable;
 pub use layout::{Layout, Placement, Shards};
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
+pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{
     OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards, write_indexes,
 };
@@ -57,9 +59,9 @@ pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
     Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, FileReads, Fingerprint,
-    FirstReads, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds, Program,
-    RecordBoundaries, RecordTotals, Roster, Selection, Selectivity, Sequence, SkewSample, Staging,
-    TaskWarnings, tails,
+    FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds, Program, Reach,
+    RecordBoundaries, RecordTotals, Roster, Selection, SelectionPlan, Selectivity, Sequence,
+    SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -10,7 +10,7 @@
 use crate::temp_folder::create_folders;
 use crate::{Failure, Job, Layout, Placement, ReadAt, Result, Selection, Shards, disk};
 use rayon::prelude::*;
-use sluice_protocol::BatchesRead;
+use sluice_protocol::{BatchesRead, Reach, SelectionPlan};
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -88,20 +88,27 @@ pub trait OutputFormat: Send + Sync {
         Ok(())
     }
 
-    /// Runs at the client, and reads into a selection any files that it names.
-    fn prepare_selection(&self, _: &mut Selection) -> Result<()> {
-        Ok(())
+    /// Checks the selection of a [look-up](crate::LookUp), and makes the plan for [`OutputFormat::select`].
+    /// A selection that makes no sense is a [`Failure::Input`].
+    fn plan_selection(
+        &self,
+        _first: PartBytes<'_>,
+        selection: &Selection,
+    ) -> io::Result<SelectionPlan> {
+        let why = "this kind of job answers no questions; fetch all of its output";
+        let plan = selection.0.is_empty().then(SelectionPlan::default);
+        plan.ok_or_else(|| io::Error::other(Failure::Input(why.into())))
     }
 
-    /// Turns a selection into a plan for [`OutputFormat::select`]. A selection that makes no sense
-    /// is a [`Failure::Input`].
-    fn plan_selection(&self, _first: PartBytes<'_>, _: &Selection) -> io::Result<Vec<u8>> {
-        let why = "this kind of job has no regions or samples; fetch all of its output";
-        Err(io::Error::other(Failure::Input(why.into())))
-    }
-
-    /// Writes a smaller part, which holds only what was selected.
-    fn select(&self, part: PartBytes<'_>, _plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
+    /// Writes a part's answer, given the plan's context. It must show nothing that is beyond its
+    /// [`Reach`], whatever that says. The answer to the empty selection is an ordinary part with the same rows.
+    fn select(
+        &self,
+        part: PartBytes<'_>,
+        _plan: &[u8],
+        _: Reach,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
         io::copy(&mut part.reader(0), out).map(drop)
     }
 

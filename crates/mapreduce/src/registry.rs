@@ -3,7 +3,7 @@
 
 use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
-use crate::{Failure, FileKind, Host, Job, JobFactory, OutputFormat, Program, Result};
+use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
 use clap::{ArgMatches, Command};
 use sluice_protocol::REFUSED_REVISION;
 use std::collections::BTreeMap;
@@ -28,7 +28,11 @@ struct Entry {
     open: fn(&str, &Host) -> Result<Box<dyn Job>>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
     change_formats: &'static [&'static str],
+    look_up_options: fn(Command) -> Command,
+    look_up: fn(&ArgMatches) -> Result<Option<BoxedLookUp>>,
 }
+
+type BoxedLookUp = Box<dyn LookUp>;
 
 impl Registry {
     /// Adds a job factory, in place of any other of its name.
@@ -52,6 +56,8 @@ impl Registry {
             },
             output_format: R::output_format,
             change_formats: R::CHANGE_FORMATS,
+            look_up_options: R::look_up_options,
+            look_up: R::look_up,
         });
         self
     }
@@ -123,6 +129,21 @@ impl Registry {
     /// A job's [`JobFactory::CHANGE_FORMATS`].
     pub fn change_formats(&self, kind: &str) -> Result<Vec<Box<dyn OutputFormat>>> {
         self.find(kind)?.change_formats.iter().map(|name| self.output_format(kind, name)).collect()
+    }
+
+    /// Adds each job's [`JobFactory::look_up_options`] to a command.
+    pub fn look_up_options(&self, fetch: Command) -> Command {
+        self.entries.iter().fold(fetch, |fetch, entry| (entry.look_up_options)(fetch))
+    }
+
+    /// The question that those options ask, if any, after the kind of job that can answer it.
+    pub fn look_up(&self, options: &ArgMatches) -> Result<Option<(&'static str, BoxedLookUp)>> {
+        for entry in &self.entries {
+            if let Some(look_up) = catching_panics(|| (entry.look_up)(options))? {
+                return Ok(Some((entry.name, look_up)));
+            }
+        }
+        Ok(None)
     }
 
     fn find(&self, kind: &str) -> Result<&Entry> {

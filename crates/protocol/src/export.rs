@@ -6,7 +6,7 @@
 //! the same bytes to the same place. What one worker has written to a file, the leader has another
 //! read back before it tells the client. See `docs/guide/delivery.md`.
 
-use crate::{BasePart, BlobId, ContentHash};
+use crate::{BasePart, BlobId, ContentHash, Members, Reach, Selection, SelectionPlan};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::{Component, Path};
@@ -68,18 +68,34 @@ pub struct ExportSetup {
     /// The prefixes on S3 that are shared with the user for writing, which the leader fills in.
     /// Workers write under no others. `None` is all of their roots.
     pub prefixes: Option<Vec<String>>,
+    /// If this is a look-up and no delivery, what it reads.
+    pub look_up: Option<Reach>,
+}
+
+impl ExportSetup {
+    /// What may be read.
+    pub fn reach(&self) -> Reach {
+        self.look_up.unwrap_or(Reach::Rows)
+    }
 }
 
 /// Which batches of a [version](crate::CohortSpec) a format reads, besides the summary.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum BatchesRead {
     /// Every one.
     #[default]
     All,
     /// Those that have a label which is new or has changed.
     Fresh,
+    /// Those that have any of these members.
+    Of(Members),
     /// None.
     None,
+}
+
+impl BatchesRead {
+    /// The most that [`BatchesRead::Of`] may name.
+    pub const MAX_MEMBERS: usize = 1024;
 }
 
 /// One step, on a worker that holds one part.
@@ -103,9 +119,9 @@ pub enum ExportStep {
     ReadHeader,
     /// Take from the first part what begins each further shard of the output.
     ReadPrologue,
-    /// Check a selection against the first part, and make the context for [`ExportStep::Select`].
+    /// Check a selection against the first part, and make the plan for [`ExportStep::Select`].
     PlanSelection(Selection),
-    /// Make a smaller part of the selected rows and columns, which is then sent to the client.
+    /// Make the part's answer to a selection, which is then sent to the client.
     Select,
     /// Render the part onto the holder's own disk, to learn its length.
     Render,
@@ -148,15 +164,6 @@ impl ExportStep {
             | ExportStep::Render => true,
         }
     }
-}
-
-/// A piece of an output, in the user's words. An empty list means all.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Selection {
-    /// Ranges of rows, such as `chr7:55000000-55300000`.
-    pub regions: Vec<String>,
-    /// Names of columns.
-    pub samples: Vec<String>,
 }
 
 /// An unpublished file that the client has made for the workers to fill.
@@ -265,6 +272,8 @@ pub struct ExportOrder {
 pub enum Exported {
     /// The [`ExportSetup::context`] for the next step.
     Context(Vec<u8>),
+    /// The plan of a selection.
+    Planned(Box<SelectionPlan>),
     /// The blob that holds what was selected, with its length and hash, unless that is nothing.
     Selected(Option<(BlobId, u64, ContentHash)>),
     /// What the part is like in the user's format.

@@ -234,6 +234,9 @@ pub struct JobSpec {
     /// Whether it fails if two of its inputs have equal content, and give records.
     #[serde(default)]
     pub refuses_equal_inputs: bool,
+    /// Whether a look-up may mean its output by the name of its data set.
+    #[serde(default)]
+    pub stands_for_input: bool,
     /// Whether it can use its data set's cohort store.
     #[serde(default)]
     pub cohort: crate::CohortUse,
@@ -265,6 +268,7 @@ impl JobSpec {
             reuse: Reuse::default(),
             delivered_inputs: Arc::default(),
             refuses_equal_inputs: false,
+            stands_for_input: false,
             cohort: crate::CohortUse::Never,
             changes: None,
         }

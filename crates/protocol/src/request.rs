@@ -109,6 +109,9 @@ pub enum Request {
     /// Record that a `job`'s whole output, or its changes, have been published. That counts only if the
     /// job is the caller's own. An operator speaks for this `user`. Answered by [`Reply::Done`].
     Delivered { job: JobId, user: String },
+    /// Describe the job whose output has this name, or the job that the data set of this name stands for.
+    /// Answered by [`Reply::Topic`].
+    Topic(String),
 }
 
 /// See [`Request::Examine`].
@@ -153,6 +156,7 @@ impl Request {
             | Datasets
             | Dataset(_)
             | NamedFiles(_)
+            | Topic(_)
             | Fetch(_)
             | Export(_)
             | RenderAhead { .. }
@@ -296,6 +300,8 @@ pub enum Reply {
     Paths(Vec<String>),
     /// For each worker that has answered, the file at each path, if it can open one.
     Sightings(Vec<Vec<Option<crate::Sighting>>>),
+    /// The job that a look-up is about.
+    Topic(Box<crate::Topic>),
 }
 
 /// A piece of a backup of the schedulers' metadata, which can be larger than one message.

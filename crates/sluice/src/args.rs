@@ -1,7 +1,7 @@
 //! The commands, and what `--help` says of them.
 
 use crate::global::Global;
-use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, PieceArgs, RunArgs, deliver};
+use crate::job_args::{FirstNightArgs, JobArgs, OutputArgs, RunArgs, deliver};
 use crate::{admin, data};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{Args, CommandFactory, Parser, Subcommand};
@@ -73,21 +73,21 @@ pub enum Command {
         #[arg(value_parser = job_id)]
         job: JobId,
     },
-    /// Copy a committed job's output, or a piece of it, into a folder or to standard output
+    /// Copy a committed job's output, or the answer to a question about it, into a folder or to standard output
     ///
-    /// Without -o, it is printed. The workers cut out a piece, so that nothing else is moved.
+    /// Without -o, it is printed. The workers find the answer, so that nothing else is moved.
     #[command(after_help = "Examples:
   sluice fetch 7 -o counts
   sluice fetch 7 -o s3://results/counts
-  sluice fetch 7 --regions chr7:55000000-55300000 --samples A,B | bcftools view -H")]
+  sluice fetch 7 --regions chr7:55000000-55300000 --samples A,B | bcftools view -H
+  sluice fetch data:cohort --carriers --alleles chr7:55191822:T:G
+  sluice fetch data:cohort --no-samples --groups samples.tsv:population")]
     Fetch {
-        /// The job's id
-        #[arg(value_parser = job_id)]
-        job: JobId,
+        /// The job's id, or data:NAME for the newest output that counts all of that data set
+        #[arg(value_name = "JOB|data:NAME", value_parser = crate::fetch::topic)]
+        job: String,
         #[command(flatten)]
         output: OutputArgs,
-        #[command(flatten)]
-        piece: PieceArgs,
         /// What -o gets. Only a job that was submitted with --deliver changes has changes
         #[arg(long, value_name = "WHAT", default_value = "all", value_parser = deliver())]
         deliver: Deliver,
@@ -197,6 +197,7 @@ pub fn grammar(registry: &Registry) -> clap::Command {
             jobs_with(|job| RunArgs::augment_args(FirstNightArgs::augment_args(job))),
         )
         .mut_subcommand("submit", jobs_with(FirstNightArgs::augment_args))
+        .mut_subcommand("fetch", |fetch| registry.look_up_options(fetch))
         .mut_subcommand("plan", jobs_with(std::convert::identity))
 }
 

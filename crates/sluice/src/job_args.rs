@@ -219,21 +219,6 @@ impl OutputArgs {
 }
 
 #[derive(Args)]
-pub struct PieceArgs {
-    /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM, or in
-    /// those of a BED file
-    // This and --samples move only a piece: 1,000 positions and two samples of 111 MB took 0.24 s,
-    // and were 41 kB (one run, busy machine). They are off since they leave the rest out. Give them
-    // when a piece is all that you need. See journal/delivery.md.
-    #[arg(long, value_name = "REGIONS|BED")]
-    pub regions: Vec<String>,
-    /// Only the columns of these samples, in this order, with commas
-    // Off by default: see --regions above, and journal/delivery.md.
-    #[arg(long)]
-    pub samples: Vec<String>,
-}
-
-#[derive(Args)]
 pub struct RunArgs {
     #[command(flatten)]
     output: OutputArgs,
@@ -400,6 +385,7 @@ impl Submission {
         let spec = JobSpec {
             delivered_inputs: sluice_client::delivered_among(paths).into(),
             refuses_equal_inputs: job.refuses_equal_inputs(),
+            stands_for_input: job.stands_for_its_input(),
             legend,
             bound_hints: job.bound_hints(),
             selectivity: job.selectivity(),

@@ -2,15 +2,15 @@
 
 use crate::global::Global;
 use crate::interrupt::{Interrupted, Interrupts};
-use crate::job_args::{OpenedJob, OutputArgs, PieceArgs, Submission};
-use crate::outcome::{Outcome, on_one_line, say};
+use crate::job_args::{OpenedJob, OutputArgs, Submission};
+use crate::outcome::{Outcome, say};
 use crate::progress::Progress;
 use crate::show;
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use serde_json::json;
 use sluice_client::{Client, Command, Deliver, Destination, EarlyUpload};
 use sluice_mapreduce::Registry;
-use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso, Selection};
+use sluice_protocol::{JobId, JobSpec, JobState, JobStatus, NewAdoption, Proviso};
 use std::time::Duration;
 
 /// How long someone who pressed Ctrl-C is kept waiting for a leader.
@@ -138,7 +138,7 @@ async fn follow(
     Ok(outcome.warning(show::doubts(&status.report)))
 }
 
-async fn deliver(
+pub async fn deliver(
     client: &mut Client,
     status: &JobStatus,
     destination: Option<Destination>,
@@ -162,14 +162,14 @@ async fn deliver(
     }
 }
 
-fn delivered(status: &JobStatus, destination: &Destination) -> Outcome {
+pub fn delivered(status: &JobStatus, destination: &Destination) -> Outcome {
     let folder = destination.path().to_string_lossy();
     Outcome::new(status, format!("{}output is in {folder}", show::status(status)))
         .with("folder", folder)
 }
 
 /// Says why a job has no output to fetch.
-fn without_output(status: &JobStatus) -> Outcome {
+pub fn without_output(status: &JobStatus) -> Outcome {
     let job = status.job;
     Outcome::new(status, "").failing(match status.state {
         JobState::Committed => anyhow!("the output of job {job} has been removed"),
@@ -260,43 +260,6 @@ pub async fn cancel(global: &Global, job: JobId) -> Result<Outcome> {
         _ => Outcome::new(&status, show::headline(&status)),
     };
     Ok(outcome.with_cluster_of(&client))
-}
-
-pub async fn fetch(
-    global: &Global,
-    job: JobId,
-    output: OutputArgs,
-    PieceArgs { regions, samples }: PieceArgs,
-    what: Deliver,
-    registry: &Registry,
-) -> Result<Outcome> {
-    let (destination, selection) = (output.destination().await?, Selection { regions, samples });
-    ensure!(destination.is_some() || !global.json, "with --json, name a folder with -o DIR");
-    ensure!(
-        what == Deliver::All || destination.is_some() && selection == Selection::default(),
-        "changes are delivered whole, as several files; give -o DIR, and no --regions or --samples"
-    );
-    let mut client = global.client()?;
-    let status = client.status(job).await?;
-    let Some(name) = &status.output else { return Ok(without_output(&status)) };
-    let Some(mut destination) = destination else {
-        let warnings =
-            show::doubts(&status.report).into_iter().chain(status.report.warnings.clone());
-        warnings.for_each(|it| say(format_args!("warning: {}", on_one_line(&it))));
-        client.print_piece(name, &selection, registry, std::io::stdout()).await?;
-        return Ok(Outcome::default());
-    };
-    destination.deliver = what;
-    let may_be_file = |text: &&String| match std::fs::metadata(text) {
-        Ok(found) => found.is_file(),
-        Err(error) => error.kind() != std::io::ErrorKind::NotFound,
-    };
-    destination.spare(selection.regions.iter().filter(may_be_file))?;
-    if selection == Selection::default() {
-        return Ok(deliver(&mut client, &status, Some(destination), registry).await);
-    }
-    client.fetch_piece(name, &selection, &destination, registry).await?;
-    Ok(delivered(&status, &destination))
 }
 
 pub async fn list(global: &Global) -> Result<Outcome> {

@@ -14,6 +14,7 @@ mod config_file;
 mod credentials;
 mod dashboard;
 mod data;
+mod fetch;
 mod global;
 mod input_args;
 mod interrupt;
@@ -130,8 +131,9 @@ async fn run(
             interrupts.or(jobs::wait(&global, job, output, deliver, registry)).await
         }
         Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,
-        Command::Fetch { job, output, piece, deliver } => {
-            interrupts.or(jobs::fetch(&global, job, output, piece, deliver, registry)).await
+        Command::Fetch { job, output, deliver } => {
+            let options = matches.subcommand_matches("fetch").context("this is not `fetch`")?;
+            interrupts.or(fetch::run(&global, (job, output, deliver), options, registry)).await
         }
         Command::Report { job, html } => interrupts.or(dashboard::report(&global, job, html)).await,
         Command::Dashboard { port } => interrupts.or(dashboard::serve(&global, port)).await,

@@ -102,7 +102,7 @@ pub fn report(result: anyhow::Result<Outcome>, as_json: bool) -> ExitCode {
             if !usage.use_stderr() {
                 return ExitCode::SUCCESS;
             }
-            message = message.trim_start_matches("error: ").trim_end().into();
+            message = usage.to_string().trim_start_matches("error: ").trim_end().into();
         } else {
             if let Some(Error::Refused(Refusal { retry_after: Some(pause), .. })) =
                 error.downcast_ref()

@@ -4,7 +4,9 @@ use crate::renderings::Measured;
 use crate::sink::{Sink, open_staged};
 use crate::{RenderingKey, Renderings, Writer, WrittenRange};
 use sluice_mapreduce::{Failure, OutputFormat, PartBytes, Result};
-use sluice_protocol::{ExportStep, Exported, Rendering, Secret, StorageAccess, Target, Written};
+use sluice_protocol::{
+    ExportStep, Exported, Reach, Rendering, Secret, StorageAccess, Target, Written,
+};
 use std::io::{self, Write};
 
 /// What the steps on one part work with.
@@ -15,6 +17,8 @@ pub struct Exporter<'a> {
     pub format: &'a dyn OutputFormat,
     /// What an earlier step learned from the first part.
     pub context: &'a [u8],
+    /// What a selection may show.
+    pub reach: Reach,
     /// The part. A step that turns out to need it fails without it, and can be tried again.
     pub part: Option<PartBytes<'a>>,
     /// Where this machine keeps its renderings.
@@ -32,11 +36,11 @@ impl Exporter<'_> {
             ExportStep::ReadHeader => format.read_header(self.part()?).map(Exported::Context),
             ExportStep::ReadPrologue => format.prologue(self.part()?).map(Exported::Context),
             ExportStep::PlanSelection(selection) => {
-                format.plan_selection(self.part()?, selection).map(Exported::Context)
+                format.plan_selection(self.part()?, selection).map(Box::new).map(Exported::Planned)
             }
-            ExportStep::Select => {
-                format.select(self.part()?, context, selected).map(|()| Exported::Selected(None))
-            }
+            ExportStep::Select => format
+                .select(self.part()?, context, self.reach, selected)
+                .map(|()| Exported::Selected(None)),
             ExportStep::Render => {
                 self.renderings.make(self.key, |out| self.render(out)).map(Exported::Rendered)
             }
@@ -190,6 +194,7 @@ mod tests {
                 writer: Writer::CLIENT,
                 format: &self.format,
                 context: &setup.context,
+                reach: setup.reach(),
                 part: Some(PartBytes { file, bytes: file.len() as u64 }),
                 renderings: &self.renderings,
                 key: RenderingKey::new(BlobId(1), ContentHash::default(), &setup),

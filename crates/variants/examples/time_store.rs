@@ -8,7 +8,7 @@
 use clap::{Args, FromArgMatches};
 use sluice_mapreduce::cohort::{LocalStore, Members};
 use sluice_mapreduce::{
-    Host, Job, JobFactory, PartBytes, Registry, Result, Selection, Workspace, disk,
+    Host, Job, JobFactory, LocalHolders, PartBytes, Registry, Result, Workspace, disk,
 };
 use sluice_protocol::{Baseline, JobId};
 use sluice_variants::Variants;
@@ -22,12 +22,9 @@ struct Cohort {
     /// The files of each night
     #[arg(long, default_value_t = 100)]
     new_files: usize,
-    /// A region to fetch
+    /// Options of `sluice fetch` to time, such as --fetch='--carriers --regions chr1:1-99'
     #[arg(long)]
-    fetch_region: Vec<String>,
-    /// A sample to fetch
-    #[arg(long)]
-    fetch_sample: Vec<String>,
+    fetch: Vec<String>,
     files: Vec<PathBuf>,
 }
 
@@ -94,15 +91,14 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         timed(name, || parts.iter().try_for_each(write))?;
         println!("  {} bytes", file.len());
     }
-    let (format, none) = (job.output_format(), Selection::default);
-    let regions =
-        cohort.fetch_region.into_iter().map(|one| Selection { regions: vec![one], ..none() });
-    let samples =
-        cohort.fetch_sample.into_iter().map(|one| Selection { samples: vec![one], ..none() });
-    for selection in regions.chain(samples) {
-        let plan = format.plan_selection(whole(&parts[0]), &selection)?;
-        let select = |part| format.select(whole(part), &plan, &mut std::io::sink());
-        timed(&format!("{selection:?}"), || parts.iter().try_for_each(select))?;
+    let parts = &Vec::from_iter(parts.iter().map(whole));
+    for options in cohort.fetch {
+        let fetch = Variants::look_up_options(clap::Command::new("").no_binary_name(true));
+        let look_up = Variants::look_up(&fetch.get_matches_from(options.split_whitespace()))?;
+        let scratch = tempfile::tempdir().map_err(disk(&std::env::temp_dir()))?;
+        let holders =
+            &mut LocalHolders { parts, scratch: scratch.path(), format: job.output_format() };
+        timed(&options, || look_up.map(|look_up| look_up.answer(holders, true)).transpose())?;
     }
     Ok(())
 }

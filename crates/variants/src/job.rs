@@ -76,6 +76,10 @@ impl Job for Counting {
         !self.options.allow_duplicates
     }
 
+    fn stands_for_its_input(&self) -> bool {
+        self.options.prepared.0.regions.is_none() && !self.options.only_sites
+    }
+
     fn on_demand(&self) -> Vec<ContentHash> {
         self.reference().ok().and_then(Reference::store).into_iter().collect()
     }

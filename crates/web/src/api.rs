@@ -25,6 +25,7 @@ pub(crate) fn routes<B: Backend>() -> Router<Arc<B>> {
         .route("/api/v1/jobs/{job}/cancel", post(cancel))
         .route("/api/v1/nodes", get(nodes))
         .route("/api/v1/datasets", get(list_datasets))
+        .route("/api/v1/datasets/{name}/output", get(newest_output))
         .route("/api/v1/audit", get(audit))
         .route("/metrics", get(scrape))
 }
@@ -148,6 +149,14 @@ async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Json<ClusterStatus>, Err
 async fn list_datasets<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
     let datasets = ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?;
     Ok(Json(json!({ "datasets": datasets })).into_response())
+}
+
+async fn newest_output<B: Backend>(
+    leader: Leader<B>,
+    Path(name): Path<String>,
+) -> Result<Response, Error> {
+    let topic = ask!(leader, Request::Topic(name), Reply::Topic(topic) => topic)?;
+    Ok(Json(json!({ "status": topic.status, "is_outdated": topic.is_outdated })).into_response())
 }
 
 #[derive(Deserialize)]

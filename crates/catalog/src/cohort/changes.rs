@@ -238,6 +238,8 @@ impl MetaState {
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
         let last_job = self.last_job;
+        let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
+        let twin = twin.filter(|job| !self.is_outdated(*job));
         let Some(store) = self.stores.get_mut(&id) else {
             if let StoreChange::Open(spec) = change {
                 self.make_store(id, spec);
@@ -274,7 +276,10 @@ impl MetaState {
                 // The next night tells its changes since that job, whose output may be gone.
                 let alike = store.head.as_ref().filter(|head| head.members == version.members);
                 let job = version.job.or(alike.and_then(|head| head.job));
-                store.set_head(last_job, Some(Version { job, ..Version::clone(version) }.into()));
+                let has_all = store.lacking_files() == 0 && version.members == *store.current();
+                let twin = twin.filter(|_| has_all);
+                let head = Version { job, twin, ..Version::clone(version) };
+                store.set_head(last_job, Some(head.into()));
             }
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {

@@ -68,6 +68,8 @@ impl Batch {
 pub struct Version {
     /// The user's job that made it, or that made the head with the same members which it has replaced.
     pub job: Option<JobId>,
+    /// The ordinary job whose output has the same rows, if it is the head that a fill has made.
+    pub twin: Option<JobId>,
     pub members: Members,
     /// The [`CohortSpec::summary_key`] of the job that made it.
     pub summary_key: ContentHash,

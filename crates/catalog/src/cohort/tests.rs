@@ -73,7 +73,15 @@ impl World {
         let version = |world: &mut World, job| {
             let (members, summaries) = (meta.coverage(store?, job).members, world.blobs());
             let (summary_key, names_withdrawn, fresh) = Default::default();
-            Some(Arc::new(Version { job, members, summary_key, summaries, names_withdrawn, fresh }))
+            Some(Arc::new(Version {
+                job,
+                twin: None,
+                members,
+                summary_key,
+                summaries,
+                names_withdrawn,
+                fresh,
+            }))
         };
         Some(match self.random.random_range(0..40) {
             0 => Change::Remove(NAME.into()),
@@ -216,8 +224,15 @@ fn only_a_reader_herself_builds_on_her_version() {
         world.meta.apply(&Change::Submit { spec: of(user, false).into(), unix_ms: 0 });
         let (members, summary_key, names_withdrawn, fresh) = Default::default();
         let summaries = world.blobs();
-        let version =
-            Version { job: Some(job), members, summary_key, summaries, names_withdrawn, fresh };
+        let version = Version {
+            job: Some(job),
+            twin: None,
+            members,
+            summary_key,
+            summaries,
+            names_withdrawn,
+            fresh,
+        };
         let new = NewVersion { store, version: version.into(), moves_head: user == "ada" };
         world.meta.apply(&end(job, Ending::Version(new.into())));
     }

@@ -31,6 +31,7 @@ impl Migrate for JobRecord {
             submitted_unix_ms: self.submitted_unix_ms,
             fingerprint: self.fingerprint,
             lineage: None,
+            counted: None,
             plan: self.plan.migrate(),
             end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
             is_delivered: false,
@@ -91,6 +92,7 @@ impl Migrate for JobSpec {
             reuse: self.reuse,
             delivered_inputs: self.delivered_inputs,
             refuses_equal_inputs: false,
+            stands_for_input: false,
             cohort: protocol::CohortUse::Never,
             changes: None,
         }

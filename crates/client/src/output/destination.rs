@@ -138,7 +138,8 @@ impl Destination {
         if self.shard_bytes.is_none() || formats.into_iter().any(|format| format.can_be_sharded()) {
             return Ok(());
         }
-        let why = "--shard-size is for an output that is one file, such as a VCF; leave it out";
+        let why = "--shard-size is for an output that is one file, such as a VCF; leave it out, \
+                   or run the job with --format vcf (from Python, with format=\"vcf\")";
         Err(Error::Local(why.into()))
     }
 

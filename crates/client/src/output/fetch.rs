@@ -1,18 +1,14 @@
-//! Puts a data set, a job's output or a piece of that output where the user wants it.
+//! Puts a data set or a job's output where the user wants it.
 
-use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::delivery::Delivery;
 use crate::output::destination::LOST_WRITE;
 use crate::output::export::Output;
 use crate::transfer::download::below;
 use crate::{Client, Destination, Notice, StagingFolder};
-use sluice_mapreduce::{Host, PartFile, Registry, assemble_in_shards};
-use sluice_protocol::{Dataset, ExportStep, JobId, JobStatus, Program, Request, Selection};
-use sluice_storage::{Renderings, rendered_differently};
-use std::io::{self, Write};
-use std::path::PathBuf;
-use std::sync::Arc;
+use sluice_mapreduce::{Host, Registry};
+use sluice_protocol::{Dataset, JobId, JobStatus, Program, Request};
+use sluice_storage::rendered_differently;
 use std::time::Duration;
 
 /// Once its output is published, a command waits so long for the cluster to record that.
@@ -115,53 +111,6 @@ impl Client {
         staging.publish_if(fill, Some((self, job_of(name)))).await
     }
 
-    /// Fetches a piece of a job's output, in the same format as the whole. The workers cut it out,
-    /// so that nothing else crosses the network.
-    pub async fn fetch_piece(
-        &mut self,
-        name: &str,
-        selection: &Selection,
-        destination: &Destination,
-        registry: &Registry,
-    ) -> Result<()> {
-        self.spare_inputs(job_of(name), destination).await?;
-        let staging = destination.stage()?;
-        let (output, parts) = self.select(name, selection, registry, staging.host()).await?;
-        destination.check_shards([&*output.format])?;
-        let shard_bytes = destination.shard_bytes();
-        let assemble =
-            move |folder: &_| assemble_in_shards(&*output.format, &parts, shard_bytes, folder);
-        self.publish(name, staging, assemble).await
-    }
-
-    /// Writes a piece of a job's output to `out`, once all of it has arrived in a temporary folder.
-    /// A reader that goes away early is no error.
-    pub async fn print_piece(
-        &mut self,
-        name: &str,
-        selection: &Selection,
-        registry: &Registry,
-        mut out: impl Write + Send + 'static,
-    ) -> Result<()> {
-        let scratch = crate::private_folder()?;
-        let host = Host { folder: scratch.path().into(), ..Host::of_user() };
-        let (output, parts) = self.select(name, selection, registry, host).await?;
-        blocking(move || {
-            let print = |part: &PathBuf| {
-                output
-                    .format
-                    .print(PartFile::open(part).map_err(io::Error::other)?.bytes(), &mut out)
-            };
-            match parts.iter().try_for_each(print).and_then(|()| out.flush()) {
-                Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
-                    Err(Error::Local(format!("cannot print the output: {error}")))
-                }
-                _ => Ok(()),
-            }
-        })
-        .await
-    }
-
     /// Opens the job that made an output, to learn its format. Temporary files go in its folder.
     pub(crate) async fn open_output(
         &mut self,
@@ -180,62 +129,9 @@ impl Client {
         let by_name = registry.output_format(&program.kind, &format.name())?;
         let through_client =
             (by_name.layout(), by_name.is_verbatim()) != (format.layout(), format.is_verbatim());
-        let (kind, format) = (program.kind, format.into());
-        let (revision, renderings) =
-            (registry.revision(&kind)?, Arc::new(Renderings::new(scratch.clone())));
-        Ok(Output {
-            dataset,
-            is_committed: true,
-            is_version: false,
-            kind,
-            revision,
-            format,
-            destination: None,
-            scratch,
-            renderings,
-            through_client,
-        })
-    }
-
-    /// Downloads what is selected of each part, and returns the files that hold any of it.
-    async fn select(
-        &mut self,
-        name: &str,
-        selection: &Selection,
-        registry: &Registry,
-        host: Host,
-    ) -> Result<(Output, Vec<PathBuf>)> {
-        let (dataset, program) = self.dataset(name).await?;
-        let program = program.ok_or_else(|| not_an_output(name))?;
-        let mut output = self.open_output(dataset, program, registry, host).await?;
-        output.is_version = self.status_of_output(name).await?.is_version;
-        let parts = 0..output.dataset.files.len() as u32;
-        let mut paths = Vec::from_iter(parts.clone().map(|part| output.selected(part)));
-        if *selection == Selection::default() && !output.is_version {
-            self.download(&output.dataset, &paths).await?;
-        } else {
-            self.check_unambiguous(&output, &selection.regions).await?;
-            let mut selection = selection.clone();
-            output.format.prepare_selection(&mut selection)?;
-            let plan = self.context(&output, ExportStep::PlanSelection(selection)).await?;
-            self.export(&output, plan, parts.map(|it| (it, ExportStep::Select)).collect()).await?;
-            paths.retain(|path| !matches!(path.try_exists(), Ok(false)));
-        }
-        Ok((output, paths))
-    }
-
-    /// Fails if a file of regions is named like a region of this output.
-    async fn check_unambiguous(&mut self, output: &Output, regions: &[String]) -> Result<()> {
-        for text in regions.iter().filter(|it| !it.contains('/') && PathBuf::from(it).is_file()) {
-            let as_region = Selection { regions: vec![text.clone()], samples: Vec::new() };
-            if self.context(output, ExportStep::PlanSelection(as_region)).await.is_ok() {
-                return Err(Error::Local(format!(
-                    "--regions {text}: this is both a file and a region; \
-                     write ./{text} for the file, or the contig's name in braces"
-                )));
-            }
-        }
-        Ok(())
+        let revision = registry.revision(&program.kind)?;
+        let output = Output::new(dataset, (program.kind, revision), format.into(), scratch);
+        Ok(Output { through_client, ..output })
     }
 }
 

@@ -51,10 +51,12 @@ impl Operation {
         }
     }
 
-    /// The job whose output it exports or downloads.
+    /// The job whose output it delivers or downloads.
     pub fn delivered_job(&self) -> Option<JobId> {
         let source = match self {
-            Operation::Export(export) => &Resource::in_catalog(&export.dataset),
+            Operation::Export(export) if export.setup.look_up.is_none() => {
+                &Resource::in_catalog(&export.dataset)
+            }
             Operation::Download(download) => download.sources.first()?,
             _ => return None,
         };

@@ -204,6 +204,7 @@ impl Step {
                     } else {
                         None
                     },
+                    twin: if let Sponsor::Fill(job) = self.sponsor { Some(job) } else { None },
                     members: members.clone(),
                     summary_key: version.summary_key,
                     summaries: blobs,

@@ -219,6 +219,12 @@ impl Leader {
                 let export = RunningExport::new(&self.cluster, export, finished)?;
                 return self.start_operation(request_id, &user, Operation::Export(export));
             }
+            Request::Topic(name) => {
+                let job = meta.topic(caller, &name)?;
+                let (status, is_outdated) = (self.status(job)?, meta.is_outdated(job));
+                let output = meta.topic_output(caller, job, self.jobs.will_fill(job));
+                Reply::Topic(Topic { status, is_outdated, output }.into())
+            }
             Request::FinishedParts { job, from } => {
                 let spec = &meta.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?.spec;
                 let files = self.jobs.finished_parts(&self.cluster, job, from);
@@ -314,7 +320,7 @@ impl Leader {
             Request::Export(it) => it.tasks.len() * (4 + it.setup.context.len() / 4096),
             // Both go through the copies of every blob, at a fraction of the cost of planning it.
             Request::Cluster | Request::Datasets => self.cluster.replicas().len() / 4,
-            Request::Jobs | Request::Sharings | Request::Dataset(_) => {
+            Request::Jobs | Request::Sharings | Request::Dataset(_) | Request::Topic(_) => {
                 self.cluster.meta().jobs.len()
             }
             // An edit, or a repeat, goes over the data set's blocks and names a few times.

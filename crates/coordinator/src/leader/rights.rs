@@ -38,7 +38,9 @@ impl Leader {
                 Err(Refusal::unavailable(reason, Duration::from_millis(100)))
             }
             Operation::Export(export) => {
-                caller.check(meta, Action::Read, &Resource::in_catalog(&export.dataset))
+                caller.check(meta, Action::Read, &Resource::in_catalog(&export.dataset))?;
+                let further = meta.also_read(&export.dataset, export.setup.reach())?;
+                further.iter().try_for_each(|what| caller.check(meta, Action::Read, what))
             }
             Operation::Download(download) => {
                 download.sources.iter().try_for_each(|it| caller.check(meta, Action::Read, it))

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! summary = what the job has written, the version's members, its changes, trailer
-//! part    = summary, the range's blob of each batch that has any of those members
+//! part    = summary, the range's blob of each batch that has any of those members, perhaps an earlier summary
 //! ```
 //!
 //! A summary names members and no batches, so those can be merged under it. It is a stored format.
@@ -26,21 +26,31 @@ pub struct Version<'a> {
     all: Subset,
     fresh: Option<Subset>,
     batches: Batches<'a>,
+    earlier: Option<Section<'a>>,
 }
 
 impl<'a> Version<'a> {
     /// Opens a part, unless it is an ordinary one.
     pub fn open(part: PartBytes<'a>) -> Result<Option<Version<'a>>> {
-        let file = &mut part.into();
-        let batches = Batches::pop(file)?;
-        let Some([summary, members, changes]) = file.pop_blob(KIND)? else { return Ok(None) };
+        let file = &mut Section::from(part);
+        let (last, batches) = (file.pop_blob(KIND)?, Batches::pop(file)?);
+        let ([summary, members, changes], earlier) = match (file.pop_blob(KIND)?, last) {
+            (Some(own), earlier) => (own, earlier.map(|[summary, ..]| summary)),
+            (None, Some(own)) => (own, None),
+            (None, None) => return Ok(None),
+        };
         let (members, fresh): (Members, _) = decode(&members.read_all()?)?;
-        Ok(Some(Version { summary, changes, all: members.into(), fresh, batches }))
+        Ok(Some(Version { summary, changes, all: members.into(), fresh, batches, earlier }))
     }
 
     /// What [`Summarizes::summarize`](super::Summarizes::summarize) has written.
     pub fn summary(&self) -> PartBytes<'_> {
         self.summary.as_part()
+    }
+
+    /// The summary of the version [since](crate::Reach::Since) which a look-up asks what is new.
+    pub fn earlier_summary(&self) -> Option<PartBytes<'_>> {
+        self.earlier.as_ref().map(Section::as_part)
     }
 
     /// All of its labels.

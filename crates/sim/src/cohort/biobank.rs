@@ -179,6 +179,7 @@ impl World {
         changes.push(begin(&summaries));
         let version = Version {
             job: Some(job),
+            twin: None,
             members,
             summary_key,
             summaries,

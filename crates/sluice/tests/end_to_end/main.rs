@@ -33,6 +33,7 @@ mod own_copies;
 mod places;
 mod privacy;
 mod progress;
+mod questions;
 mod reference;
 mod refused_calls;
 mod requests;

@@ -10,6 +10,7 @@ pub use thresholds::Thresholds;
 use crate::input::{IndexChunks, ProvedFiles};
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names, format_named};
+use crate::query::FetchOptions;
 use crate::reference::Reference;
 use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites, checksum};
 use crate::window::Window;
@@ -336,5 +337,13 @@ impl JobFactory for Variants {
 
     fn output_format(name: &str) -> Box<dyn OutputFormat> {
         format_named(name)
+    }
+
+    fn look_up_options(fetch: clap::Command) -> clap::Command {
+        <FetchOptions as clap::Args>::augment_args(fetch)
+    }
+
+    fn look_up(options: &clap::ArgMatches) -> Result<Option<Box<dyn sluice_mapreduce::LookUp>>> {
+        FetchOptions::look_up(options)
     }
 }

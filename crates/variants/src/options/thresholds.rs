@@ -35,6 +35,19 @@ pub struct Thresholds {
 }
 
 impl Thresholds {
+    /// Finds them in a line of options, which has them as they are [displayed](fmt::Display).
+    pub fn among(line: &str) -> Option<Thresholds> {
+        fn value<T: std::str::FromStr>(line: &str, option: &str) -> Option<T> {
+            line.split(' ').skip_while(|word| *word != option).nth(1)?.parse().ok()
+        }
+        Some(Thresholds {
+            min_alt_reads: value(line, "--min-alt-reads")?,
+            min_alt_fraction: value(line, "--min-alt-fraction")?,
+            min_cohort_alt_reads: value(line, "--min-cohort-alt-reads"),
+            min_cohort_alt_fraction: value(line, "--min-cohort-alt-fraction").unwrap_or(0.0),
+        })
+    }
+
     /// The fewest reads with which one sample gives an allele a row.
     pub fn min_reads(&self) -> u64 {
         self.min_alt_reads.max(1)

@@ -1,5 +1,6 @@
 //! The samples' columns of a row of the VCF.
 
+use super::frequencies::AlleleCount;
 use super::genotype::{Caller, Genotype};
 use super::vcf::{Counts, number, numbers};
 use crate::pileup::Change;
@@ -13,6 +14,14 @@ pub struct Style {
     pub genotypes: Option<Ploidy>,
     /// Whether a cell in which every read supports the reference ends after its depth.
     pub terse: bool,
+}
+
+impl Style {
+    /// The same, with nothing about other samples than these.
+    pub fn of_samples(&self, samples: &[&str]) -> Style {
+        let genotypes = self.genotypes.as_ref().map(|ploidy| ploidy.of_samples(samples));
+        Style { genotypes, ..*self }
+    }
 }
 
 /// Writes the cells of some samples in one style.
@@ -35,6 +44,26 @@ impl<'a> Cells<'a> {
 
     pub fn has_genotypes(&self) -> bool {
         self.style.genotypes.is_some()
+    }
+
+    /// A sample's ploidy at a place, if genotypes are called.
+    pub fn ploidy_of(&self, (contig, position): (&str, u64), sample: usize) -> Option<u8> {
+        let ploidy = self.style.genotypes.as_ref()?;
+        Some(ploidy.at(contig, position, self.sexes[self.sex_of_sample[sample]]))
+    }
+
+    /// See [`Row::called`](super::Row::called).
+    pub fn called(
+        &self,
+        (contig, position): (&str, u64),
+        change: &Change,
+        samples: &[Counts],
+    ) -> impl Iterator<Item = AlleleCount> {
+        let at = |sex| self.style.genotypes.as_ref().map(|ploidy| ploidy.at(contig, position, sex));
+        let (caller, ploidies) =
+            (Caller::of(change), Vec::from_iter(self.sexes.iter().copied().flat_map(at)));
+        let cells = samples.iter().zip(&self.sex_of_sample);
+        cells.map(move |(counts, sex)| caller.count(counts, ploidies[*sex]))
     }
 
     /// Appends all that follows `INFO`. `position` counts from 1.

@@ -6,7 +6,7 @@ use super::compact::Part;
 use super::stored::tells_no_changes;
 use super::table::Table;
 use sluice_mapreduce::cohort::{BatchesRead, Changes, Version};
-use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
+use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Reach};
 use std::io::{self, BufWriter, Write};
 
 pub struct ChangeList;
@@ -41,12 +41,13 @@ impl OutputFormat for ChangeList {
         self.print(part, out).map(|()| Vec::new())
     }
 
-    /// The list is always whole.
-    fn plan_selection(&self, _first: PartBytes<'_>, _: &Selection) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-
-    fn select(&self, part: PartBytes<'_>, _plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
+    fn select(
+        &self,
+        part: PartBytes<'_>,
+        _plan: &[u8],
+        _: Reach,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
         self.print(part, out)
     }
 

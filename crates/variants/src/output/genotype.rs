@@ -7,7 +7,7 @@
 //!
 //! `libm` computes in software, so every machine agrees to the last bit.
 
-use super::Counts;
+use super::{AlleleCount, Counts};
 use crate::pileup::Change;
 use std::f64::consts::LN_10;
 use std::sync::OnceLock;
@@ -62,23 +62,38 @@ impl Caller {
         Caller { distributions, table }
     }
 
+    /// What the genotype that [`Caller::call`] names adds to `AC` and `AN`.
+    #[inline]
+    pub fn count(&self, counts: &Counts, ploidy: u8) -> AlleleCount {
+        let called = if counts.site.depth > 0 { ploidy.into() } else { 0 };
+        let copies = match self.costs(counts, ploidy) {
+            [none, one, two] if none <= one && none <= two => 0,
+            [_, one, two] if one <= two => called / 2,
+            _ => called,
+        };
+        AlleleCount { copies, called }
+    }
+
+    #[inline]
+    fn costs(&self, counts: &Counts, ploidy: u8) -> [f64; 3] {
+        // Reads for other alleles count against this one, so a sample with two alternative alleles
+        // has one copy in the row of each.
+        let depth = counts.site.depth;
+        let with = counts.allele_reads().min(depth);
+        let [none, one, two] = match depth {
+            ..TABLE_DEPTHS => self.table[(depth * (depth + 1) / 2 + with) as usize],
+            _ => costs(self.distributions, with, depth),
+        };
+        [none, if ploidy == 1 { f64::INFINITY } else { one }, two]
+    }
+
     pub fn call(self, counts: &Counts, ploidy: u8) -> Genotype {
         let (names, unknown) = match ploidy {
             0 => return Genotype { name: ".", quality: None, likelihoods: [None; 3] },
             1 => (["0", "", "1"], "."),
             _ => (["0/0", "0/1", "1/1"], "./."),
         };
-        // Reads for other alleles count against this one, so a sample with two alternative alleles
-        // has one copy in the row of each.
-        let depth = counts.site.depth;
-        let with = counts.allele_reads().min(depth);
-        let mut costs = match depth {
-            ..TABLE_DEPTHS => self.table[(depth * (depth + 1) / 2 + with) as usize],
-            _ => costs(self.distributions, with, depth),
-        };
-        if ploidy == 1 {
-            costs[1] = f64::INFINITY;
-        }
+        let (depth, costs) = (counts.site.depth, self.costs(counts, ploidy));
         let mut ranking = [0, 1, 2];
         ranking.sort_by(|a, b| costs[*a].total_cmp(&costs[*b]));
         let [best, second, _] = ranking;

@@ -88,27 +88,49 @@ impl<'a> LineReader<'a> {
 }
 
 /// What the first part says before its rows.
-#[derive(Default)]
 pub struct Header {
-    pub contigs: Vec<String>,
+    /// The lines that begin with `##`.
+    pub preamble: String,
     pub samples: Vec<String>,
     pub has_genotypes: bool,
 }
 
 impl Header {
     pub fn read(first: PartBytes<'_>) -> io::Result<Header> {
-        let (mut lines, mut header) = (LineReader::at(first, 0)?, Header::default());
-        while let Some((_, line)) = lines.next()? {
+        Header::find(first)?.ok_or_else(|| io::Error::other("the output has no VCF header"))
+    }
+
+    /// Reads the header with which some text begins, if it does.
+    pub fn find(text: PartBytes<'_>) -> io::Result<Option<Header>> {
+        let (mut lines, mut preamble) = (LineReader::at(text, 0)?, String::new());
+        while let Some((_, line)) = lines.next()?.filter(|(_, line)| is_of_header(line)) {
             let line = String::from_utf8_lossy(line);
-            if let Some(contig) = line.strip_prefix("##contig=<ID=") {
-                header.contigs.extend(contig.split_once(",length=").map(|it| it.0.to_owned()));
-            } else if line.starts_with("#CHROM") {
-                header.samples = line.split('\t').skip(FIXED_COLUMNS).map(String::from).collect();
-                return Ok(header);
+            if line.starts_with("#CHROM") {
+                let samples = line.split('\t').skip(FIXED_COLUMNS).map(String::from).collect();
+                return Ok(Some(Header { samples, ..Header::without_samples(preamble) }));
             }
-            header.has_genotypes |= line.starts_with("##FORMAT=<ID=GT,");
+            preamble.extend([&*line, "\n"]);
         }
-        Err(io::Error::other("the output has no VCF header"))
+        Ok(None)
+    }
+
+    pub fn without_samples(preamble: String) -> Header {
+        let has_genotypes = preamble.lines().any(|line| line.starts_with("##FORMAT=<ID=GT,"));
+        Header { preamble, samples: Vec::new(), has_genotypes }
+    }
+
+    /// The name and the length of each contig.
+    pub fn contigs(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.preamble.lines().filter_map(|line| {
+            let (name, length) = line.strip_prefix("##contig=<ID=")?.split_once(",length=")?;
+            Some((name, length.trim_end_matches('>').parse().unwrap_or(u64::MAX)))
+        })
+    }
+
+    /// What follows `##KEY=`.
+    pub fn value_of(&self, key: &str) -> Option<&str> {
+        let lead = format!("##{key}=");
+        self.preamble.lines().find_map(|line| line.strip_prefix(&lead))
     }
 }
 

@@ -1,16 +1,15 @@
-//! Cuts some regions and samples out of a part, and reads little else of it.
+//! The places that a look-up asks for, and how they are cut out of a part that is all text.
 //!
-//! The manifest says which blocks to read. Rows that are stored as text are searched by bisection: a
-//! stretch is skipped if the rows at its two ends are on one contig and no region lies between them.
+//! Such rows are searched by bisection: a stretch is skipped if the rows at its two ends are on one contig and
+//! no region lies between them.
 
-use super::lines::{FIXED_COLUMNS, Header, LineReader, Row};
-use super::table::Table;
+use super::lines::{FIXED_COLUMNS, LineReader, Row, SITE_COLUMNS};
 use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, virtual_offset};
-use crate::selection::parse_regions;
+use crate::selection::Regions;
 use libdeflater::Decompressor;
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, PartBytes, Result, Selection};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use sluice_mapreduce::PartBytes;
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
@@ -23,6 +22,15 @@ pub struct Places(BTreeMap<Vec<u8>, Vec<Range<u64>>>);
 
 impl Places {
     pub const ALL: Places = Places(BTreeMap::new());
+
+    pub fn of<'n>(regions: &Regions, name_of: impl Fn(u32) -> &'n str) -> Places {
+        let mut places = Places::ALL;
+        for region in regions.iter() {
+            let ranges = places.0.entry(name_of(region.contig).into()).or_default();
+            ranges.push(u64::from(region.start) + 1..u64::from(region.end) + 1);
+        }
+        places
+    }
 
     pub fn are_all(&self) -> bool {
         self.0.is_empty()
@@ -38,77 +46,19 @@ impl Places {
     }
 }
 
-/// A selection that has been checked against the header.
-#[derive(Serialize, Deserialize)]
-pub struct Plan {
-    pub regions: Places,
-    /// The samples' places among the samples, in the order asked for. If it is empty, all are kept.
-    pub samples: Vec<usize>,
-}
-
-impl Plan {
-    pub fn new(header: &Header, selection: &Selection) -> Result<Plan> {
-        let contigs: HashMap<_, _> = header.contigs.iter().map(String::as_str).zip(0..).collect();
-        let mut given = Vec::new();
-        for text in &selection.regions {
-            let parsed = parse_regions(text, |name| contigs.get(name).copied());
-            given.extend(parsed.map_err(|why| Failure::Input(format!("--regions {text}: {why}")))?);
-        }
-        given.sort_unstable();
-        let mut regions = BTreeMap::<_, Vec<Range<u64>>>::new();
-        for region in given {
-            let contig = header.contigs[region.contig as usize].clone().into_bytes();
-            let range = u64::from(region.start) + 1..u64::from(region.end) + 1;
-            let ranges = regions.entry(contig).or_default();
-            match ranges.last_mut() {
-                Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
-                _ => ranges.push(range),
-            }
-        }
-        let mut places: HashMap<_, _> =
-            header.samples.iter().map(String::as_str).zip(0..).collect();
-        let mut names = Vec::new();
-        for list in &selection.samples {
-            let is_whole = list.contains(',') && places.contains_key(list.as_str());
-            if is_whole && list.split(',').all(|name| places.contains_key(name)) {
-                return Err(Failure::Input(format!(
-                    "--samples: `{list}` is both a sample and a list of samples; \
-                     repeat the option for each of the list"
-                )));
-            }
-            names.extend(list.split(|letter| letter == ',' && !is_whole));
-        }
-        let samples = names.into_iter().map(|name| {
-            places.remove(name).ok_or_else(|| {
-                let is_known = header.samples.iter().any(|sample| sample == name);
-                let why = if is_known { "is named twice" } else { "is not a sample of this job" };
-                Failure::Input(format!("--samples: `{name}` {why}"))
-            })
-        });
-        Ok(Plan { regions: Places(regions), samples: samples.collect::<Result<_>>()? })
-    }
-
-    /// A plan comes from the client. A column that it names many times would multiply each line.
-    pub fn decode(bytes: &[u8]) -> io::Result<Plan> {
-        let plan: Plan = postcard::from_bytes(bytes).map_err(io::Error::other)?;
-        if HashSet::<_>::from_iter(&plan.samples).len() < plan.samples.len() {
-            return Err(io::Error::other(Failure::Input("a sample is selected twice".into())));
-        }
-        Ok(plan)
-    }
-
-    /// Appends a line, less the samples that are not selected.
-    fn append(&self, line: &[u8], text: &mut Vec<u8>) {
-        if self.samples.is_empty() || line.starts_with(b"##") {
-            text.extend_from_slice(line);
-        } else {
+/// Appends a line, with only the samples that have these places.
+fn append(line: &[u8], samples: Option<&[usize]>, text: &mut Vec<u8>) {
+    match samples.filter(|_| !line.starts_with(b"##")) {
+        None => text.extend_from_slice(line),
+        Some(samples) => {
             let columns = Vec::from_iter(line.split(|byte| *byte == b'\t'));
-            let kept = (0..FIXED_COLUMNS)
-                .chain(self.samples.iter().map(|it| it.saturating_add(FIXED_COLUMNS)));
-            text.extend(Vec::from_iter(kept.flat_map(|it| columns.get(it).copied())).join(&b'\t'));
+            let fixed = if samples.is_empty() { SITE_COLUMNS } else { FIXED_COLUMNS };
+            let kept = (0..fixed).chain(samples.iter().map(|place| place + FIXED_COLUMNS));
+            let kept = Vec::from_iter(kept.flat_map(|place| columns.get(place).copied()));
+            text.extend(kept.join(&b'\t'));
         }
-        text.push(b'\n');
     }
+    text.push(b'\n');
 }
 
 /// The start of a line.
@@ -120,22 +70,14 @@ struct Mark {
     place: Option<(Vec<u8>, u64)>,
 }
 
-/// Writes the header, if the part has it, and the selected rows, as BGZF blocks.
-pub fn select(table: &dyn Table, plan: &Plan, out: &mut dyn Write) -> io::Result<()> {
-    let mut out = bgzf::Writer::new(out);
-    select_text(table.text(), plan, &mut out)?;
-    table.for_each_row(&plan.regions, &mut |row| {
-        plan.append(&row.line()?, &mut out.text);
-        out.drain()
-    })?;
-    out.finish().map(drop)
-}
-
-fn select_text(
+/// Writes the header, if the part has it, and the rows at some places, as BGZF blocks.
+pub fn select_text(
     part: PartBytes<'_>,
-    plan: &Plan,
-    out: &mut bgzf::Writer<impl Write>,
+    places: &Places,
+    samples: Option<&[usize]>,
+    out: &mut dyn Write,
 ) -> io::Result<()> {
+    let mut out = bgzf::Writer::new(out);
     let [start, end] =
         [0, virtual_offset(part.bytes, 0)].map(|offset| Mark { offset, place: None });
     // The stretches that are left, the earliest last.
@@ -144,11 +86,11 @@ fn select_text(
         let (first_block, last_block) = (start.offset >> 16, end.offset >> 16);
         if let (Some((contig, first)), Some((last_contig, last))) = (&start.place, &end.place)
             && contig == last_contig
-            && !plan.regions.has_any(contig, *first, *last)
+            && !places.has_any(contig, *first, *last)
         {
             continue;
         }
-        if !plan.regions.are_all()
+        if !places.are_all()
             && last_block - first_block > SCAN_BYTES
             && let Some(middle) = line_after(part, first_block.midpoint(last_block))?
             && middle.offset < end.offset
@@ -159,13 +101,13 @@ fn select_text(
         let mut lines = LineReader::at(part, start.offset)?;
         while let Some((_, line)) = lines.next()?.filter(|(offset, _)| *offset < end.offset) {
             let row = Row::parse(line)?;
-            if row.is_none_or(|row| plan.regions.has_any(row.contig, row.position, row.position)) {
-                plan.append(line, &mut out.text);
+            if row.is_none_or(|row| places.has_any(row.contig, row.position, row.position)) {
+                append(line, samples, &mut out.text);
                 out.drain()?;
             }
         }
     }
-    Ok(())
+    out.finish().map(drop)
 }
 
 /// A line that begins soon after this byte of the part.
@@ -189,7 +131,6 @@ fn line_after(part: PartBytes<'_>, offset: u64) -> io::Result<Option<Mark>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::output::Part;
     use crate::output::format::tests::Counted;
     use rand::{Rng, SeedableRng, rngs::StdRng};
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -220,12 +161,11 @@ mod tests {
             let (contig, length) = contigs[rng.random_range(0..3)];
             let first = [1, length, rng.random_range(1..=length)][rng.random_range(0..3)];
             let last = first + rng.random_range(0..2000);
-            let regions = vec![format!("{contig}:{first}-{last}")];
-            let selection = Selection { regions, samples: Vec::new() };
-            let plan = Plan::new(&Header::read(part).unwrap(), &selection).unwrap();
+            let selection = (contig, first, last);
+            let places = Places([(contig.into(), Vec::from_iter(Some(first..last + 1)))].into());
             let (mut selected, mut text) = (Vec::new(), Vec::new());
             file.1.store(0, Relaxed);
-            select(&Part::open(part).unwrap(), &plan, &mut selected).unwrap();
+            select_text(part, &places, None, &mut selected).unwrap();
             bgzf::for_each_block(&selected[..], |_, block| text.write_all(block)).unwrap();
 
             let wanted = rows.iter().filter(|it| it.0 == contig && (first..=last).contains(&it.1));

@@ -4,7 +4,7 @@ use super::Style;
 use super::compact::Part;
 use super::lines::{LineReader, SITE_COLUMNS};
 use super::select::Places;
-use super::table::{Block, BlocksVisitor, Row, RowVisitor, Table, visit_blocks};
+use super::table::{Block, BlocksVisitor, RowVisitor, Table, visit_blocks};
 use crate::bgzf;
 use sluice_mapreduce::PartBytes;
 use std::io::{self, Write};
@@ -34,6 +34,10 @@ impl Table for SitesOf<'_> {
         PartBytes { file: &self.text, bytes: self.text.len() as u64 }
     }
 
+    fn is_all_text(&self) -> bool {
+        self.part.is_all_text()
+    }
+
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
         Ok(self.part.columns()?.map(|(_, style)| (Vec::new(), style)))
     }
@@ -53,6 +57,6 @@ impl Block for WithoutSamples<'_> {
     }
 
     fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
-        self.0.for_each_row(&mut |row| visit(Row { info: Some(row.info()), counts: &[], ..row }))
+        self.0.for_each_row(&mut |row| visit(row.without_samples()))
     }
 }

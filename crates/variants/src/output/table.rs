@@ -3,6 +3,7 @@
 
 use super::Style;
 use super::cells::Cells;
+use super::frequencies::{AlleleCount, Frequencies};
 use super::select::Places;
 use super::vcf::{self, Counts, Info};
 use crate::pileup::Change;
@@ -17,6 +18,11 @@ pub type RowVisitor<'v> = dyn FnMut(Row<'_>) -> io::Result<()> + 'v;
 pub trait Table {
     /// BGZF blocks of VCF that come before the rows of the blocks, such as the header.
     fn text(&self) -> PartBytes<'_>;
+
+    /// Whether its rows are in that text, as the job's first revision committed them.
+    fn is_all_text(&self) -> bool {
+        false
+    }
 
     /// Its samples and its style, unless it is all text.
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>>;
@@ -74,6 +80,7 @@ pub struct Row<'a> {
     pub annex: Annex<'a>,
     /// Its `INFO`, if that need not or cannot be added up from `counts`.
     pub info: Option<Info>,
+    pub frequencies: Frequencies<'a>,
     pub counts: &'a [Counts],
     pub cells: &'a Cells<'a>,
 }
@@ -87,6 +94,37 @@ impl Row<'_> {
 
     pub fn info(&self) -> Info {
         self.info.unwrap_or_else(|| Info::of(self.counts, self.cells.has_genotypes()))
+    }
+
+    /// Its `REF`.
+    pub fn reference(&self) -> io::Result<Vec<u8>> {
+        Ok([self.letters, &self.annex.file.read(self.annex.range.clone())?].concat())
+    }
+
+    /// Its `ALT`.
+    pub fn allele(&self) -> io::Result<Vec<u8>> {
+        let allele = self.letters.get(..1).and_then(|anchor| match self.change {
+            Change::Snv(base) => b"ACGT".get(usize::from(*base)).map(|letter| vec![*letter]),
+            Change::Insertion(inserted) => Some([anchor, inserted].concat()),
+            Change::Deletion(_) => Some(anchor.to_vec()),
+        });
+        allele.ok_or_else(|| io::Error::other("a row has no allele"))
+    }
+
+    /// What each sample's genotype adds to `AC` and `AN`. There are none unless genotypes are called.
+    pub fn called(&self) -> impl Iterator<Item = AlleleCount> {
+        self.cells.called((self.contig, self.position), self.change, self.counts)
+    }
+
+    /// One sample's `GT`, if genotypes are called.
+    pub fn genotype_of(&self, sample: usize) -> Option<&'static str> {
+        let ploidy = self.cells.ploidy_of((self.contig, self.position), sample)?;
+        Some(super::genotype::Caller::of(self.change).call(&self.counts[sample], ploidy).name)
+    }
+
+    /// Its first eight columns.
+    pub fn without_samples(self) -> Self {
+        Row { info: Some(self.info()), counts: &[], ..self }
     }
 
     /// Its line of the VCF, less the newline.
@@ -111,13 +149,8 @@ impl Row<'_> {
             text(out).extend_from_slice(letters);
             drain(out)
         })?;
-        let allele = letters.get(..1).and_then(|anchor| match change {
-            Change::Snv(base) => b"ACGT".get(usize::from(*base)).map(|letter| vec![*letter]),
-            Change::Insertion(inserted) => Some([anchor, inserted].concat()),
-            Change::Deletion(_) => Some(anchor.to_vec()),
-        });
-        let allele = allele.ok_or_else(|| io::Error::other("a row has no allele"))?;
-        vcf::continue_row(&allele, &self.info(), cells.has_genotypes(), text(out));
+        vcf::continue_row(&self.allele()?, &self.info(), cells.has_genotypes(), text(out));
+        self.frequencies.append(text(out));
         cells.write((contig, position), change, counts, text(out));
         drain(out)
     }

@@ -82,6 +82,19 @@ impl Reference {
         Ok(Reference { pin, ..reference })
     }
 
+    /// Opens a job's reference at a client: the user's packed copy, or else the FASTA file at `path`.
+    pub fn of_user(path: &Path, hash: ContentHash) -> Result<Reference> {
+        let cache = Cache::of_user();
+        match cache.as_ref().and_then(|cache| cache.get(hash)) {
+            Some(file) => Reference::new(path, hash, Storage::File(file), cache.as_ref()),
+            None => Reference::open(
+                path,
+                hash,
+                &Host { roots: vec!["/".into()], cache, ..Host::default() },
+            ),
+        }
+    }
+
     fn find(path: &Path, hash: ContentHash, host: &Host) -> Result<Reference> {
         let cache = host.cache.as_ref();
         if let Some(file) = host.received(hash) {

@@ -12,7 +12,8 @@ pub use ploidy::{Ploidy, PloidyPreset};
 pub use region_strings::parse_regions;
 pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
-pub use sites::Sites;
+pub use sites::{Sites, can_shift_left, change};
+pub use table::{Row as TableRow, at as at_line, letters as title_letters, read_table};
 
 use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
 use crate::zeros::refuse_zeros;
@@ -104,6 +105,16 @@ fn for_each_line(
     Ok(())
 }
 
-fn unknown_contig(name: &str) -> String {
+/// Reads a file that has a sample's name on each line that is not blank.
+pub fn read_names(path: &Path) -> Result<Vec<String>> {
+    let mut text = String::new();
+    open_text(path)?.read_to_string(&mut text).map_err(unreadable(path))?;
+    let lines = text.trim_start_matches(BYTE_ORDER_MARK).split(['\n', '\r']);
+    let names = Vec::from_iter(lines.filter(|line| !line.trim().is_empty()).map(String::from));
+    let is_empty = || Failure::Input(format!("{}: this file names no sample", path.display()));
+    Some(names).filter(|names| !names.is_empty()).ok_or_else(is_empty)
+}
+
+pub fn unknown_contig(name: &str) -> String {
     format!("the reference has no contig {name}; spell the contigs as it does")
 }

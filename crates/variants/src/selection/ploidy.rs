@@ -215,6 +215,13 @@ impl Ploidy {
         super::checksum(&self.rules)
     }
 
+    /// The same table, with the sexes of only these samples.
+    pub fn of_samples(&self, samples: &[&str]) -> Ploidy {
+        let listed = samples.iter().filter_map(|sample| self.sexes.get_key_value(*sample));
+        let sexes = listed.map(|(sample, sex)| (sample.clone(), sex.clone())).collect();
+        Ploidy { rules: self.rules.clone(), sexes }
+    }
+
     /// The samples whose sex or ploidy is given.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
         self.sexes.keys()

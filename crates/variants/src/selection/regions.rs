@@ -48,10 +48,7 @@ impl Regions {
             let parsed = parse_regions(&text, |name| reference.contig_id(name.as_bytes()));
             if is_bed_file(argument) {
                 if parsed.is_ok() {
-                    return Err(Failure::Input(format!(
-                        "--regions {text}: this is both a file and a region; \
-                         write ./{text} for the file, or the contig's name in braces"
-                    )));
+                    return Err(Regions::both_a_file_and_a_region(&text));
                 }
                 regions.extend(Regions::read_bed(argument, reference)?);
                 continue;
@@ -68,6 +65,13 @@ impl Regions {
             }
         }
         Ok(Regions::new(regions))
+    }
+
+    pub fn both_a_file_and_a_region(text: &str) -> Failure {
+        Failure::Input(format!(
+            "--regions {text}: this is both a file and a region; \
+             write ./{text} for the file, or the contig's name in braces"
+        ))
     }
 
     fn read_bed(path: &Path, reference: &Reference) -> Result<Vec<Region>> {
@@ -101,6 +105,10 @@ impl Regions {
 
     pub fn count(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Region> {
+        self.0.iter()
     }
 
     pub fn on_contig(&self, contig: u32) -> &[Region] {

@@ -104,7 +104,7 @@ impl Sites {
 }
 
 /// Whether the same indel can be anchored one base earlier. `letters` begin at its anchor.
-fn can_shift_left(change: &Change, letters: &[u8]) -> bool {
+pub fn can_shift_left(change: &Change, letters: &[u8]) -> bool {
     let last = match change {
         Change::Snv(_) => None,
         Change::Insertion(inserted) => inserted.last(),
@@ -115,7 +115,7 @@ fn can_shift_left(change: &Change, letters: &[u8]) -> bool {
 
 /// Classifies an allele as an SNV, an insertion or a deletion. The alleles of a VCF row share one
 /// `REF`, so a common suffix is trimmed first.
-fn change(mut ref_allele: &[u8], mut alt_allele: &[u8]) -> Option<Change> {
+pub fn change(mut ref_allele: &[u8], mut alt_allele: &[u8]) -> Option<Change> {
     while ref_allele.len().min(alt_allele.len()) > 1 && ref_allele.last() == alt_allele.last() {
         (ref_allele, alt_allele) =
             (&ref_allele[..ref_allele.len() - 1], &alt_allele[..alt_allele.len() - 1]);

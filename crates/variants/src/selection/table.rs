@@ -48,7 +48,7 @@ struct Problem {
 /// and that `parse` refuses as a plain row. It returns `None` for a comment.
 pub fn read_table<T>(
     path: &Path,
-    columns: &[Column],
+    columns: &[&[&str]],
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
     let mut bytes = Vec::new();
@@ -102,7 +102,7 @@ pub fn letters(title: &str) -> String {
 fn read_rows<T>(
     text: &str,
     separator: u8,
-    columns: &[Column],
+    columns: &[&[&str]],
     parse: &impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> std::result::Result<Table<T>, Problem> {
     let mut table = Table { titles: Vec::new(), rows: Vec::new() };
@@ -175,11 +175,11 @@ fn read_rows<T>(
 /// Where each column is, if these cells are titles.
 fn find_titles(
     cells: &[&str],
-    columns: &[Column],
+    columns: &[&[&str]],
 ) -> Option<std::result::Result<Vec<Option<usize>>, String>> {
     let titles = Vec::from_iter(cells.iter().map(|cell| letters(cell)));
     // A column's first name wins over its others.
-    let place = |column: &Column| {
+    let place = |column: &&[&str]| {
         column.iter().find_map(|name| titles.iter().position(|title| title == name))
     };
     let places = Vec::from_iter(columns.iter().map(place));

@@ -23,6 +23,8 @@ const _: () = assert!(WIDTH as usize <= MAX_ITEMS);
 /// In the place of a column's parameter, this says that all of its values are 0.
 const ALL_ZERO: u32 = 31;
 const PARAMETER_BITS: u32 = 5;
+/// A chunk of positions has three letters of the reference in a byte, as digits of these.
+const BASES: &[u8; 5] = b"ACGTN";
 
 #[derive(Clone, Copy)]
 enum Field {
@@ -48,6 +50,7 @@ const OF_SITE: [Field; 4] =
     [Field::Samples, Field::Others, Field::ReferenceForward, Field::ReferenceReverse];
 
 /// All of a row but its samples' columns.
+#[derive(Clone)]
 pub struct SummedRow {
     pub window: Window,
     pub allele: Allele,
@@ -83,14 +86,20 @@ impl Encoder {
         self.columns[Field::Step as usize].len() >= MAX_ITEMS || self.letters.len() >= MAX_LETTERS
     }
 
-    /// Takes all positions of the window.
-    pub fn push_positions(&mut self, positions: &[SiteSums]) {
+    /// Takes all positions of the window, and the `reference` there unless none has any depth.
+    pub fn push_positions(&mut self, positions: &[SiteSums], reference: &[u8]) {
         let mut before = &SiteSums::default();
         for (offset, sums) in (0..).zip(positions) {
             if sums != std::mem::replace(&mut before, sums) {
                 self.step_to(offset);
                 self.push_site(sums);
             }
+        }
+        if !self.is_empty() {
+            let digit = |letter| BASES.iter().take_while(|base| **base != letter).count() as u8;
+            let byte =
+                |three: &'_ [u8]| three.iter().rfold(0, |byte, next| 5 * byte + digit(*next));
+            self.letters.extend(reference.chunks(3).map(byte));
         }
     }
 
@@ -199,6 +208,13 @@ impl<'a> Decoder<'a> {
 
     pub fn items_left(&self) -> usize {
         self.columns[Field::Step as usize].len()
+    }
+
+    /// The reference in the window, if this is a chunk of positions.
+    pub fn reference(&self) -> Option<Vec<u8>> {
+        let three = |byte: &u8| [1, 5, 25].map(|unit| BASES[usize::from(byte / unit % 5)]);
+        (3 * self.letters.len() == WIDTH as usize)
+            .then(|| self.letters.iter().flat_map(three).collect())
     }
 
     /// Replaces all positions of the window.

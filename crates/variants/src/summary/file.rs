@@ -6,17 +6,17 @@
 //! ```
 //!
 //! Each of the first three is a table, whose index has the window of each [chunk](super::chunk). In the
-//! *sums*, a window has a chunk of positions and then chunks of alleles, and nothing if no sample has
+//! *sums*, a window has a chunk of positions, with the reference's letters, and then chunks of alleles, and nothing if no sample has
 //! depth there. The *rows* are all that an export reads. The *fresh rows* are those that the new and
 //! changed samples would give alone. An *annex* has the letters by which deletions reach past their
 //! window, which may be gigabytes. With the [`Manifest`], no reader needs the reference or the options.
 
 use super::chunk::{Decoder, Encoder, SummedRow};
 use super::unreadable;
-use crate::output::Style;
+use crate::output::{Places, Style};
 use crate::window::{WIDTH, Window};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, PartBytes, Result, unwritable};
+use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, unwritable};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 use std::ops::Range;
@@ -33,6 +33,8 @@ pub struct Manifest {
     /// In the first range, the lines of the VCF's header that begin with `##`.
     pub preamble: Option<String>,
     pub style: Style,
+    /// Its range.
+    pub keys: KeyRange,
     /// The names of the contigs that the tables have, by their numbers.
     pub contigs: BTreeMap<u32, String>,
     pub sums: TableSize,
@@ -89,15 +91,15 @@ impl<'a> Summary<'a> {
         self.manifest.contigs.get(&window.contig).map(String::as_str).ok_or_else(unreadable)
     }
 
-    /// Visits the rows that are wanted, and reads no other window. `wants` is given a contig, and the
-    /// first and the last of some positions, from 1.
+    /// Visits the rows at some places, and reads no other window.
     pub fn for_each_row(
         &self,
         of: RowsOf,
-        wants: impl Fn(&str, u64, u64) -> bool,
+        places: &Places,
         mut visit: impl FnMut(SummedRow) -> std::io::Result<()>,
     ) -> std::io::Result<()> {
         let failed = std::io::Error::other::<Failure>;
+        let wants = |contig: &str, first, last| places.has_any(contig.as_bytes(), first, last);
         let mut table = self.rows(of).map_err(failed)?;
         while let Some(Chunk { window, annex, body }) = table.chunks.pop_front() {
             let contig = self.contig_of(window).map_err(failed)?;
@@ -182,6 +184,10 @@ impl<'a> Table<'a> {
 
     pub fn skip(&mut self, window: Window) {
         while self.next_if(|next| next == window).is_some() {}
+    }
+
+    pub fn skip_to(&mut self, window: Window) {
+        while self.next_if(|next| next < window).is_some() {}
     }
 
     fn next_if(&mut self, test: impl Fn(Window) -> bool) -> Option<Chunk> {

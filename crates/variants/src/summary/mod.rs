@@ -10,11 +10,13 @@
 //! | `update` | making a summary from an earlier one |
 //! | `chunk` | the code of some sums or rows of one window |
 //! | `file` | how chunks make up a summary |
+//! | `window_sums` | the sums of one window, for an allele that has no row |
 
 mod chunk;
 mod file;
 mod tally;
 mod update;
+mod window_sums;
 
 pub use chunk::SummedRow;
 pub use file::{RowsOf, Summary};

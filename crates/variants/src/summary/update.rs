@@ -55,6 +55,7 @@ pub fn summarize(
     let manifest = Manifest {
         preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
         style: options.style.0.clone(),
+        keys: partition.keys.clone(),
         contigs: contigs.into_iter().map(named).collect(),
         sums,
         rows,
@@ -131,7 +132,7 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         }
         sides.iter_mut().try_for_each(|side| side.add_to(tally, window))?;
         let mut listed = tally.take(letters, positions);
-        sums.chunk.push_positions(positions);
+        sums.chunk.push_positions(positions, &letters.letters);
         sums.end_chunk(window)?;
 
         for site in options.prepared.0.sites.in_window(window) {

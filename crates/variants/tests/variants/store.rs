@@ -5,7 +5,7 @@ use crate::bench::{Bench, SMALL_HEADER, assert_mentions, assert_same_lines, benc
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use sluice_mapreduce::cohort::{CohortSpec, LocalStore, LocalVersion, Members};
 use sluice_mapreduce::{
-    Job, JobFactory, LocalOptions, PartBytes, ReadAt, Selection, Workspace, run_locally,
+    Job, JobFactory, LocalHolders, LocalOptions, PartBytes, Reach, ReadAt, Workspace, run_locally,
 };
 use sluice_protocol::{Baseline, JobId};
 use sluice_variants::Variants;
@@ -41,14 +41,31 @@ fn text(format: &str, parts: &Parts) -> String {
     text
 }
 
-fn select(format: &str, parts: &Parts, selection: &Selection) -> Parts {
+fn select(format: &str, parts: &Parts) -> Parts {
     let format = Variants::output_format(format);
-    let plan = format.plan_selection(whole(&parts[0]), selection).unwrap();
     let select = |part| {
         let mut selected = Vec::new();
-        format.select(whole(part), &plan, &mut selected).map(|()| selected).unwrap()
+        format.select(whole(part), &[], Reach::Rows, &mut selected).map(|()| selected).unwrap()
     };
     parts.iter().map(select).collect()
+}
+
+/// The parts of the answer that `sluice fetch` gets with these options.
+fn look_up(parts: &[PartBytes<'_>], options: &str) -> Parts {
+    let scratch = tempfile::tempdir().unwrap();
+    let holders = &mut LocalHolders {
+        parts,
+        scratch: scratch.path(),
+        format: Variants::output_format("vcf"),
+    };
+    let fetch = Variants::look_up_options(clap::Command::new("").no_binary_name(true));
+    let look_up = Variants::look_up(&fetch.get_matches_from(options.split_whitespace()));
+    let answer = look_up.unwrap().unwrap().answer(holders, true).unwrap();
+    answer.parts.iter().map(|path| std::fs::read(path).unwrap()).collect()
+}
+
+fn all_of(parts: &Parts) -> Vec<PartBytes<'_>> {
+    parts.iter().map(whole).collect()
 }
 
 /// The ordinary parts of a job over some files.
@@ -155,7 +172,7 @@ fn check_formats(
     [before, now]: [&BTreeMap<String, String>; 2],
     rng: &mut StdRng,
 ) {
-    let (plain, everything) = (count_plainly(bench, options, now), Selection::default());
+    let plain = count_plainly(bench, options, now);
     let (vcf, changes) = (text("vcf", &plain), changes(before, now));
     let is_fresh =
         |sample: &str| changes.iter().any(|line| line.starts_with(&format!("{sample}\t")));
@@ -173,18 +190,18 @@ fn check_formats(
         [("vcf", &vcf), ("sites", &sites), ("new-samples", &new_samples), ("changes", &changes)]
     {
         assert_same_lines(text(format, parts).lines(), expected.lines());
-        let at_client = text(format, &select(format, parts, &everything));
+        let at_client = text(format, &select(format, parts));
         assert_same_lines(at_client.lines(), expected.lines());
     }
 
     let all = BTreeSet::from_iter(now.values().flat_map(|sam| samples_of(sam).into_values()));
     let (first, samples) = (rng.random_range(1..20_000), rng.random_range(0..3));
     let regions = format!("long:{first}-{},tiny:5-30", first + rng.random_range(0..5000));
-    let selection = Selection {
-        regions: Vec::from_iter(rng.random_bool(0.7).then_some(regions)),
-        samples: all.into_iter().map(String::from).choose_multiple(rng, samples),
-    };
-    let [found, expected] = [parts, &plain].map(|of| text("vcf", &select("vcf", of, &selection)));
+    let regions = rng.random_bool(0.7).then(|| format!(" --regions {regions}"));
+    let samples =
+        all.into_iter().map(|name| format!(" --samples {name}")).choose_multiple(rng, samples);
+    let piece = format!("--format vcf{}", String::from_iter(regions.into_iter().chain(samples)));
+    let [found, expected] = [parts, &plain].map(|of| text("vcf", &look_up(&all_of(of), &piece)));
     assert_same_lines(found.lines(), expected.lines());
 }
 
@@ -311,19 +328,15 @@ fn many_samples_render_alike_on_any_threads_and_a_look_up_reads_only_its_own() {
     let (parts, format) = (cohort.store.parts(&version), job.output_format());
     assert!(text("vcf", &parts) == text("vcf", &count_plainly(&bench, "", &cohort.files)));
 
-    let read_for = |regions: &[&str], samples: &[&str]| {
-        let [regions, samples] =
-            [regions, samples].map(|all| all.iter().map(|one| one.to_string()).collect());
-        let plan = format.plan_selection(whole(&parts[0]), &Selection { regions, samples });
-        let (plan, bytes) = (plan.unwrap(), AtomicUsize::new(0));
-        for part in &parts {
-            let part = PartBytes { file: &Counted(part, &bytes), ..whole(part) };
-            format.select(part, &plan, &mut std::io::sink()).unwrap();
-        }
+    let read_for = |options| {
+        let bytes = AtomicUsize::new(0);
+        let files = Vec::from_iter(parts.iter().map(|part| Counted(part, &bytes)));
+        let counted = files.iter().map(|file| PartBytes { file, ..whole(file.0) });
+        look_up(&Vec::from_iter(counted), options);
         bytes.into_inner()
     };
-    let all = read_for(&[], &[]);
-    for some in [read_for(&["long:7000-9000"], &[]), read_for(&[], &["z7", "a9"])] {
+    let all = read_for("--format vcf");
+    for some in [read_for("--regions long:7000-9000"), read_for("--samples z7,a9")] {
         assert!(some < all / 4, "{some} of {all} bytes");
     }
 
@@ -392,9 +405,8 @@ fn parquet_has_the_same_table_as_from_ordinary_parts() {
             format.write_part(whole(part), &header, &mut file).map(|_| file).unwrap()
         }))
     };
-    let all_regions = Selection { regions: vec!["one,two".into()], ..Selection::default() };
-    for selection in [Selection::default(), all_regions] {
-        assert!(files(&parts) == files(&select("parquet", &parts, &selection)));
+    for selected in [select("parquet", &parts), look_up(&all_of(&parts), "--regions one,two")] {
+        assert!(files(&parts) == files(&selected));
     }
 }
 

@@ -88,8 +88,13 @@ fn run_format(
         FormatCall::ReadHeader => format.read_header(part)?,
         FormatCall::Prologue => format.prologue(part)?,
         FormatCall::WritePart(header) => format.write_part(part, &header, out)?,
-        FormatCall::PlanSelection(selection) => format.plan_selection(part, &selection)?,
-        FormatCall::Select(plan) => format.select(part, &plan, out).map(|()| Vec::new())?,
+        FormatCall::PlanSelection(selection) => {
+            postcard::to_stdvec(&format.plan_selection(part, &selection)?)
+                .map_err(io::Error::other)?
+        }
+        FormatCall::Select(plan, reach) => {
+            format.select(part, &plan, reach, out).map(|()| Vec::new())?
+        }
     };
     out.flush().map(|()| returned)
 }

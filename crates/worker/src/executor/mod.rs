@@ -83,8 +83,9 @@ pub enum FormatCall {
     ReadHeader,
     Prologue,
     WritePart(Vec<u8>),
+    /// Returns the encoded [`SelectionPlan`].
     PlanSelection(Selection),
-    Select(Vec<u8>),
+    Select(Vec<u8>, Reach),
 }
 
 /// The functions of [`sluice_mapreduce`] that run a job's code. Each variant says what it returns.

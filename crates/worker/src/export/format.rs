@@ -6,7 +6,7 @@ use crate::export::cancel::CancelToken;
 use crate::input::Input;
 use crate::worker::Worker;
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes};
-use sluice_protocol::{ExportSetup, Selection};
+use sluice_protocol::{ExportSetup, Reach, Selection, SelectionPlan};
 use sluice_storage::failure_of;
 use std::cell::RefCell;
 use std::io::{self, Write};
@@ -73,11 +73,23 @@ impl OutputFormat for FormatInExecutor<'_> {
         self.call(FormatCall::WritePart(header.into()), part, out)
     }
 
-    fn plan_selection(&self, first: PartBytes<'_>, selection: &Selection) -> io::Result<Vec<u8>> {
-        self.call(FormatCall::PlanSelection(selection.clone()), first, &mut io::sink())
+    fn plan_selection(
+        &self,
+        first: PartBytes<'_>,
+        selection: &Selection,
+    ) -> io::Result<SelectionPlan> {
+        let plan =
+            self.call(FormatCall::PlanSelection(selection.clone()), first, &mut io::sink())?;
+        postcard::from_bytes(&plan).map_err(io::Error::other)
     }
 
-    fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
-        self.call(FormatCall::Select(plan.into()), part, out).map(drop)
+    fn select(
+        &self,
+        part: PartBytes<'_>,
+        plan: &[u8],
+        reach: Reach,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
+        self.call(FormatCall::Select(plan.into(), reach), part, out).map(drop)
     }
 }

@@ -68,6 +68,11 @@ impl Upkeep {
         self.last_busy = now;
     }
 
+    /// Whether a store is still to be filled after this job.
+    pub fn will_fill(&self, job: JobId) -> bool {
+        self.fills.iter().any(|fill| fill.job == job)
+    }
+
     /// An ordinary job has committed. Its store is filled, if a later night is likely to gain by that.
     pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) {
         let CohortUse::Fit(cohort) = &spec.cohort else { return };

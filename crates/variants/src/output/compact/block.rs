@@ -2,7 +2,8 @@
 
 use super::counts::{Decoder, Encoder, STREAMS};
 use super::damaged;
-use crate::pileup::{Change, Letters};
+use crate::output::{AlleleCount, Counts, Info};
+use crate::pileup::{Change, Letters, Site};
 use serde::{Deserialize, Serialize};
 use std::io;
 use zstd::stream::raw::CParameter;
@@ -18,6 +19,40 @@ pub struct RowHead {
     pub change: Change,
     /// The start of `REF`. The rest of a long one is in the block's annex.
     pub letters: Letters,
+}
+
+/// A row's `INFO`.
+#[derive(Serialize, Deserialize)]
+pub struct Sums {
+    numbers: [u64; 7],
+    pub frequencies: Vec<AlleleCount>,
+}
+
+impl Sums {
+    pub fn new(Info { samples, sums, share }: Info, frequencies: &[AlleleCount]) -> Sums {
+        let Counts { site: Site { depth, reference }, allele } = sums;
+        let numbers = [samples, depth, reference[0], reference[1], allele[0], allele[1], share];
+        Sums { numbers, frequencies: frequencies.into() }
+    }
+
+    pub fn info(&self) -> Info {
+        let [samples, depth, forward, reverse, allele @ .., share] = self.numbers;
+        let site = Site { depth, reference: [forward, reverse] };
+        Info { samples, sums: Counts { site, allele }, share }
+    }
+
+    /// What follows the body of a block whose rows have these, which is nothing if they have none.
+    pub fn encode(rows: &[Sums]) -> io::Result<Vec<u8>> {
+        let plain = postcard::to_stdvec(rows).map_err(io::Error::other)?;
+        if rows.is_empty() { Ok(Vec::new()) } else { zstd::bulk::compress(&plain, LEVEL) }
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Vec<Sums>> {
+        match bytes {
+            [] => Ok(Vec::new()),
+            _ => postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(|_| damaged()),
+        }
+    }
 }
 
 /// A block as it is stored, after its annex. The heads and each stream are compressed.

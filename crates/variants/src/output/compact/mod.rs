@@ -3,17 +3,18 @@
 //!
 //! ```text
 //! part     = text, block…, manifest, the manifest's length, MAGIC
-//! block    = annex, body
+//! block    = annex, body, perhaps sums
 //! ```
 //!
 //! - The *text* is BGZF blocks of VCF, and goes into the file as it is. It is the header in the
 //!   first part, and empty in the others.
 //! - A [block] has a few hundred thousand cells, and can be read alone. Its *annex* has the
 //!   letters by which deletions reach past their windows, which may be gigabytes.
+//! - The answer to a look-up may lack some samples. Its blocks then end with each row's [`block::Sums`].
 //! - The [`Manifest`] names the samples, and says which positions each block covers.
 //!
 //! A part that does not end in [`MAGIC`] is all text. The first revision of the job committed such
-//! parts, and a selection is one.
+//! parts.
 
 mod block;
 mod counts;
@@ -37,6 +38,9 @@ struct Manifest {
     style: Style,
     text_bytes: u64,
     blocks: Vec<BlockEntry>,
+    /// The [suffixes](super::Frequencies::suffixes) of its rows' frequencies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

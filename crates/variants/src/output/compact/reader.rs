@@ -1,12 +1,12 @@
 //! Reads a part.
 
-use super::block::{Body, RowHead};
+use super::block::{Body, RowHead, Sums};
 use super::counts::Decoder;
 use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
 use crate::output::cells::Cells;
 use crate::output::select::Places;
 use crate::output::table::{self, Annex, BlocksVisitor, Row, RowVisitor, Table, visit_blocks};
-use crate::output::{Counts, Style};
+use crate::output::{Counts, Frequencies, Style};
 use crate::pileup::Change;
 use sluice_mapreduce::PartBytes;
 use std::io;
@@ -54,10 +54,14 @@ impl Table for Part<'_> {
         PartBytes { bytes: self.manifest.text_bytes, ..self.bytes }
     }
 
+    fn is_all_text(&self) -> bool {
+        self.manifest.text_bytes >= self.bytes.bytes
+    }
+
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
-        let Manifest { samples, style, text_bytes, .. } = &self.manifest;
+        let Manifest { samples, style, .. } = &self.manifest;
         let samples = samples.iter().map(String::as_str).collect();
-        Ok((*text_bytes < self.bytes.bytes).then_some((samples, style)))
+        Ok((!self.is_all_text()).then_some((samples, style)))
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
@@ -98,7 +102,7 @@ impl PartRows<'_> {
             }
             let Some(entry) = blocks.get(self.blocks_begun) else { return Ok(None) };
             let block = Block { part: &self.part, offset: self.next_offset, entry };
-            let (heads, counts) = block.open()?;
+            let (heads, counts, _) = block.open()?;
             (self.heads, self.counts) = (heads.into_iter(), Some(counts));
             self.next_offset += entry.bytes();
             self.blocks_begun += 1;
@@ -122,10 +126,10 @@ impl Block<'_> {
         &self.entry.spans
     }
 
-    fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder)> {
+    fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder, Vec<Sums>)> {
         let body = self.offset + self.entry.annex_bytes..self.offset + self.entry.bytes();
-        let body: Body =
-            postcard::from_bytes(&self.part.bytes.read(body)?).map_err(|_| damaged())?;
+        let stored = self.part.bytes.read(body)?;
+        let (body, sums) = postcard::take_from_bytes::<Body>(&stored).map_err(|_| damaged())?;
         let spans = self.spans().iter().enumerate();
         let mut places = spans.flat_map(|(at, it)| (0..it.rows).map(move |row| (at, row)));
         let mut position = 0;
@@ -135,7 +139,7 @@ impl Block<'_> {
             Ok((span, position, head))
         };
         let heads = body.heads()?.into_iter().map(place).collect::<io::Result<_>>()?;
-        Ok((heads, body.counts(self.part.manifest.samples.len())?))
+        Ok((heads, body.counts(self.part.manifest.samples.len())?, Sums::decode(sums)?))
     }
 }
 
@@ -145,11 +149,11 @@ impl table::Block for Block<'_> {
     }
 
     fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
-        let (Manifest { samples, style, .. }, (heads, mut decoder)) =
+        let (Manifest { samples, style, groups, .. }, (heads, mut decoder, sums)) =
             (&self.part.manifest, self.open()?);
         let cells = &Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
         let counts = &mut vec![Counts::default(); samples.len()];
-        let mut annex_end = self.offset;
+        let (mut annex_end, mut sums) = (self.offset, sums.iter());
         for &(span, position, RowHead { ref change, ref letters, .. }) in &heads {
             decoder.next(counts).ok_or_else(damaged)?;
             let annex_start = annex_end;
@@ -158,7 +162,21 @@ impl table::Block for Block<'_> {
             }
             let annex = Annex { file: self.part.bytes, range: annex_start..annex_end };
             let contig = &self.spans()[span].contig;
-            visit(Row { contig, position, change, letters, annex, info: None, counts, cells })?;
+            let stored = sums.next().map(|sums| (sums.info(), &sums.frequencies[..]));
+            let (info, of_groups) = stored.unzip();
+            let frequencies =
+                Frequencies { suffixes: groups, counts: of_groups.unwrap_or_default() };
+            visit(Row {
+                contig,
+                position,
+                change,
+                letters,
+                annex,
+                info,
+                frequencies,
+                counts,
+                cells,
+            })?;
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! Writes a part, and holds one block at most.
 
-use super::block::{Body, RowHead};
+use super::block::{Body, RowHead, Sums};
 use super::counts::Encoder;
 use super::{BlockEntry, MAGIC, Manifest, Span};
 use crate::output::select::Places;
-use crate::output::table::Table;
+use crate::output::table::{Row, Table};
 use crate::output::{Counts, Style};
 use crate::pileup::Change;
 use std::io::{self, Write};
@@ -17,16 +17,13 @@ const MIN_BLOCK_ROWS: usize = 32;
 /// This bounds the rows of a block with few samples, or with long insertions.
 const MAX_HEADS_BYTES: usize = 64 << 10;
 
-/// Writes all of a table as a part. Each row's `INFO` must be that of its own samples.
+/// Writes all of a table as a part.
 pub fn write_table(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
     let text_bytes = io::copy(&mut table.text().reader(0), out)?;
     let Some((samples, style)) = table.columns()? else { return Ok(()) };
     let samples = samples.into_iter().map(String::from).collect();
     let mut part = Writer::new(out, text_bytes, samples, style.clone());
-    table.for_each_row(&Places::ALL, &mut |row| {
-        row.annex.for_each_piece(|letters| part.write_annex(letters))?;
-        part.write_row((row.contig, row.position), row.letters, row.change, row.counts)
-    })?;
+    table.for_each_row(&Places::ALL, &mut |row| part.write_whole_row(&row))?;
     part.finish()
 }
 
@@ -37,15 +34,43 @@ pub struct Writer<W> {
     entry: BlockEntry,
     rows: usize,
     heads: Vec<u8>,
-    counts: Encoder,
+    /// It is begun with the first row, which says how many samples there are.
+    counts: Option<(Encoder, usize)>,
+    sums: Vec<Sums>,
 }
 
 impl<W: Write> Writer<W> {
     /// Continues a part whose `text_bytes` have been written to `out`.
     pub fn new(out: W, text_bytes: u64, samples: Vec<String>, style: Style) -> Writer<W> {
-        let counts = Encoder::new(samples.len());
-        let manifest = Manifest { samples, style, text_bytes, blocks: Vec::new() };
-        Writer { out, manifest, entry: BlockEntry::default(), rows: 0, heads: Vec::new(), counts }
+        let manifest = Manifest { samples, style, text_bytes, ..Manifest::default() };
+        let (entry, rows, heads, counts, sums) = Default::default();
+        Writer { out, manifest, entry, rows, heads, counts, sums }
+    }
+
+    /// The same for a part that is [joined](Writer::join) to another, or named [at its end](Writer::finish_as).
+    pub fn after(out: W, text_bytes: u64) -> Writer<W> {
+        Writer::new(out, text_bytes, Vec::new(), Style::default())
+    }
+
+    /// Whether it has neither text nor rows.
+    pub fn is_empty(&self) -> bool {
+        self.manifest.text_bytes == 0 && self.manifest.blocks.is_empty() && self.rows == 0
+    }
+
+    /// Adds a row of another table. Either all rows have an `INFO` of their own, or none has.
+    pub fn write_whole_row(&mut self, row: &Row<'_>) -> io::Result<()> {
+        row.annex.for_each_piece(|letters| self.write_annex(letters))?;
+        if row.info.is_some() || !row.frequencies.counts.is_empty() {
+            self.sums.push(Sums::new(row.info(), row.frequencies.counts));
+        }
+        self.write_row((row.contig, row.position), row.letters, row.change, row.counts)
+    }
+
+    /// Adds the rows that another has been given.
+    pub fn join(&mut self, mut other: Writer<Vec<u8>>) -> io::Result<()> {
+        self.end_block().and_then(|()| other.end_block())?;
+        self.manifest.blocks.append(&mut other.manifest.blocks);
+        self.out.write_all(&other.out)
     }
 
     pub fn samples(&self) -> &[String] {
@@ -84,26 +109,40 @@ impl<W: Write> Writer<W> {
         };
         let head = RowHead { step, change: change.clone(), letters: letters.into() };
         self.heads = postcard::to_extend(&head, take(&mut self.heads)).map_err(io::Error::other)?;
-        self.counts.push(counts);
+        self.counts
+            .get_or_insert_with(|| (Encoder::new(counts.len()), counts.len()))
+            .0
+            .push(counts);
         self.rows += 1;
         let is_full = self.rows >= MIN_BLOCK_ROWS && self.rows * counts.len() >= BLOCK_CELLS;
         if is_full || self.heads.len() >= MAX_HEADS_BYTES { self.end_block() } else { Ok(()) }
     }
 
-    fn end_block(&mut self) -> io::Result<()> {
-        let samples = self.manifest.samples.len();
-        let counts = replace(&mut self.counts, Encoder::new(samples));
+    /// Writes the block that is being filled, if it has any rows.
+    pub fn end_block(&mut self) -> io::Result<()> {
+        let Some((counts, samples)) = self.counts.take() else { return Ok(()) };
         let body = Body::new(&take(&mut self.heads), [take(&mut self.rows), samples], counts)?;
-        let body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
+        let mut body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
+        body.extend(Sums::encode(&take(&mut self.sums))?);
         let body_bytes = body.len() as u64;
         self.manifest.blocks.push(BlockEntry { body_bytes, ..take(&mut self.entry) });
         self.out.write_all(&body)
     }
 
+    /// Ends a part that has these samples, and frequencies in these groups.
+    pub fn finish_as(
+        mut self,
+        samples: &[&str],
+        style: &Style,
+        groups: &[String],
+    ) -> io::Result<()> {
+        self.manifest.samples = samples.iter().copied().map(String::from).collect();
+        (self.manifest.style, self.manifest.groups) = (style.of_samples(samples), groups.into());
+        self.finish()
+    }
+
     pub fn finish(mut self) -> io::Result<()> {
-        if self.rows > 0 {
-            self.end_block()?;
-        }
+        self.end_block()?;
         let manifest = zstd::bulk::compress(&serde_json::to_vec(&self.manifest)?, 0)?;
         let length = (manifest.len() as u64).to_le_bytes();
         self.out.write_all(&[&manifest[..], &length, MAGIC].concat())

@@ -5,16 +5,15 @@ use super::changes::ChangeList;
 use super::compact::{self, Part};
 use super::csi::{self, Chunks};
 use super::lines::Header;
-use super::select::{self, Plan};
 use super::sites::SitesOf;
 use super::stored::{Scope, View};
 use super::table::Table;
 use super::{parquet, render};
 use crate::bgzf::END_MARKER;
 use crate::options::Format;
-use crate::selection::inline_bed_files;
+use crate::query;
 use sluice_mapreduce::cohort::{BatchesRead, Version};
-use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Selection};
+use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Reach, Selection, SelectionPlan};
 use std::io::{self, BufWriter, Write};
 
 /// A format that has rows.
@@ -149,34 +148,27 @@ impl OutputFormat for Rendering {
         super::prologue::of(self, first)
     }
 
-    fn prepare_selection(&self, selection: &mut Selection) -> sluice_mapreduce::Result<()> {
-        selection.regions = inline_bed_files(&selection.regions)?;
-        Ok(())
+    fn plan_selection(
+        &self,
+        first: PartBytes<'_>,
+        selection: &Selection,
+    ) -> io::Result<SelectionPlan> {
+        match selection.0.is_empty() {
+            true => Ok(SelectionPlan { batches: self.batches_read(), ..SelectionPlan::default() }),
+            false => query::plan(first, selection),
+        }
     }
 
-    fn plan_selection(&self, first: PartBytes<'_>, selection: &Selection) -> io::Result<Vec<u8>> {
-        let header = self.with_table(first, |table| Header::read(table.text()))?;
-        let plan = Plan::new(&header, selection).map_err(io::Error::other)?;
-        postcard::to_stdvec(&plan).map_err(io::Error::other)
-    }
-
-    fn select(&self, part: PartBytes<'_>, plan: &[u8], out: &mut dyn Write) -> io::Result<()> {
-        let plan = Plan::decode(plan)?;
-        let Some(version) = Version::open(part).map_err(io::Error::other)? else {
-            return self.with_table(part, |table| select::select(table, &plan, out));
-        };
-        match self.scope() {
-            // The summary has the cohort's `INFO`, so no other sample need be read.
-            Scope::Cohort if !plan.samples.is_empty() => {
-                let view = View::open(&version, Scope::Samples(&plan.samples))?;
-                select::select(&view, &Plan { regions: plan.regions, samples: Vec::new() }, out)
-            }
-            scope @ (Scope::Cohort | Scope::Fresh)
-                if plan.samples.is_empty() && plan.regions.are_all() =>
-            {
-                compact::write_table(&View::open(&version, scope)?, out)
-            }
-            scope => select::select(&View::open(&version, scope)?, &plan, out),
+    fn select(
+        &self,
+        part: PartBytes<'_>,
+        plan: &[u8],
+        reach: Reach,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
+        match plan {
+            [] => self.with_table(part, |table| compact::write_table(table, out)),
+            _ => query::answer(part, plan, reach, out),
         }
     }
 

@@ -115,14 +115,17 @@ fn a_region_is_read_from_its_own_blocks_alone() {
     let (part, text) = (PartBytes { file: &file, ..bytes(&file.0) }, of_text(&printed(&file.0)));
     // The second block begins at a:43701, and the sixth has rows of both contigs.
     for region in ["a:1-1", "a:43651-43701", "a:249951", "b:1-60", "b:249951", "b:2-50"] {
-        let selection = Selection { regions: vec![region.into()], samples: vec!["s7".into()] };
-        let plan = Rendering::Vcf.plan_selection(part, &selection).unwrap();
+        let selection = query::tests::piece_of(region, "s7");
+        let plan = Rendering::Vcf.plan_selection(part, &selection).unwrap().context;
         file.1.store(0, Relaxed);
         let [from_blocks, from_text] = [part, bytes(&text)].map(|part| {
             let mut selected = Vec::new();
-            Rendering::Vcf.select(part, &plan, &mut selected).map(|()| selected).unwrap()
+            Rendering::Vcf
+                .select(part, &plan, Reach::Rows, &mut selected)
+                .map(|()| selected)
+                .unwrap()
         });
-        assert!(from_blocks == from_text, "{region}");
+        assert!(printed(&from_blocks) == printed(&from_text), "{region}");
         assert!(file.1.load(Relaxed) < part.bytes / 4, "{region} read {:?}", file.1);
     }
 }
@@ -131,10 +134,12 @@ fn a_region_is_read_from_its_own_blocks_alone() {
 #[test]
 fn a_forged_context_cannot_multiply_a_part() {
     let file = of_text(b"c\t1\t.\tA\tC\t.\t.\t.\tDP:ADF:ADR\t1:1,0:0,0\n");
-    let no_regions: [u8; 0] = [];
     for (times, is_sound) in [(1, true), (1_000_000, false)] {
-        let plan = postcard::to_stdvec(&(&no_regions[..], vec![0usize; times])).unwrap();
-        assert_eq!(Rendering::Vcf.select(bytes(&file), &plan, &mut io::sink()).is_ok(), is_sound);
+        let plan = query::tests::plan_of_the_first_sample(times);
+        assert_eq!(
+            Rendering::Vcf.select(bytes(&file), &plan, Reach::Rows, &mut io::sink()).is_ok(),
+            is_sound
+        );
         let header = postcard::to_stdvec(&(vec![""; times], false)).unwrap();
         let failure = Rendering::Parquet.write_part(bytes(&file), &header, &mut io::sink()).err();
         assert_eq!(failure.is_some_and(|it| it.to_string().contains("samples")), !is_sound);

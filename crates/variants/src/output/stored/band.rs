@@ -227,6 +227,7 @@ impl Block for BandBlock<'_> {
                 letters: &row.letters,
                 annex: Annex { file: self.summary.bytes, range: row.annex.clone() },
                 info: (self.rows_of == RowsOf::Cohort).then_some(row.info),
+                frequencies: Default::default(),
                 counts,
                 cells: self.cells,
             })?;

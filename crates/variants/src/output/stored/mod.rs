@@ -11,7 +11,7 @@ use super::select::Places;
 use super::table::{BlocksVisitor, Table, visit_blocks};
 use super::{Style, vcf};
 use crate::bgzf;
-use crate::summary::{RowsOf, Summary};
+use crate::summary::{RowsOf, Summary, SummedRow};
 use band::{Band, Rows};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{Failure, PartBytes, Result};
@@ -24,6 +24,8 @@ pub enum Scope<'a> {
     Cohort,
     /// All rows, and the samples that have these places among all, in this order.
     Samples(&'a [usize]),
+    /// All rows, and the samples of these names, whose members are known.
+    Named(&'a [String], &'a Subset),
     /// What a job over only the new and changed samples would give.
     Fresh,
 }
@@ -43,14 +45,26 @@ pub struct View<'a> {
     scope: Scope<'a>,
     /// They are listed on first use, since most parts have no row of a small region.
     columns: OnceCell<Result<Columns<'a>>>,
+    /// Its rows, unless they are all of the summary's.
+    rows: Option<Vec<SummedRow>>,
     /// The header, if this is the first part.
     text: Vec<u8>,
 }
 
 impl<'a> View<'a> {
+    /// A view that has no header, and perhaps only these rows.
+    pub fn of(
+        version: &'a Version<'a>,
+        summary: Summary<'a>,
+        scope: Scope<'a>,
+        rows: Option<Vec<SummedRow>>,
+    ) -> View<'a> {
+        View { version, summary, scope, columns: OnceCell::new(), rows, text: Vec::new() }
+    }
+
     pub fn open(version: &'a Version<'a>, scope: Scope<'a>) -> io::Result<View<'a>> {
         let summary = Summary::open(version.summary()).map_err(io::Error::other)?;
-        let view = View { version, summary, scope, columns: OnceCell::new(), text: Vec::new() };
+        let view = View::of(version, summary, scope, None);
         let mut text = Vec::new();
         if let Some(preamble) = &view.summary.manifest.preamble {
             let mut out = bgzf::Writer::new(&mut text);
@@ -72,6 +86,9 @@ impl<'a> View<'a> {
         let (subset, names) = match self.scope {
             Scope::Cohort => whole(version.all())?,
             Scope::Fresh => whole(version.fresh().ok_or_else(tells_no_changes)?)?,
+            Scope::Named(names, subset) => {
+                (subset.clone(), names.iter().map(String::as_str).collect())
+            }
             Scope::Samples([]) => Default::default(),
             Scope::Samples(places) => {
                 let all = version.labels(version.all())?;
@@ -112,15 +129,18 @@ impl Table for View<'_> {
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
-        let wants = |contig: &str, first, last| places.has_any(contig.as_bytes(), first, last);
         let mut rows = Rows::default();
-        self.summary.for_each_row(self.rows_of(), wants, |row| {
+        let mut add = |row| {
             rows.push(row);
             match rows.fill_a_band(self.listed_columns()?.names.len()) {
                 true => self.visit_band(std::mem::take(&mut rows), visit),
                 false => Ok(()),
             }
-        })?;
+        };
+        match &self.rows {
+            Some(given) => given.iter().cloned().try_for_each(&mut add)?,
+            None => self.summary.for_each_row(self.rows_of(), places, &mut add)?,
+        }
         if rows.is_empty() { Ok(()) } else { self.visit_band(rows, visit) }
     }
 }

@@ -1,0 +1,42 @@
+//! The fields `AC`, `AN` and `AF`, which a row has only if a look-up has asked for them.
+
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+
+/// What the called genotypes of some samples add up to.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct AlleleCount {
+    /// `AC`: their copies of the allele.
+    pub copies: u32,
+    /// `AN`: their copies of the site.
+    pub called: u32,
+}
+
+impl AlleleCount {
+    #[inline]
+    pub fn add(&mut self, other: AlleleCount) {
+        self.copies += other.copies;
+        self.called += other.called;
+    }
+}
+
+/// One row's counts in some groups of samples.
+#[derive(Clone, Copy, Default)]
+pub struct Frequencies<'a> {
+    /// What ends the names of each group's fields.
+    pub suffixes: &'a [String],
+    pub counts: &'a [AlleleCount],
+}
+
+impl Frequencies<'_> {
+    /// Appends them to the text of an `INFO`.
+    pub fn append(&self, text: &mut Vec<u8>) {
+        for (suffix, &AlleleCount { copies, called }) in self.suffixes.iter().zip(self.counts) {
+            _ = write!(text, ";AC{suffix}={copies};AN{suffix}={called};AF{suffix}=");
+            _ = match called {
+                0 => write!(text, "."),
+                _ => write!(text, "{}", (f64::from(copies) / f64::from(called)) as f32),
+            };
+        }
+    }
+}

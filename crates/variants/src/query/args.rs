@@ -1,0 +1,134 @@
+//! The options by which `sluice fetch` asks a question.
+
+use super::alleles::NamedAllele;
+use super::client::Asked;
+use super::groups::Groups;
+use super::names::SampleNames;
+use super::{Query, Question};
+use crate::selection::{inline_bed_files, read_names};
+use clap::{ArgMatches, FromArgMatches};
+use sluice_mapreduce::{Failure, JobId, LookUp, Result};
+use std::path::{Path, PathBuf};
+
+// Each of these asks for less than the whole output, or for something else, and so is off by default.
+// journal/look-ups.md has what they gain.
+#[derive(Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "Questions about variants")]
+pub struct FetchOptions {
+    /// Only the rows whose POS lies in these regions, such as chr7:55000000-55300000,chrM, or in
+    /// those of a BED file
+    #[arg(long, value_name = "REGIONS|BED")]
+    regions: Vec<String>,
+
+    /// Rows for these alleles, whether or not the output has them
+    #[arg(long, value_name = "CHROM:POS:REF:ALT,...", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["regions", "new_since"])]
+    alleles: Vec<String>,
+
+    /// Only the rows that the output of this earlier job lacks
+    #[arg(long, value_name = "JOB", value_parser = job_id)]
+    new_since: Option<JobId>,
+
+    /// Only these samples, in this order, with commas
+    #[arg(long)]
+    samples: Vec<String>,
+
+    /// The same from a file, which has a name on each line
+    #[arg(long, value_name = "FILE", conflicts_with = "samples")]
+    samples_file: Option<PathBuf>,
+
+    /// Leave these samples out
+    #[arg(long, value_name = "SAMPLES")]
+    exclude_samples: Vec<String>,
+
+    /// The same from a file
+    #[arg(long, value_name = "FILE")]
+    exclude_samples_file: Option<PathBuf>,
+
+    /// Only the first eight columns of the VCF
+    #[arg(long, group = "question")]
+    no_samples: bool,
+
+    /// A line for each sample whose own reads meet the job's thresholds for an allele
+    #[arg(long, group = "question", conflicts_with_all = ["frequencies", "groups"])]
+    carriers: bool,
+
+    /// Add AC, AN and AF to INFO, from the genotypes of the chosen samples
+    #[arg(long)]
+    frequencies: bool,
+
+    /// Add them for each group too, by a table of samples and their groups. If it has more than two
+    /// columns, name those that are meant: samples.tsv:population,batch
+    #[arg(long, value_name = "FILE[:COLUMNS]")]
+    groups: Option<String>,
+
+    /// What -o gets [default: the job's own format, or tsv for an answer that is no VCF]
+    #[arg(long)]
+    format: Option<AnswerFormat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum AnswerFormat {
+    Vcf,
+    Parquet,
+    Tsv,
+}
+
+fn job_id(text: &str) -> std::result::Result<JobId, &'static str> {
+    let number = text.trim_start_matches("job-").parse();
+    number.map(JobId).map_err(|_| "name the earlier job by its number")
+}
+
+impl FetchOptions {
+    /// The look-up that these options ask for, unless none is given.
+    pub fn look_up(matches: &ArgMatches) -> Result<Option<Box<dyn LookUp>>> {
+        let options = FetchOptions::from_arg_matches(matches)
+            .map_err(|error| Failure::Input(error.to_string()))?;
+        if options == FetchOptions::default() {
+            return Ok(None);
+        }
+        let mut files = Vec::from_iter(options.regions.iter().map(PathBuf::from));
+        files.extend(options.samples_file.iter().chain(&options.exclude_samples_file).cloned());
+        files.extend(options.groups.iter().map(|groups| Groups::split(groups).0.to_owned()));
+        files.retain(|path| match path.metadata() {
+            Ok(found) => found.is_file(),
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+        });
+        let (since, format) = (options.new_since, options.format);
+        Ok(Some(Box::new(Asked { query: options.into_query()?, since, format, files })))
+    }
+
+    fn question(&self) -> Question {
+        match self {
+            FetchOptions { carriers: true, .. } => Question::Carriers,
+            FetchOptions { no_samples: true, .. } => Question::Sites,
+            _ => Question::Rows,
+        }
+    }
+
+    fn into_query(self) -> Result<Query> {
+        let question = self.question();
+        let groups = self.groups.as_deref().map(Groups::read).transpose()?;
+        let frequencies = groups.or(self.frequencies.then(Groups::default));
+        let in_file = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_names);
+        let samples = SampleNames {
+            chosen: in_file(&self.samples_file)?,
+            chosen_lists: self.samples,
+            excluded: in_file(&self.exclude_samples_file)?,
+            excluded_lists: self.exclude_samples,
+        };
+        if question == Question::Sites && frequencies.is_none() && !samples.are_all() {
+            return Err(Failure::Input(
+                "--no-samples leaves out the samples that are chosen, and INFO describes the whole \
+                 cohort; leave one option out, or add --frequencies for their AC, AN and AF"
+                    .into(),
+            ));
+        }
+        let alleles = self.alleles.iter().map(|text| NamedAllele::parse(text));
+        let alleles = Some(alleles.collect::<Result<Vec<_>>>()?).filter(|all| !all.is_empty());
+        let may_be_region = |text: &&String| !text.contains('/') && Path::new(text).is_file();
+        let region_files = self.regions.iter().filter(may_be_region).cloned().collect();
+        let regions = inline_bed_files(&self.regions)?;
+        Ok(Query { question, regions, region_files, alleles, samples, frequencies })
+    }
+}

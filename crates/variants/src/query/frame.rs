@@ -1,0 +1,208 @@
+//! Answers that are plain tables, and not rows of a VCF. The user gets them as text with tabs, or as Parquet.
+//!
+//! Such an answer is a series of *frames* that have the same columns. Only one is held in memory at a time.
+
+use parquet::basic::{Compression, LogicalType, Repetition, Type as Physical, ZstdLevel};
+use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::schema::types::Type;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Answer, Layout, OutputFormat, PartBytes, Result, disk};
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Text,
+    Integer,
+    Float,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Value<'a> {
+    Text(&'a str),
+    Integer(u64),
+    Float(f64),
+    /// A dot in text, and null in Parquet.
+    Missing,
+}
+
+/// Some rows of a table.
+#[derive(Serialize, Deserialize)]
+pub struct Frame {
+    columns: Vec<(String, Kind)>,
+    /// Each row's encoded values.
+    values: Vec<u8>,
+}
+
+impl Frame {
+    /// The titles are in lower case. Text has them in capitals, as a VCF does.
+    pub fn new(columns: impl IntoIterator<Item = (impl Into<String>, Kind)>) -> Frame {
+        let columns = columns.into_iter().map(|(title, kind)| (title.into(), kind)).collect();
+        Frame { columns, values: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
+    }
+
+    /// Adds a row, which has a value of each column's kind.
+    pub fn push<'v>(&mut self, row: impl IntoIterator<Item = Value<'v>>) {
+        for value in row {
+            let values = std::mem::take(&mut self.values);
+            self.values = postcard::to_extend(&value, values).expect("a vector can grow");
+        }
+    }
+
+    /// Adds it to a series.
+    pub fn write(&self, out: &mut dyn Write) -> io::Result<()> {
+        let plain = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let packed = zstd::bulk::compress(&plain, 1)?;
+        out.write_all(&(packed.len() as u64).to_le_bytes())?;
+        out.write_all(&packed)
+    }
+
+    fn values(&self) -> io::Result<Vec<Value<'_>>> {
+        let (mut rest, mut values) = (&self.values[..], Vec::new());
+        while !rest.is_empty() {
+            let value;
+            (value, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            values.push(value);
+        }
+        Ok(values)
+    }
+}
+
+fn frames_of(series: PartBytes<'_>) -> impl Iterator<Item = io::Result<Frame>> {
+    let mut next = 0;
+    let read = move |start: u64, next: &mut u64| {
+        let length = series.read(start..start + 8)?.try_into().map_or(0, u64::from_le_bytes);
+        *next = length.saturating_add(start + 8);
+        let plain = zstd::decode_all(&series.read(start + 8..*next)?[..])?;
+        postcard::from_bytes(&plain).map_err(io::Error::other)
+    };
+    std::iter::from_fn(move || (next < series.bytes).then(|| read(next, &mut next)))
+}
+
+/// The file that a table becomes.
+#[derive(Clone, Copy)]
+pub enum TableFile {
+    Text(&'static str),
+    Parquet(&'static str),
+}
+
+impl TableFile {
+    /// The answer that has the frames of these files, of which there is at least one.
+    pub fn answer(self, series: &[PathBuf], scratch: &Path) -> Result<Answer> {
+        let path = scratch.join("table");
+        let mut all = File::create(&path).map_err(disk(&path))?;
+        for frames in series {
+            File::open(frames)
+                .and_then(|mut file| io::copy(&mut file, &mut all))
+                .map_err(disk(frames))?;
+        }
+        Ok(Answer { format: Box::new(self), parts: vec![path] })
+    }
+}
+
+impl OutputFormat for TableFile {
+    fn name(&self) -> String {
+        let (TableFile::Text(name) | TableFile::Parquet(name)) = *self;
+        name.into()
+    }
+
+    fn layout(&self) -> Layout {
+        let (TableFile::Text(name) | TableFile::Parquet(name)) = *self;
+        Layout::Joined { name, trailer: &[], index: "" }
+    }
+
+    fn write_part(
+        &self,
+        series: PartBytes<'_>,
+        _header: &[u8],
+        out: &mut (dyn Write + Send),
+    ) -> io::Result<Vec<u8>> {
+        match self {
+            TableFile::Text(_) => self.print(series, out)?,
+            TableFile::Parquet(_) => write_parquet(series, out)?,
+        }
+        Ok(Vec::new())
+    }
+
+    fn print(&self, series: PartBytes<'_>, out: &mut dyn Write) -> io::Result<()> {
+        let mut out = BufWriter::with_capacity(1 << 16, out);
+        for (number, frame) in frames_of(series).enumerate() {
+            let frame = frame?;
+            if number == 0 {
+                let titles = frame.columns.iter().map(|(title, _)| title.to_uppercase());
+                writeln!(out, "{}", Vec::from_iter(titles).join("\t"))?;
+            }
+            for (value, place) in frame.values()?.into_iter().zip(1..) {
+                match value {
+                    Value::Text(text) => out.write_all(text.as_bytes())?,
+                    Value::Integer(number) => write!(out, "{number}")?,
+                    Value::Float(number) => write!(out, "{}", number as f32)?,
+                    Value::Missing => out.write_all(b".")?,
+                }
+                out.write_all(if place % frame.columns.len() == 0 { b"\n" } else { b"\t" })?;
+            }
+        }
+        out.flush()
+    }
+}
+
+/// Each frame that has rows becomes a row group.
+fn write_parquet(series: PartBytes<'_>, out: &mut (dyn Write + Send)) -> io::Result<()> {
+    let first =
+        frames_of(series).next().ok_or_else(|| io::Error::other("a table has no titles"))?;
+    let field = |(title, kind): &(String, Kind)| {
+        let (physical, logical) = match kind {
+            Kind::Text => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
+            Kind::Integer => (Physical::INT64, None),
+            Kind::Float => (Physical::DOUBLE, None),
+        };
+        let field = Type::primitive_type_builder(title, physical).with_logical_type(logical);
+        field.with_repetition(Repetition::OPTIONAL).build().map(Into::into)
+    };
+    let fields = first?.columns.iter().map(field).collect::<parquet::errors::Result<_>>()?;
+    let schema = Type::group_type_builder("answer").with_fields(fields).build()?;
+    let zstd = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    let mut file = SerializedFileWriter::new(out, schema.into(), zstd.build().into())?;
+    for frame in frames_of(series).filter(|frame| !frame.as_ref().is_ok_and(Frame::is_empty)) {
+        let (frame, mut group, mut place) = (frame?, file.next_row_group()?, 0);
+        let values = frame.values()?;
+        while let Some(mut column) = group.next_column()? {
+            let values = values.iter().copied().skip(place).step_by(frame.columns.len());
+            match frame.columns[place].1 {
+                Kind::Text => fill::<ByteArrayType>(&mut column, values, |value| {
+                    if let Value::Text(text) = value { Some(ByteArray::from(text)) } else { None }
+                }),
+                Kind::Integer => fill::<Int64Type>(&mut column, values, |value| {
+                    if let Value::Integer(number) = value { Some(number as i64) } else { None }
+                }),
+                Kind::Float => fill::<DoubleType>(&mut column, values, |value| {
+                    if let Value::Float(number) = value { Some(number) } else { None }
+                }),
+            }?;
+            column.close()?;
+            place += 1;
+        }
+        group.close()?;
+    }
+    Ok(file.close().map(drop)?)
+}
+
+fn fill<'v, T: DataType>(
+    column: &mut SerializedColumnWriter<'_>,
+    values: impl Iterator<Item = Value<'v>>,
+    convert: impl Fn(Value<'v>) -> Option<T::T>,
+) -> parquet::errors::Result<usize> {
+    let (mut levels, mut present) = (Vec::new(), Vec::new());
+    for value in values.map(convert) {
+        levels.push(value.is_some().into());
+        present.extend(value);
+    }
+    column.typed::<T>().write_batch(&present, Some(&levels), None)
+}

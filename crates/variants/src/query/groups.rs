@@ -1,0 +1,180 @@
+//! Allele frequencies, in all samples and in the groups of a table.
+//!
+//! A group's fields end in its name, as `bcftools +fill-tags` has them: `AC_EUR`. If the groups come from
+//! several columns, the column's title comes before that: `AC_population_EUR`.
+
+use crate::output::{AlleleCount, Row};
+use crate::selection::{TableRow, at_line, read_table, title_letters};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt::Write;
+use std::path::Path;
+
+/// Each adds three fields to every row.
+const MAX_GROUPS: usize = 1000;
+const SAMPLE: &[&str] = &["sample", "sampleid", "samplename", "iid", "name", "id"];
+const GROUP: &[&str] = &["group", "population", "pop"];
+
+/// The groups of a table.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Groups {
+    /// What follows `AC` in the name of each one's field.
+    suffixes: Vec<String>,
+    /// Each sample that is listed, and her groups.
+    samples: Vec<(String, Vec<u32>)>,
+}
+
+impl Groups {
+    /// The file and the columns that a value of `--groups` names.
+    pub fn split(argument: &str) -> (&Path, Vec<&str>) {
+        match argument.rsplit_once(':').filter(|_| !Path::new(argument).exists()) {
+            Some((path, columns)) => (path.as_ref(), columns.split(',').collect()),
+            None => (argument.as_ref(), Vec::new()),
+        }
+    }
+
+    pub fn read(argument: &str) -> Result<Groups> {
+        let (path, titles) = Groups::split(argument);
+        let refuse = |why: String| Failure::Input(format!("--groups {argument}: {why}"));
+        let mut cells_of = BTreeMap::new();
+        for (line, (sample, cells)) in read_rows(path, &titles)? {
+            if cells_of.get(&sample).is_some_and(|earlier| *earlier != cells) {
+                return Err(at_line(path, line, &format!("{sample} was in another group before")));
+            }
+            cells_of.insert(sample, cells);
+        }
+        let named = |cells: &'_ Vec<String>| {
+            let filled = cells.clone().into_iter().enumerate();
+            filled.filter(|(_, cell)| !matches!(cell.as_str(), "" | "."))
+        };
+        let groups = Vec::from_iter(BTreeSet::from_iter(cells_of.values().flat_map(named)));
+        let suffix = |(column, name): &(usize, String)| {
+            let title = if titles.len() > 1 { format!("_{}", titles[*column]) } else { "".into() };
+            let is_unfit = |sign: char| !sign.is_ascii_alphanumeric() && sign != '.';
+            format!("{title}_{name}").replace(is_unfit, "_")
+        };
+        let (suffixes, mut seen) = (Vec::from_iter(groups.iter().map(suffix)), BTreeSet::new());
+        if !(1..=MAX_GROUPS).contains(&groups.len()) {
+            return Err(refuse(format!("it has {} groups; give 1 to {MAX_GROUPS}", groups.len())));
+        }
+        if let Some(suffix) = suffixes.iter().find(|suffix| !seen.insert(suffix.to_lowercase())) {
+            return Err(refuse(format!("two groups would have the field AC{suffix}; rename one")));
+        }
+        let numbers = |cells| named(cells).flat_map(|group| groups.binary_search(&group));
+        let samples = cells_of.iter().map(|(sample, cells)| {
+            (sample.clone(), numbers(cells).map(|group| group as u32).collect())
+        });
+        Ok(Groups { suffixes, samples: samples.collect() })
+    }
+
+    /// Sorts these samples into the groups, and warns of those that the table lacks.
+    pub fn of(&self, names: &[&str], warnings: &mut Vec<String>) -> Result<Grouping> {
+        let listed = self.samples.iter().map(|(sample, groups)| (sample.as_str(), &groups[..]));
+        let listed = HashMap::<_, _>::from_iter(listed);
+        let unlisted = Vec::from_iter(names.iter().filter(|name| !listed.contains_key(**name)));
+        if let Some(first) = unlisted.first().filter(|_| !listed.is_empty()) {
+            if unlisted.len() == names.len() {
+                let why = format!("--groups lists none of the samples; spell them like {first}");
+                return Err(Failure::Input(why));
+            }
+            let count = unlisted.len();
+            warnings.push(format!("--groups lacks {count} of the samples, such as {first}"));
+        }
+        let (mut classes, mut numbers) = (Vec::new(), HashMap::new());
+        let class_of = |name: &&str| {
+            let groups = listed.get(name).copied().unwrap_or_default();
+            *numbers.entry(groups).or_insert_with(|| {
+                classes.push(groups.to_vec());
+                classes.len() as u32 - 1
+            })
+        };
+        let class_of_sample = names.iter().map(class_of).collect();
+        let suffixes = [String::new()].into_iter().chain(self.suffixes.clone()).collect();
+        Ok(Grouping { suffixes, classes, class_of_sample })
+    }
+}
+
+/// Each line's number, its sample, and her cell in each of these columns, or else in the only other.
+fn read_rows(path: &Path, titles: &[&str]) -> Result<Vec<(u64, SampleLine)>> {
+    let spelt = Vec::from_iter(titles.iter().map(|title| title_letters(title)));
+    let spelt = Vec::from_iter(spelt.iter().map(|title| [title.as_str()]));
+    let mut columns = vec![SAMPLE];
+    columns.extend(spelt.iter().map(|title| &title[..]).chain(titles.is_empty().then_some(GROUP)));
+    let is_title = |cell: &str| SAMPLE.contains(&&*title_letters(cell));
+    let table = read_table(path, &columns, |row| match row {
+        TableRow::Plain([first, ..]) if first.starts_with('#') && !is_title(first) => Ok(None),
+        TableRow::Plain([first, _]) if titles.is_empty() && is_title(first) => Ok(None),
+        TableRow::Plain(_) if !titles.is_empty() => {
+            Err(format!("expected a line of titles, with sample and {}", titles.join(", ")))
+        }
+        TableRow::Titled([sample, cells @ ..]) if !sample.is_empty() => {
+            Ok(Some((sample.to_string(), cells.iter().map(|cell| cell.to_string()).collect())))
+        }
+        TableRow::Plain(&[sample, group]) => Ok(Some((sample.into(), vec![group.into()]))),
+        _ => Err("expected a sample and her group; name any further column as FILE:TITLE".into()),
+    })?;
+    let found = Vec::from_iter(table.titles.iter().map(|title| title_letters(title)));
+    match titles.iter().find(|title| !found.contains(&title_letters(title))) {
+        Some(title) => Err(Failure::Input(format!(
+            "{} has no column {title:?}, only {}",
+            path.display(),
+            table.titles.join(", ")
+        ))),
+        None => Ok(table.rows),
+    }
+}
+
+type SampleLine = (String, Vec<String>);
+
+/// The groups of a plan's samples. Those who are in the same groups are a *class*, and are counted together.
+#[derive(Serialize, Deserialize)]
+pub struct Grouping {
+    /// The first is empty, and stands for all samples.
+    pub suffixes: Vec<String>,
+    /// The groups of each class, not counting that first.
+    classes: Vec<Vec<u32>>,
+    class_of_sample: Vec<u32>,
+}
+
+impl Grouping {
+    /// Whether [`Groups::of`] could have made it.
+    pub fn is_sound(&self) -> bool {
+        self.suffixes.len() <= MAX_GROUPS + 1
+            && self.classes.len() <= self.class_of_sample.len()
+            && self.classes.iter().flatten().all(|group| *group as usize + 1 < self.suffixes.len())
+            && self.class_of_sample.iter().all(|class| (*class as usize) < self.classes.len())
+    }
+
+    /// One count for each suffix.
+    pub fn count(&self, row: &Row<'_>) -> Vec<AlleleCount> {
+        let mut of_class = vec![AlleleCount::default(); self.classes.len()];
+        for (called, class) in row.called().zip(&self.class_of_sample) {
+            of_class[*class as usize].add(called);
+        }
+        let mut counts = vec![AlleleCount::default(); self.suffixes.len()];
+        for (groups, count) in self.classes.iter().zip(of_class) {
+            let fields = groups.iter().map(|group| *group as usize + 1).chain([0]);
+            fields.for_each(|field| counts[field].add(count));
+        }
+        counts
+    }
+
+    /// The lines by which a VCF's header defines the fields.
+    pub fn definitions(&self) -> String {
+        let fields = [
+            ("AC", "A,Type=Integer", "Copies of the allele in the called genotypes"),
+            ("AN", "1,Type=Integer", "Copies of the site in the called genotypes"),
+            ("AF", "A,Type=Float", "AC divided by AN"),
+        ];
+        let mut text = String::new();
+        for suffix in &self.suffixes {
+            let group = suffix.replacen('_', ", in the group ", 1);
+            for (key, shape, what) in fields {
+                let id = format_args!("ID={key}{suffix},Number={shape}");
+                _ = writeln!(text, "##INFO=<{id},Description=\"{what}{group}\">");
+            }
+        }
+        text
+    }
+}

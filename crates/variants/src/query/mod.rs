@@ -1,0 +1,122 @@
+//! The [look-ups](sluice_mapreduce::LookUp) of an analyst: questions that the holders of an output answer from
+//! its counts, with no job and no text.
+//!
+//! ```text
+//! options ─args─► Query ═► first part ─plan─► Plan ═► each part that it touches ─holder─► ═► client ─► answer
+//! ```
+//!
+//! An answer that has rows is made of small [compact parts](crate::output), so every format can render it. Any
+//! other is a [`frame`]. Both are the same for an ordinary output as for a version of a cohort store.
+//!
+//! | module | has |
+//! |---|---|
+//! | [`args`], [`groups`] | the options of `sluice fetch`, and the files that they name |
+//! | [`plan`], [`names`] | checking a query against the output's header |
+//! | [`piece`] | one part, cut to the rows and samples of a plan |
+//! | [`holder`] | that part's answer to each question |
+//! | [`alleles`] | alleles that are asked for by name, and may have no row |
+//! | [`client`] | asking, and putting the answers together |
+
+mod alleles;
+mod args;
+mod client;
+mod frame;
+mod groups;
+mod holder;
+mod names;
+mod piece;
+mod plan;
+
+pub use args::FetchOptions;
+pub use holder::answer;
+pub use plan::plan;
+
+use alleles::NamedAllele;
+use groups::Groups;
+use names::SampleNames;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Selection};
+use std::io::{self, Read};
+
+/// A query or a plan comes from a client, and may grow to this much when it is unpacked.
+const MAX_UNPACKED_BYTES: u64 = 256 << 20;
+
+/// What is asked about some rows and samples.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Question {
+    /// The rows, with the samples' columns.
+    #[default]
+    Rows,
+    /// The rows, up to their `INFO`.
+    Sites,
+    /// In each row, the samples whose own reads meet the job's thresholds.
+    Carriers,
+}
+
+/// A question in its user's words, with the files that she has named read in.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Query {
+    question: Question,
+    /// Lists of regions, as samtools writes them. If there are none, all rows are meant.
+    regions: Vec<String>,
+    /// The names of the BED files that those were read from, which must not be regions too.
+    region_files: Vec<String>,
+    /// If present, only these alleles are meant.
+    alleles: Option<Vec<NamedAllele>>,
+    samples: SampleNames,
+    /// Present if each row is to have `AC`, `AN` and `AF`, of all those samples and of these groups.
+    frequencies: Option<Groups>,
+}
+
+impl Query {
+    fn selection(&self) -> Selection {
+        Selection(pack(self))
+    }
+}
+
+fn pack(value: &impl Serialize) -> Vec<u8> {
+    let plain = postcard::to_stdvec(value).expect("a vector can grow");
+    zstd::bulk::compress(&plain, 1).expect("a vector can grow")
+}
+
+fn unpack<T: DeserializeOwned>(packed: &[u8]) -> io::Result<T> {
+    let mut plain = Vec::new();
+    zstd::Decoder::with_buffer(packed)?.take(MAX_UNPACKED_BYTES).read_to_end(&mut plain)?;
+    postcard::from_bytes(&plain).map_err(io::Error::other)
+}
+
+/// The error of a question that no holder could answer.
+fn mistake(why: impl Into<String>) -> io::Error {
+    io::Error::other(Failure::Input(why.into()))
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::names::{SampleNames, Samples};
+    use super::plan::Plan;
+    use super::{Query, Question, Selection, pack};
+    use crate::output::Places;
+
+    pub fn piece_of(region: &str, sample: &str) -> Selection {
+        let samples = SampleNames { chosen: vec![sample.into()], ..SampleNames::default() };
+        Query { regions: vec![region.into()], samples, ..Query::default() }.selection()
+    }
+
+    /// A plan that names her so many times.
+    pub fn plan_of_the_first_sample(times: usize) -> Vec<u8> {
+        let (question, places, samples) =
+            (Question::Rows, Places::ALL, Samples::at(vec![0; times]));
+        let (alleles, frequencies, thresholds, has_genotypes, is_regional) = Default::default();
+        pack(&Plan {
+            question,
+            places,
+            alleles,
+            samples,
+            frequencies,
+            thresholds,
+            has_genotypes,
+            is_regional,
+        })
+    }
+}

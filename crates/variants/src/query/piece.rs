@@ -1,0 +1,208 @@
+//! One part of an output, cut to the rows and the samples of a plan.
+//!
+//! Of an ordinary part, only the blocks that have those rows are read. Of a version, only their windows are, and
+//! only in the pileups of those samples. Each row keeps the `INFO` of the whole cohort.
+
+use super::alleles::{Findings, rows_for};
+use super::mistake;
+use super::names::Samples;
+use super::plan::Plan;
+use crate::output::{
+    Block, Cells, Header, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
+};
+use crate::pileup::Change;
+use crate::summary::{RowsOf, Summary, SummedRow};
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_mapreduce::cohort::{Subset, Version};
+use sluice_mapreduce::{PartBytes, Reach};
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// A run ends when its blocks have about so many cells.
+const RUN_BYTES: u64 = 1 << 20;
+
+/// Some alleles, and whether each has been met.
+type Wanted<'a> = FxHashMap<(&'a str, u64, &'a Change), AtomicBool>;
+
+pub struct Piece<'a> {
+    pub plan: &'a Plan,
+    /// In the first part, the lines of the header that begin with `##`.
+    pub preamble: Option<String>,
+    table: &'a dyn Table,
+    /// The places of the samples among the table's, unless it has no others.
+    picks: Option<&'a [usize]>,
+    /// The rows that are meant, if the table may have others at the plan's places.
+    wanted: Option<&'a Wanted<'a>>,
+    /// The version, if more than its rows may be shown.
+    records: Option<&'a Version<'a>>,
+}
+
+impl Piece<'_> {
+    /// Lets `answer` read a part. Returns what has been found out about the plan's alleles.
+    pub fn read(
+        part: PartBytes<'_>,
+        (plan, reach): (&Plan, Reach),
+        answer: impl FnOnce(&Piece<'_>) -> io::Result<()>,
+    ) -> io::Result<Findings> {
+        let places = if plan.reads_samples() { plan.samples.places() } else { Some(Vec::new()) };
+        let (places, mut findings) = (places.as_deref(), Findings::default());
+        let Some(version) = &Version::open(part).map_err(io::Error::other)? else {
+            return Piece::read_ordinary(&Part::open(part)?, plan, places, answer);
+        };
+        let mut summary = Summary::open(version.summary()).map_err(io::Error::other)?;
+        let records = Some(version).filter(|_| reach == Reach::Records);
+        let rows = match (&plan.alleles, version.earlier_summary()) {
+            (Some(alleles), _) => {
+                let asked = (&alleles[..], &plan.places);
+                Some(rows_for(&mut summary, asked, records.is_some(), &mut findings)?)
+            }
+            (None, Some(earlier)) => Some(new_rows(&summary, earlier, &plan.places)?),
+            (None, None) => None,
+        };
+        let scope = match (places, &plan.samples) {
+            (Some(places), _) => Scope::Samples(places),
+            (None, Samples::Named(names, subset)) => Scope::Named(names, subset),
+            (None, _) => Scope::Cohort,
+        };
+        let preamble = summary.manifest.preamble.take();
+        let table = &View::of(version, summary, scope, rows);
+        answer(&Piece { plan, preamble, table, picks: None, wanted: None, records })?;
+        Ok(findings)
+    }
+
+    fn read_ordinary(
+        table: &Part<'_>,
+        plan: &Plan,
+        places: Option<&[usize]>,
+        answer: impl FnOnce(&Piece<'_>) -> io::Result<()>,
+    ) -> io::Result<Findings> {
+        // The client makes ordinary parts of a version, if a plan is too large for the workers.
+        let mut of_names = None;
+        if let (Samples::Named(names, _), Some((all, _))) = (&plan.samples, table.columns()?) {
+            let place = |name: &String| all.binary_search(&&**name).unwrap_or(usize::MAX);
+            of_names = Some(Vec::from_iter(names.iter().map(place)));
+        }
+        let named = plan.alleles.iter().flatten().map(|allele| &allele.named);
+        let keys = named.map(|allele| (&*allele.contig, allele.position, &allele.change));
+        let met = Wanted::from_iter(keys.clone().map(|key| (key, AtomicBool::new(false))));
+        let (picks, wanted) = (places.or(of_names.as_deref()), plan.alleles.as_ref().map(|_| &met));
+        let preamble = Header::find(table.text())?.map(|header| header.preamble);
+        answer(&Piece { plan, preamble, table, picks, wanted, records: None })?;
+        let mut findings = Findings::default();
+        let with_rows = keys.enumerate().filter(|(_, key)| met[key].load(Relaxed));
+        findings.with_rows.extend(with_rows.map(|(place, _)| place));
+        Ok(findings)
+    }
+
+    /// If the part is all text, as the job's first revision made them: that text, and the places of the samples.
+    pub fn as_text(&self) -> Option<(PartBytes<'_>, Option<&[usize]>)> {
+        self.table.is_all_text().then(|| (self.table.text(), self.picks))
+    }
+
+    /// The names of its samples, and its style. A version has to list them, so a part without rows should not ask.
+    pub fn columns(&self) -> io::Result<(Vec<&str>, &Style)> {
+        let (all, style) = self.table.columns()?.ok_or_else(too_old)?;
+        let Some(picks) = self.picks else { return Ok((all, style)) };
+        let names = Option::from_iter(picks.iter().map(|place| all.get(*place).copied()));
+        Ok((names.ok_or_else(|| mistake("these are not the job's samples"))?, style))
+    }
+
+    /// The version whose pileups may be read, and the piece's samples in it.
+    #[allow(dead_code, reason = "coverage is about to use it")]
+    pub fn pileups(&self) -> io::Result<(&Version<'_>, Subset)> {
+        let version = self.records.ok_or_else(|| mistake("only the output's rows may be read"))?;
+        let subset = match &self.plan.samples {
+            Samples::All => version.all().clone(),
+            Samples::Named(_, subset) => subset.clone(),
+            Samples::At(_) => version.subset(&self.columns()?.0).map_err(io::Error::other)?,
+        };
+        Ok((version, subset))
+    }
+
+    /// Does some `work` on each run of rows, on all threads, and lets `take` have the results in order. The runs
+    /// do not depend on the number of threads.
+    pub fn fold<T: Send>(
+        &self,
+        work: impl Fn(&Run<'_>) -> io::Result<T> + Sync,
+        mut take: impl FnMut(T) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (places, wanted) = (&self.plan.places, self.wanted);
+        self.table.for_blocks(places, &mut |blocks| {
+            if blocks.is_empty() {
+                return Ok(());
+            }
+            let (names, style) = &self.columns()?;
+            let cells = self.picks.map(|_| Cells::new(style, names));
+            let (picks, mut bytes) = (self.picks.zip(cells.as_ref()), 0);
+            let runs = blocks.split_inclusive(|block| {
+                bytes = if bytes >= RUN_BYTES { 0 } else { bytes } + block.bytes();
+                bytes >= RUN_BYTES
+            });
+            let runs =
+                Vec::from_iter(runs.map(|blocks| Run { names, blocks, places, picks, wanted }));
+            for runs in runs.chunks(2 * rayon::current_num_threads()) {
+                let results = runs.par_iter().map(&work).collect::<io::Result<Vec<T>>>()?;
+                results.into_iter().try_for_each(&mut take)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The error for a question that parts of text cannot answer.
+pub fn too_old() -> io::Error {
+    mistake("this output is too old for anything but regions and samples; run its job again")
+}
+
+/// The rows that a summary has at some places, and that an earlier one lacks.
+fn new_rows(
+    summary: &Summary<'_>,
+    earlier: PartBytes<'_>,
+    places: &Places,
+) -> io::Result<Vec<SummedRow>> {
+    let (mut old, mut new) = (FxHashSet::default(), Vec::new());
+    let earlier = Summary::open(earlier).map_err(io::Error::other)?;
+    earlier.for_each_row(RowsOf::Cohort, places, |row| {
+        old.insert((row.window, row.allele));
+        Ok(())
+    })?;
+    summary.for_each_row(RowsOf::Cohort, places, |row| {
+        new.extend((!old.contains(&(row.window, row.allele.clone()))).then_some(row));
+        Ok(())
+    })?;
+    Ok(new)
+}
+
+/// Some neighbouring rows of a piece.
+pub struct Run<'a> {
+    /// The piece's samples.
+    pub names: &'a [&'a str],
+    blocks: &'a [&'a dyn Block],
+    places: &'a Places,
+    picks: Option<(&'a [usize], &'a Cells<'a>)>,
+    wanted: Option<&'a Wanted<'a>>,
+}
+
+impl Run<'_> {
+    pub fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
+        let mut counts = Vec::new();
+        let mut cut = |row: Row<'_>| {
+            if !self.has(&row) {
+                return Ok(());
+            }
+            let Some((picks, cells)) = self.picks else { return visit(row) };
+            counts.clear();
+            counts.extend(picks.iter().map(|place| row.counts[*place]));
+            visit(Row { info: Some(row.info()), counts: &counts, cells, ..row })
+        };
+        self.blocks.iter().try_for_each(|block| block.for_each_row(&mut cut))
+    }
+
+    fn has(&self, &Row { contig, position, change, .. }: &Row<'_>) -> bool {
+        let Some(wanted): Option<&Wanted<'_>> = self.wanted else {
+            return self.places.has_any(contig.as_bytes(), position, position);
+        };
+        wanted.get(&(contig, position, change)).inspect(|met| met.store(true, Relaxed)).is_some()
+    }
+}

@@ -1,0 +1,133 @@
+"""The questions that can be asked of an output. Each is one `sluice fetch`, whose answer passes through `TMPDIR`."""
+
+from __future__ import annotations
+
+import csv
+import os
+import tempfile
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ._tables import read_output
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+    from ._cluster import Job
+
+Some = str | os.PathLike[str] | Iterable[str] | None
+"""One value of an option, several, or a file of them."""
+
+
+class Questions(ABC):
+    """An output of `variants`, whose holders answer questions. Every answer is an Arrow table.
+
+    The keywords are the options of `sluice fetch`. `samples` and `exclude_samples` are names, or a `Path` to a file
+    of names. An answer names its job in `schema.metadata[b"sluice_job"]`, and never counts as that job's delivery.
+    """
+
+    def to_arrow(
+        self,
+        *,
+        regions: Some = None,
+        alleles: Some = None,
+        new_since: Job | int | None = None,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pyarrow.Table:
+        """A row for each allele and sample, as `read_output` gives. Of any other job, all of its output.
+
+        `alleles`, such as `"chr7:55191822:T:G"`, are counted whether or not the output has rows for them.
+        """
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since}
+        return self._table({**rows, "samples": samples, "exclude_samples": exclude_samples})
+
+    def to_pandas(
+        self,
+        *,
+        regions: Some = None,
+        alleles: Some = None,
+        new_since: Job | int | None = None,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pandas.DataFrame:
+        """The same, as a data frame."""
+        table = self.to_arrow(
+            regions=regions, alleles=alleles, new_since=new_since, samples=samples, exclude_samples=exclude_samples
+        )
+        frame = table.to_pandas()
+        frame.attrs["sluice_job"] = int(table.schema.metadata[b"sluice_job"])
+        return frame
+
+    def carriers(
+        self,
+        *,
+        regions: Some = None,
+        alleles: Some = None,
+        new_since: Job | int | None = None,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pyarrow.Table:
+        """Those rows of `to_arrow` in which the sample's own reads meet the job's thresholds."""
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since}
+        return self._table({**rows, "samples": samples, "exclude_samples": exclude_samples, "carriers": True})
+
+    def sites(self, *, regions: Some = None, alleles: Some = None, new_since: Job | int | None = None) -> pyarrow.Table:
+        """A row for each allele, with the sums over all samples."""
+        return self._table({"regions": regions, "alleles": alleles, "new_since": new_since, "no_samples": True})
+
+    def frequencies(
+        self,
+        *,
+        groups: str | os.PathLike[str] | Mapping[str, str] | None = None,
+        regions: Some = None,
+        alleles: Some = None,
+        new_since: Job | int | None = None,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pyarrow.Table:
+        """The `sites`, with `AC`, `AN` and `AF` among the chosen samples. The job must have called genotypes.
+
+        `groups` adds those for each group. It gives each sample's group, or is a table such as `"samples.tsv:population"`.
+        """
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since, "no_samples": True}
+        columns = {"samples": samples, "exclude_samples": exclude_samples}
+        return self._table({**rows, **columns, "frequencies": True, "groups": groups})
+
+    def _table(self, options: Mapping[str, Any]) -> pyarrow.Table:
+        with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
+            flags = dict(as_option(name, value, Path(scratch)) for name, value in options.items())
+            answer = self._look_up({**flags, "output": Path(scratch, "answer")})
+            table = read_output(answer["folder"], answer["kind"])
+        return table.replace_schema_metadata({"sluice_job": str(answer["job"])})
+
+    @abstractmethod
+    def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
+        """Runs `sluice fetch`, so that any answer of `variants` is Parquet."""
+
+
+def as_option(name: str, value: Any, scratch: Path) -> tuple[str, Any]:
+    """The option of `sluice fetch` for a keyword. Samples go in a file, since a command line holds only so many."""
+    file = scratch / name
+    names_samples = name in ("samples", "exclude_samples")
+    if name == "groups" and hasattr(value, "items"):
+        with file.open("w", encoding="utf-8", newline="") as table:
+            known = (value.dropna() if hasattr(value, "dropna") else value).items()
+            csv.writer(table, delimiter="\t").writerows([("sample", "group"), *known])
+        return name, file
+    if isinstance(value, os.PathLike) and names_samples:
+        return f"{name}_file", value
+    if isinstance(value, str) or not isinstance(value, Iterable):
+        return name, value
+    listed = list(value)
+    if not listed:
+        return name, None if name == "exclude_samples" else listed
+    if not names_samples:
+        return name, listed
+    if any("," in str(sample) for sample in listed):
+        raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
+    file.write_text("".join(f"{sample}\n" for sample in listed), encoding="utf-8")
+    return f"{name}_file", file
