@@ -3,6 +3,7 @@
 //! have kept is damaged.
 
 mod confusions;
+mod look_ups;
 mod repeats;
 mod store;
 

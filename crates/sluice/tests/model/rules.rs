@@ -74,6 +74,18 @@ pub struct Allele {
     pub alternative: String,
 }
 
+impl Allele {
+    /// Whether it is an indel that could be anchored one base earlier.
+    pub fn can_shift_left(&self) -> bool {
+        let Allele { site, reference, alternative } = self;
+        let longer = if reference.len() > alternative.len() { reference } else { alternative };
+        longer.len() > 1
+            && longer.ends_with(&longer[..1])
+            && !longer.ends_with('N')
+            && site.position > 1
+    }
+}
+
 /// Reads on the forward and on the reverse strand.
 pub type Strands = [u64; 2];
 
@@ -164,12 +176,8 @@ pub fn remove_refused(
     has_genotypes: bool,
 ) -> bool {
     let given = options.clone();
-    let is_unshifted = |Allele { site, reference, alternative }: &Allele| {
-        let longer = if reference.len() > alternative.len() { reference } else { alternative };
-        let is_repeat =
-            longer.len() > 1 && longer.ends_with(&longer[..1]) && !longer.ends_with('N');
-        is_repeat && site.position > 1 && is_in_regions(*site, &given)
-    };
+    let is_unshifted =
+        |allele: &Allele| allele.can_shift_left() && is_in_regions(allele.site, &given);
     options.sites.retain(|allele| !(has_genotypes && is_unshifted(allele)));
 
     let counts = |read: &&Read| counts_on(read, reference, options).is_some();
@@ -472,7 +480,7 @@ fn gets_a_row(allele: &Allele, cells: &[Cell], options: &Options) -> bool {
 
 impl Threshold {
     /// Whether these samples together have enough reads for the allele. No read is never enough.
-    fn is_met_by(self, cells: &[Cell]) -> bool {
+    pub fn is_met_by(self, cells: &[Cell]) -> bool {
         let reads: u64 = cells.iter().flat_map(|cell| cell.allele).sum();
         let depth: u64 = cells.iter().map(|cell| cell.depth).sum();
         reads > 0 && reads >= self.reads && 100 * reads >= self.percent_of_depth * depth

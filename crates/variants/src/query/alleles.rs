@@ -67,12 +67,7 @@ impl NamedAllele {
     ) -> Result<PlacedAllele> {
         let contig = numbers.get(&*self.contig).copied();
         let contig = contig.ok_or_else(|| self.refusal(unknown_contig(&self.contig)))?;
-        match contigs[contig as usize] {
-            (name, length) if self.position - 1 + self.reference.len() as u64 > length => {
-                Err(self.refusal(format_args!("{name} has only {length} bases")))
-            }
-            _ => Ok(PlacedAllele { contig, named: self }),
-        }
+        Ok(PlacedAllele { contig, contig_length: contigs[contig as usize].1, named: self })
     }
 
     pub fn refusal(&self, why: impl Display) -> Failure {
@@ -117,10 +112,12 @@ impl Display for NamedAllele {
     }
 }
 
-/// An allele that lies within its contig.
+/// An allele whose contig is known.
 #[derive(Serialize, Deserialize)]
 pub struct PlacedAllele {
     contig: u32,
+    /// Only a read that hangs over the end can have earned a row beyond it.
+    contig_length: u64,
     pub named: NamedAllele,
 }
 
@@ -128,7 +125,11 @@ impl PlacedAllele {
     /// The positions of its `REF`.
     pub fn region(&self) -> Region {
         let start = self.named.position as u32 - 1;
-        Region { contig: self.contig, start, end: start + self.named.reference.len() as u32 }
+        Region {
+            contig: self.contig,
+            start,
+            end: start.saturating_add(self.named.reference.len() as u32),
+        }
     }
 
     fn in_window(&self) -> (Window, Allele) {
@@ -276,7 +277,7 @@ fn add_rows_from_sums(
     for (window, places) in touching {
         let sums = table.take(window)?;
         for place in places {
-            let (PlacedAllele { contig, named }, (home, allele)) =
+            let (PlacedAllele { contig, contig_length, named }, (home, allele)) =
                 (&alleles[place], alleles[place].in_window());
             if let Some(letters) = sums.letters() {
                 let first = window.start().saturating_sub(named.position - 1) as usize;
@@ -286,6 +287,11 @@ fn add_rows_from_sums(
                 *findings.checked_letters.entry(place).or_default() += count;
             }
             if home == window {
+                let end = named.position - 1 + named.reference.len() as u64;
+                if end > *contig_length && !findings.with_rows.contains(&place) {
+                    return Err(named
+                        .refusal(format_args!("{} has only {contig_length} bases", named.contig)));
+                }
                 // A part that has rows must end with findings.
                 findings.checked_letters.entry(place).or_default();
                 summary.manifest.contigs.entry(*contig).or_insert_with(|| named.contig.clone());

@@ -1,6 +1,7 @@
 //! Nights on a cohort store. Each delivers its changes, its whole table or nothing. Every version that is
 //! kept must go on giving what it gave, while the batches under it are merged and others are erased.
 
+use super::look_ups::Kept;
 use super::{Place, Study, paths};
 use crate::cohort::{SAMPLES, pick};
 use crate::rules::{self, Options};
@@ -30,6 +31,9 @@ fn every_version_of_a_store_gives_the_models_table_and_its_changes() {
             "nights without a change",
             "named baselines",
             "fetches after an erasure",
+            "carriers",
+            "alleles without rows",
+            "new rows that were looked up",
         ] {
             assert!(tally.of(what) > tally.of("cases") / 4, "too few {what}");
         }
@@ -130,6 +134,10 @@ struct Night {
 }
 
 impl Night {
+    fn kept(&self) -> Kept<'_> {
+        Kept { job: self.job, vcf: &self.vcf, is_version: self.is_version }
+    }
+
     /// The header records all options that decide the rows and their text.
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
@@ -238,6 +246,8 @@ impl Study<'_> {
         };
         self.tell(&format!("job {job} was `{command}`, with {:?}", report.store));
         self.check_the_use_of_the_store(&night, earlier, &report);
+        let kept = earlier.iter().filter(|night| night.is_kept).map(Night::kept);
+        self.look_up(&night.kept(), &options, &Vec::from_iter(kept));
         if let Some(texts) = &night.changes {
             self.tally.add("named baselines", since.is_some());
             let since = since.or_else(|| self.last_delivered(&night, earlier, &report));
