@@ -2,7 +2,7 @@
 //! while their batches are merged, erased from and repaired, and reads each again before it removes it.
 
 use super::analyst::{Analyst, names, paths};
-use super::corpus::{Corpus, Work, digest_of_changes, digest_of_files};
+use super::corpus::{Corpus, Work, digest_of_changes, digest_of_files, digest_of_rows, rows_of};
 use super::history::{Answer, Ask, output_of};
 use anyhow::Result;
 use rand::Rng;
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 const NIGHTS: usize = 12;
 const FOUNDERS: usize = 4;
 const KEPT_VERSIONS: usize = 2;
+const LOOKED_UP_SITES: usize = 20;
 /// All of these use one store, and the first two need different summaries.
 const OPTIONS: [&str; 3] = ["--min-alt-reads=2", "--min-alt-fraction=0.2", "--genotypes"];
 
@@ -135,8 +136,45 @@ impl Analyst<'_> {
             heads.clear();
         }
         heads.push((job, files.clone()));
+        if tells_changes {
+            self.look_up(
+                (job, work),
+                &whole,
+                [paths(&Vec::from_iter(files.clone())), vec![option.into()]].concat(),
+            )?;
+        }
         let ask = if tells_changes { Ask::Changes } else { Ask::Get };
         self.client.insist(&ask(output_of(job)), &[]).map(|_| Some(job))
+    }
+
+    /// Asks a version for every SNV at some positions where its `whole` VCF has one. One machine counts those as
+    /// given sites, with these `arguments`.
+    fn look_up(
+        &self,
+        (job, work): (JobId, Work),
+        whole: &Path,
+        mut arguments: Vec<String>,
+    ) -> Result<()> {
+        let (arena, mut sites, mut alleles) = (self.client.arena, String::new(), Vec::new());
+        let rows = rows_of(whole)?;
+        for row in rows.iter().step_by(rows.len().div_ceil(LOOKED_UP_SITES).max(1)) {
+            let [contig, position, _, reference, ..] = Vec::from_iter(row.split('\t'))[..] else {
+                continue;
+            };
+            let base = &reference[..1];
+            for other in ["A", "C", "G", "T"].into_iter().filter(|other| *other != base) {
+                sites += &format!("{contig}\t{position}\t.\t{base}\t{other}\n");
+                alleles.push(format!("--alleles={contig}:{position}:{base}:{other}"));
+            }
+        }
+        let scratch = tempfile::tempdir_in(&arena.scratch)?;
+        let [list, counted] = ["sites.vcf", "counted"].map(|name| scratch.path().join(name));
+        std::fs::write(&list, sites)?;
+        arguments.extend(["--only-sites".into(), format!("--sites={}", list.display())]);
+        arena.corpus.run_here(work, &arguments, &counted)?;
+        let expected = digest_of_rows(&counted.join("variants.vcf.gz"))?;
+        arena.recorder.history().look_ups.insert(work, expected);
+        self.client.insist(&Ask::LookUp(output_of(job)), &alleles).map(drop)
     }
 
     /// The file may be a sample's further lane, or one that was withdrawn before.

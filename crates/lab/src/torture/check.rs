@@ -32,6 +32,7 @@ pub fn check(history: &History, limits: Limits) -> Vec<String> {
         checker.data_stays_until_removed(call);
         checker.folder_is_right(call);
         checker.changes_are_right(call);
+        checker.look_up_is_right(call);
     }
     checker.jobs_ended_for_a_reason();
     checker.all_is_well_at_the_end();
@@ -264,6 +265,20 @@ impl<'a> Checker<'a> {
             && !expected.zip(call.folder).is_some_and(|(right, found)| right.contains(&found))
         {
             self.blame("P1", call, "the sites or the new samples are not one machine's");
+        }
+    }
+
+    fn look_up_is_right(&mut self, call: &Call) {
+        let Ask::LookUp(name) = &call.ask else { return };
+        let expected = self.works.get(name).and_then(|work| self.history.look_ups.get(work));
+        match (&call.answer, call.folder) {
+            (Answer::Refused(_), _) => self.blame("P3", call, "a kept output gives no answer"),
+            (Answer::Done, found) | (_, found @ Some(_))
+                if found.is_none() || found.as_ref() != expected =>
+            {
+                self.blame("P1", call, "the counts are not one machine's")
+            }
+            _ => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! The engine's command line on one of the lab's clients. Every call goes into the history.
 
 use super::Arena;
-use super::corpus::{Work, digest_of_changes, digest_of_files, digest_of_output};
+use super::corpus::{Work, digest_of_changes, digest_of_files, digest_of_output, digest_of_rows};
 use super::history::{Answer, Ask, Call, Job, Nodes};
 use crate::disk::listing;
 use crate::{Node, program};
@@ -59,6 +59,9 @@ impl Client<'_> {
                 let since = list.split_whitespace().nth(1).unwrap_or_default();
                 Some(digest_of_changes(since, &sites, Some(&new))?)
             }
+            Ask::LookUp(_) if folder.exists() => {
+                Some(digest_of_rows(&folder.join("variants.vcf.gz"))?)
+            }
             _ => None,
         };
         let call =
@@ -108,6 +111,7 @@ impl Client<'_> {
             Ask::Get(name) if name.starts_with("job-") => line(&["fetch", name, "-o", folder]),
             Ask::Get(name) => line(&["data", "get", name, "-o", folder]),
             Ask::Changes(name) => line(&["fetch", name, "--deliver=changes", "-o", folder]),
+            Ask::LookUp(name) => line(&["fetch", name, "-o", folder]),
             Ask::Remove(name) => line(&["data", "rm", name]),
             Ask::Catalog => line(&["data", "ls"]),
             Ask::Nodes => line(&["nodes"]),

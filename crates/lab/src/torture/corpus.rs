@@ -250,15 +250,22 @@ pub fn digest_of_output(work: Work, folder: &Path) -> Result<Digest> {
 /// Of the earlier job, the first eight columns of one VCF, and the rows of another, if there is one.
 pub fn digest_of_changes(since: &str, sites: &Path, new_samples: Option<&Path>) -> Result<Digest> {
     let rows = |vcf: &Path, columns: usize| {
-        let said = Command::new("gzip").arg("-dc").arg(vcf).output()?;
-        let text = String::from_utf8_lossy(&said.stdout) + String::from_utf8_lossy(&said.stderr);
-        let rows = text.lines().filter(|line| !line.starts_with('#'));
-        anyhow::Ok(Vec::from_iter(
-            rows.map(|row| hash(Vec::from_iter(row.split('\t').take(columns)))),
-        ))
+        let cut = |row: String| hash(Vec::from_iter(row.split('\t').take(columns)));
+        anyhow::Ok(Vec::from_iter(rows_of(vcf)?.into_iter().map(cut)))
     };
     let new_samples = new_samples.map(|vcf| rows(vcf, usize::MAX)).transpose()?;
     Ok(hash((since, rows(sites, 8)?, new_samples.unwrap_or_default())))
+}
+
+pub fn digest_of_rows(vcf: &Path) -> Result<Digest> {
+    rows_of(vcf).map(hash)
+}
+
+/// The lines of a VCF that follow its header, and then any complaint of gzip's.
+pub fn rows_of(vcf: &Path) -> Result<Vec<String>> {
+    let said = Command::new("gzip").arg("-dc").arg(vcf).output()?;
+    let text = String::from_utf8_lossy(&said.stdout) + String::from_utf8_lossy(&said.stderr);
+    Ok(text.lines().filter(|line| !line.starts_with('#')).map(String::from).collect())
 }
 
 fn hash(value: impl Hash) -> Digest {

@@ -86,6 +86,10 @@ fn every_lie_is_caught() {
         let (name, token) = ("job-1".into(), "edit".into());
         it.calls[4].ask = Ask::Edit { name, token, adds: true, files: Some(RIGHT + 1) }
     });
+    caught("P1: the counts are not", |history| {
+        history.look_ups.insert(Work::Sort, RIGHT + 1);
+        history.calls[5].ask = Ask::LookUp("job-1".into())
+    });
     caught("P2: there is no folder", |it| it.calls[5].folder = None);
     caught("P2: job 2 and its token", |it| it.calls[1].answer = Answer::Job(job(2, Running)));
     caught("P2: job 1 was Committed", |it| {

@@ -34,6 +34,8 @@ pub struct History {
     pub outputs: BTreeMap<Work, Digest>,
     /// A night's changes, since each of the jobs that it may count them from.
     pub changes: BTreeMap<Work, Vec<Digest>>,
+    /// The rows that one machine gives for the alleles that are looked up in a night's output.
+    pub look_ups: BTreeMap<Work, Digest>,
     /// What it makes of the other copy, for work on a file whose copies differ. Such work may fail.
     pub other_outputs: BTreeMap<Work, Digest>,
     /// The most that any worker was seen to keep for later jobs.
@@ -109,6 +111,8 @@ pub enum Ask {
     Get(String),
     /// What such an output says has changed.
     Changes(String),
+    /// The counts of some alleles in such an output, of which only some have rows.
+    LookUp(String),
     Remove(String),
     Catalog,
     Nodes,
