@@ -96,6 +96,14 @@ impl Growth {
         new.chain([self.file(TOPPED_UP, 2)]).collect()
     }
 
+    /// The files that a sample has after the night.
+    pub fn files_of(&self, sample: &str) -> Vec<PathBuf> {
+        match sample == Growth::name(TOPPED_UP) {
+            true => [1, 2].map(|lane| self.file(TOPPED_UP, lane)).into(),
+            false => vec![self.folder.join(format!("{sample}.bam"))],
+        }
+    }
+
     /// The file of the sample who is withdrawn.
     pub fn dropped(&self) -> PathBuf {
         self.file(WITHDRAWN, 1)

@@ -1,4 +1,4 @@
-//! The benchmark `growing-cohort`, in small. It mostly waits, so it runs beside the other benchmarks.
+//! The benchmarks `growing-cohort` and `look-ups`, in small. They mostly wait, so they run beside the other benchmarks.
 
 use serde_json::Value;
 use sluice_testing::printed_by;
@@ -14,6 +14,19 @@ fn a_cohort_of_more_files_than_one_batch_holds_is_counted_right_after_a_night() 
     assert_eq!(figures["correct"], true, "{figures}");
     assert_eq!(figures["large_delivers_changes"], true, "{figures}");
     for name in ["small_s", "large_s", "small_cpu_s", "large_cpu_s", "export_cpu_s"] {
+        assert!(figures[name].is_number(), "there is no `{name}` in {figures}");
+    }
+}
+
+#[test]
+fn look_ups_are_right_while_nights_run_and_a_worker_is_killed() {
+    let flags =
+        "--workers 4 --samples 90 --new-samples 3 --genome-size 3kB --look-ups 12 --untimed";
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["bench", "look-ups", "--json", "--timeout=5m"]).args(flags.split(' '));
+    let figures: Value = serde_json::from_str(&printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["correct"], true, "{figures}");
+    for name in ["p95_s", "p99_s", "p99_with_loss_s", "frequencies_times_bcftools"] {
         assert!(figures[name].is_number(), "there is no `{name}` in {figures}");
     }
 }

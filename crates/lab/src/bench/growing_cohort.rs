@@ -31,7 +31,8 @@ const RESTING_CORES: f64 = 0.15;
 const REST: Duration = Duration::from_secs(6);
 const POLL: Duration = Duration::from_secs(1);
 
-pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
+/// The files of both cohorts, and how many samples each has.
+pub fn generate(options: &Options, scratch: &Path) -> Result<(Growth, [usize; 2])> {
     let large = options.samples.unwrap_or(30_000);
     let shape = GrowthShape {
         bases: options.genome_size.unwrap_or(40_000) as usize,
@@ -40,11 +41,13 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
         seed: options.seed,
     };
     let kept = std::path::absolute(options.cohorts.as_deref().unwrap_or(scratch))?;
-    let growth = Growth::open_or_generate(&kept, shape)?;
-    let small =
-        night(options, scratch, &growth, shape.cohorts[0]).context("in the small cohort")?;
-    let large =
-        night(options, scratch, &growth, shape.cohorts[1]).context("in the large cohort")?;
+    Ok((Growth::open_or_generate(&kept, shape)?, shape.cohorts))
+}
+
+pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
+    let (growth, cohorts) = generate(options, scratch)?;
+    let small = night(options, scratch, &growth, cohorts[0]).context("in the small cohort")?;
+    let large = night(options, scratch, &growth, cohorts[1]).context("in the large cohort")?;
 
     let mut both = Map::new();
     for (prefix, figures) in [("small", &small), ("large", &large)] {
@@ -61,28 +64,40 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     })))
 }
 
-/// Counts a cohort of so many samples in a new lab, and then times the night and an export.
-fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> Result<Figures> {
-    let folder = tempfile::tempdir_in(scratch)?;
+/// A new lab whose cluster has adopted the cohort of so many samples, and the arguments that count it.
+pub fn start(
+    options: &Options,
+    folder: &Path,
+    growth: &Growth,
+    samples: usize,
+) -> Result<(Lab, Vec<String>)> {
     let mut shape = options.shape(WORKERS, PORT_RATE)?;
     shape.slots = options.slots.unwrap_or(SLOTS);
     let has_racks = knows(&shape, &["worker"], "--rack")?;
     shape.racks = NonZeroUsize::new(RACKS.min(shape.workers.len())).filter(|_| has_racks);
     shape.workers.iter_mut().for_each(|worker| worker.threads = THREADS);
-    let lab = &Lab::start(options.dir.as_deref().unwrap_or(folder.path()), shape)?;
+    let lab = Lab::start(options.dir.as_deref().unwrap_or(folder), shape)?;
     if !options.untimed {
         lab.calibration()?.require()?;
     }
-    let client = Client { lab, timeout: options.timeout, loud: true };
-    lay_out(lab, &growth.files(samples))?;
+    let client = Client { lab: &lab, timeout: options.timeout, loud: true };
+    lay_out(&lab, &growth.files(samples))?;
     lab.start_cluster()?;
     client.adopt(INPUT, INPUT, false)?;
     lab.share(&growth.reference().with_added_extension("fai"))?;
     let job = [options.variants(&lab.share(&growth.reference())?), vec![format!("data:{INPUT}")]];
+    Ok((lab, job.concat()))
+}
+
+/// Counts a cohort of so many samples in a new lab, and then times the night and an export.
+fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> Result<Figures> {
+    let folder = tempfile::tempdir_in(scratch)?;
+    let (lab, job) = &start(options, folder.path(), growth, samples)?;
+    let client = Client { lab, timeout: options.timeout, loud: true };
     let delivers = knows(lab.shape(), &["run", "variants"], "--deliver")?;
     let [first, changes, whole] =
         ["first", "changes", "whole"].map(|name| folder.path().join(name));
-    let count = |output: &Path| client.run_for_changes(&job.concat(), delivers.then_some(output));
+    let count = |output: &Path| client.run_for_changes(job, delivers.then_some(output));
 
     let (first, first_cost) = Cost::of(lab, options, || count(&first))?;
     lay_out(lab, &growth.added())?;
@@ -118,7 +133,7 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
 }
 
 /// Gives each file to two workers in different racks.
-fn lay_out(lab: &Lab, files: &[PathBuf]) -> Result<()> {
+pub fn lay_out(lab: &Lab, files: &[PathBuf]) -> Result<()> {
     let workers = lab.shape().workers.len();
     let rack = workers.div_ceil(RACKS);
     for (number, file) in files.iter().enumerate() {

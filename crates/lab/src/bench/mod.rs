@@ -16,6 +16,7 @@ mod growing_cohort;
 mod human;
 mod kernel;
 mod kinds;
+mod look_ups;
 mod mixed_ports;
 mod night;
 mod nightly;
@@ -73,7 +74,7 @@ impl Figures {
         }
         ensure!(self.number("crashes")? == 0.0, "a node crashed: run again with --logs DIR");
         ensure!(
-            options.name == Name::GrowingCohort
+            matches!(options.name, Name::GrowingCohort | Name::LookUps)
                 || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"
         );
@@ -90,6 +91,13 @@ impl Figures {
         let number = self.0.get(name).and_then(Value::as_f64);
         number.with_context(|| format!("the benchmark did not measure `{name}`"))
     }
+}
+
+/// The least of some values that so many percent of them do not exceed.
+fn percentile(percent: usize, values: impl IntoIterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values[(values.len() * percent).div_ceil(100) - 1]
 }
 
 /// Whether an answer was right. Says what is wrong with one that is not.
@@ -118,6 +126,7 @@ impl Options {
             Name::FirstNight => nightly::first_night(&self, scratch),
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
+            Name::LookUps => look_ups::run(&self, scratch),
             Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),

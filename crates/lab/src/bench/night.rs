@@ -7,7 +7,7 @@
 use super::client::{Client, Committed};
 use super::nightly::{Nightly, check};
 use super::trial::Trial;
-use super::{Figures, Options};
+use super::{Figures, Options, percentile};
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
@@ -72,9 +72,9 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     let slowdowns = together.iter().enumerate().map(|(job, it)| it.wall_s / alone_s(job));
     Ok(judge(trial, &outcome, &together)?.with(json!({
         "alone_wall_s": undisturbed.job.wall_s, "small_jobs": jobs, "small_bytes": small_bytes,
-        "small_p95_s": p95(together.iter().map(|it| it.wall_s)),
-        "small_alone_s": p95((0..jobs).map(alone_s)),
-        "small_slowdown_p95": p95(slowdowns), "added_work_s": small_bytes as f64 / speed as f64,
+        "small_p95_s": percentile(95, together.iter().map(|it| it.wall_s)),
+        "small_alone_s": percentile(95, (0..jobs).map(alone_s)),
+        "small_slowdown_p95": percentile(95, slowdowns), "added_work_s": small_bytes as f64 / speed as f64,
     })))
 }
 
@@ -94,11 +94,4 @@ fn small(trial: &Trial, number: usize, cohort: &Cohort) -> Result<Committed> {
         committed.wall_s
     );
     Ok(committed)
-}
-
-/// The least of some values that 95% of them do not exceed.
-fn p95(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values[(values.len() * 95).div_ceil(100) - 1]
 }

@@ -58,6 +58,8 @@ pub enum Name {
     /// The same night of 100 new samples, a top-up lane and a withdrawal, on cohorts of 1,000 and of
     /// 30,000 samples of 40 kb: 16 workers in 4 racks, 4 slots of 100 Mbit/s.
     GrowingCohort,
+    /// 50 analysts' look-ups in the large one of those cohorts, while nights run, and against bcftools.
+    LookUps,
     /// `variants` on 4 GB of shared storage: 100 like workers of 64 threads that can read it in 20 s.
     /// --workers, --threads, --size, --split-size and --map-time set the load on the leader.
     BigMachines,
@@ -271,6 +273,10 @@ pub struct Options {
     /// How many people the night of `growing-cohort` brings.
     #[arg(long, help_heading = "Shape", default_value_t = 100)]
     pub(super) new_samples: usize,
+    /// How many look-ups the first round of `look-ups` has.
+    #[arg(long, help_heading = "Shape", default_value_t = 400)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) look_ups: u32,
     /// Read speeds are set so that mapping can end no sooner than this.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration)]
     pub(super) map_time: Option<Duration>,
