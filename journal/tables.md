@@ -40,6 +40,6 @@ The same trial, of 38 minutes, ran 566 random nights that equalled 43c42085's, a
 
 | what happened | rule |
 |---|---|
-| `Ann,1` took two people's files, which both had Picard's default ID. | A line without a file never joins two files whose headers give that group different samples. If such lines take all groups of a file that has a line of its own, that line stands for its header. Refusing every shared ID would have broken one sample's files by chromosome. |
+| `Ann,1` took two people's files, which both had Picard's default ID. | A line without a file never joins reads that would be two samples without it, by a file's own line or else its header. Our first rule let a file's own line count only if none of its groups was left to it, to keep one documented shape working. That still merged two people when the file had a second group. A file's line that is left no group is refused too. Refusing every shared ID would have broken one sample's files by chromosome. |
 | A dropped file's line passed to a later file with the same tail. | A dropped file counts as one of the two that a line matches, unless the new file has its whole name. |
 | A file's unnamed groups fell to another file's shorter line. | A file gets only the lines with its longest tail. |

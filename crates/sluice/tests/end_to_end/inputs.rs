@@ -228,6 +228,8 @@ fn a_line_of_a_sheet_does_not_reach_another_persons_read_group() {
     assert_eq!(sandbox.shell("bcftools query -l out/variants.vcf.gz"), "ann\ntwo\n");
 
     sandbox.write("sheet", "sample,file,read_group\nann,,x\nann,,y\nbob,2/a.sam,\n");
+    sandbox.fails(job, "leaves bob none");
+    sandbox.write("sheet", "sample,file,read_group\nann,,x\nbob,2/a.sam,\n");
     sandbox.fails(job, "and bob in");
 
     sandbox.shell("sed -i '1i@RG\tID:unnamed\tSM:eve' 2/a.sam");

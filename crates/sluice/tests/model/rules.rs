@@ -199,15 +199,27 @@ pub fn remove_refused(
         let owners = files.iter().filter_map(|file| {
             let id = line.read_group.as_ref().filter(|id| is_named_alone(file, id))?;
             let group = file.groups.iter().find(|group| group.id == *id)?;
-            let is_overruled = file.groups.iter().all(|group| is_named_alone(file, &group.id));
-            let own_line = in_sheet(Some(&file.name), None)
-                .filter(|own| is_overruled && own.sample != line.sample);
+            let own_line = in_sheet(Some(&file.name), None);
             let named = own_line.map(|line| &line.sample[..]).or(group.sample.as_deref());
             named.or(Some(file.name.rsplit_once('.')?.0))
         });
         line.file.is_none() && BTreeSet::from_iter(owners).len() > 1
     };
-    options.sample_sheet.retain(|line| !is_for_unlisted(line) && !joins_two_samples(line));
+    let overrules_a_file = |line: &SheetLine| {
+        let is_overruled = |file: &&SamFile| {
+            in_sheet(Some(&file.name), None).is_some_and(|own| {
+                let mut ids = file.groups.iter().map(|group| &group.id);
+                ids.all(|id| {
+                    is_named_alone(file, id) && sample_of(file, Some(id), &given) != own.sample
+                })
+            })
+        };
+        let mut groups = files.iter().filter(is_overruled).flat_map(|file| &file.groups);
+        line.file.is_none() && groups.any(|group| Some(&group.id) == line.read_group.as_ref())
+    };
+    options.sample_sheet.retain(|line| {
+        !(is_for_unlisted(line) || joins_two_samples(line) || overrules_a_file(line))
+    });
     options.sites.len() < given.sites.len() || options.sample_sheet.len() < given.sample_sheet.len()
 }
 

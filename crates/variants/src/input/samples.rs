@@ -58,16 +58,12 @@ impl Samples {
         let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
         let is_named_alone =
             |id: &[u8]| sheet.is_some_and(|sheet| sheet.names_by_group_alone(path, id));
-        // A line for the file that is left with none of its groups still says whose file it is.
-        let overruled =
-            named(None).filter(|_| groups.iter().all(|group| is_named_alone(&group.id)));
         let mut named_by_group = BTreeMap::new();
         for (ReadGroup { id, sample: own }, place) in groups.iter().zip(1..) {
             if is_named_alone(id) {
                 let in_header =
                     if own.is_empty() { stem.into() } else { String::from_utf8_lossy(own) };
-                let otherwise =
-                    overruled.filter(|own| Some(*own) != named(Some(id))).unwrap_or(&in_header);
+                let otherwise = named(None).unwrap_or(&in_header);
                 named_by_group.insert(id.escape_ascii().to_string(), otherwise.to_owned());
             }
             let sample = match named(Some(id)) {

@@ -105,6 +105,17 @@ impl SampleSheet {
                 "write more of the path in that line, or give each group a line",
             ));
         }
+        if let Some((own, first)) = self.sample(file, None).zip(groups.first())
+            && groups.iter().all(|ReadGroup { id, .. }| {
+                self.names_by_group_alone(file, id) && self.sample(file, Some(id)) != Some(own)
+            })
+        {
+            let group = first.id.escape_ascii();
+            let problem = format!(
+                "the sample sheet names read group {group} in any file, which leaves {own} none of this one's groups"
+            );
+            return Err((problem, "name a file in that line too"));
+        }
         let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
         if let Some(group) = named.find(|group| !listed.contains(group)) {
             let group = group.escape_ascii();

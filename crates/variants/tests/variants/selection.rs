@@ -28,7 +28,11 @@ fn a_sample_sheet_names_files_and_read_groups() {
     // Nothing says whose the reads without a group are, and two of the files have one name.
     bench.write("sheet", "sample,notes,read_group\n\"Y, too\",,y\n");
     bench.refuses("--sample-sheet @sheet --allow-duplicates", &files, &files[..2]);
-    let sheet = "sample,notes,read_group,file\n\"Y, too\",,y,\nA,,,run2/a.bam\n";
+    // Without the line for the group, its reads would be two samples.
+    bench.write("sheet", "sample,read_group,file\nY,y,\nA,,run2/a.bam\n");
+    bench.refuses("--sample-sheet @sheet --allow-duplicates", &files, &["which is old in", "A in"]);
+    let sheet =
+        "sample,notes,read_group,file\n\"Y, too\",,y,\nA,,,run2/a.bam\n\"Y, too\",,y,run2/a.bam\n";
     assert_eq!(depths(sheet), "A=2 Y, too=6 a=1 b=1 old=2 ");
     assert_eq!(
         depths("sample,file,read_group\nA,a.bam,\nA,run2/a.bam,\nB,./b.bam,\nX,b.bam,x\n"),
