@@ -70,3 +70,10 @@ files that its job was accepted with, and at the end searches every disk and tra
 - An abandoned append went to the trash, and stayed there if its file was dropped before it became a member.
 - With lasting cuts, a range was gathered at the worker that had most of it, which could not reach the rest.
 - A damaged copy stayed for good on a worker that had ceased to be a home.
+
+## A corrected sex
+
+A trial by a user found that `--deliver changes` missed a sample whose sex alone was corrected. The sexes are left out of a summary's key on purpose, since they grow
+with the cohort, and so nothing compared them. Putting them into a member's identity would have mapped her files again, and keeping them with every version would cost the catalog
+a megabyte a night at 250,000 samples. So the engine has *remarks*, which are what the options say of single labels. A version keeps only their hash. When that differs, the review
+reads the baseline's own summary, which has its sexes anyway. An ordinary output keeps them in its provenance, which already has a record for each file.

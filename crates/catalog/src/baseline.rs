@@ -5,11 +5,11 @@
 
 use crate::access::Caller;
 use crate::bases::FileKeys;
-use crate::cohort::MemberKey;
+use crate::cohort::{MemberKey, Version, cohort_of};
 use crate::{MetaState, Provenance, hash_of};
 use sluice_protocol::{
-    Action, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, Labelling, Members, Refusal,
-    Resource, Since,
+    Action, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, Labelling, Refusal, Resource,
+    Since,
 };
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub fn identity(key: &[u8], labelling: &Labelling) -> u64 {
 
 /// What is still known of a job's samples.
 enum Known<'a> {
-    Members(&'a Members),
+    Version(&'a Version),
     Provenance(&'a Provenance),
 }
 
@@ -39,8 +39,9 @@ impl MetaState {
         let version = self.store_for(spec).and_then(|store| {
             store.versions().get(&earlier).or(store.head().filter(|head| head.job == Some(earlier)))
         });
-        let members = version.map(|version| Known::Members(&version.members));
-        members.or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
+        version
+            .map(|version| Known::Version(version))
+            .or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
     }
 
     /// Refuses a job that names an earlier one with which it cannot be compared.
@@ -78,9 +79,18 @@ impl MetaState {
             let instead = since.map_or("every sample is new".into(), |job| format!("the changes are those since job {job}"));
             format!("the samples of job {last}, which was delivered last, are no longer known, so {instead}")
         });
+        let lineage = |job| self.jobs.get(job).map(|record| record.lineage);
+        let unlike = since.filter(|earlier| lineage(*earlier) != lineage(&job)).map(|earlier| {
+            format!("job {earlier} had other options, so the cells of unchanged samples may differ from its own too")
+        });
         let baseline = match found {
             None => Baseline::Empty,
-            Some((earlier, Known::Members(members))) => Baseline::Version(earlier, members.clone()),
+            Some((earlier, Known::Version(version))) => {
+                let remarks = cohort_of(spec).map(|cohort| hash_of(&cohort.remarks));
+                let summary =
+                    version.summaries.first().filter(|_| remarks != Some(version.remarks));
+                Baseline::Version(earlier, version.members.clone(), summary.copied())
+            }
             Some((earlier, Known::Provenance(provenance))) => {
                 let (files, mut digests) = (self.input_of(job, spec)?, BTreeMap::<_, u64>::new());
                 for (place, old_key, labelling) in provenance.files_among(&keys()) {
@@ -92,10 +102,10 @@ impl MetaState {
                         *digest = digest.wrapping_add(identity);
                     }
                 }
-                Baseline::Output(earlier, digests.into())
+                Baseline::Output(earlier, digests.into(), provenance.remarks.clone())
             }
         };
-        Ok((Some(baseline), warning))
+        Ok((Some(baseline), warning.or(unlike)))
     }
 
     /// The user's jobs of the same lineage whose outputs were delivered, the newest first.

@@ -6,6 +6,7 @@
 
 use super::limits::size_of;
 use super::{Entry, MetaState, hash_of, output_name};
+use crate::cohort::cohort_of;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -23,11 +24,12 @@ const MAX_GROWTH: u64 = 2;
 /// What an output was made from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
-    series: ContentHash,
-    files: Vec<LabelledFile>,
+    pub(crate) series: ContentHash,
+    pub(crate) files: Vec<LabelledFile>,
     /// Whether its job read every file afresh. Only version 4 went by this, and not by rereads.
-    supersedes: bool,
+    pub(crate) supersedes: bool,
     pub layout: Layout,
+    pub(crate) remarks: Arc<sluice_protocol::Remarks>,
 }
 
 /// How an output is divided. A job that builds on it passes this on unchanged.
@@ -41,7 +43,7 @@ pub struct Layout {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct LabelledFile {
+pub(crate) struct LabelledFile {
     key: ContentHash,
     bytes: u64,
     labelling: Labelling,
@@ -113,6 +115,7 @@ impl Provenance {
             files: files.collect(),
             supersedes: spec.reuse == Reuse::None,
             layout,
+            remarks: cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default(),
         };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
     }

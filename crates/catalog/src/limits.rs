@@ -70,7 +70,10 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
                 Legend::MAX_NAME_BYTES
             )))
         }
-        Request::Submit(spec) | Request::Plan(spec) if !spec.legend.cautions.is_plausible() => {
+        Request::Submit(spec) | Request::Plan(spec)
+            if !spec.legend.cautions.is_plausible()
+                || size_of(&spec.cohort) > Cautions::MAX_BYTES as u64 =>
+        {
             Err(Refusal::too_large(format!(
                 "the samples and paths that a job's options list may take {} MiB; list fewer",
                 Cautions::MAX_BYTES >> 20

@@ -15,7 +15,9 @@
 //! All blobs of a range lie on the same workers, so only the first of these steps crosses the switch.
 //! The range [`LEDGER`] has no keys of the job's. It has one record about each member instead.
 
-use crate::{BasePart, ContentHash, JobId, MemberId, Members, Partition, PartitionBounds};
+use crate::{
+    BasePart, ContentHash, JobId, MemberId, Members, Partition, PartitionBounds, name_hash,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +50,30 @@ pub struct CohortSpec {
     pub grid: Vec<Vec<u8>>,
     /// Whether later jobs are likely to have this key, so that a store is worth filling unasked.
     pub is_worth_filling: bool,
+    /// What neither key stands for, and yet can change a label's results.
+    pub remarks: Arc<Remarks>,
+}
+
+/// What a job's options say of single labels, such as a sample's sex. A label has [changed](Changes)
+/// if that has. Each remark is kept with the hashes of its labels.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Remarks(BTreeMap<String, BTreeSet<u64>>);
+
+impl Remarks {
+    /// Records the one remark on a label.
+    pub fn add(&mut self, label: &str, remark: &str) {
+        self.0.entry(remark.into()).or_default().insert(name_hash(label));
+    }
+
+    /// Tells of each label whether the two say different things of her.
+    pub fn differences(&self, other: &Remarks) -> impl Fn(&str) -> bool + use<> {
+        let (none, mut labels) = (BTreeSet::new(), BTreeSet::<u64>::new());
+        for remark in BTreeSet::from_iter(self.0.keys().chain(other.0.keys())) {
+            let [ours, theirs] = [self, other].map(|all| all.0.get(remark).unwrap_or(&none));
+            labels.extend(ours.symmetric_difference(theirs));
+        }
+        move |label| !labels.is_empty() && labels.contains(&name_hash(label))
+    }
 }
 
 impl CohortSpec {
@@ -100,7 +126,7 @@ pub struct Changes {
     pub since: Option<JobId>,
     /// The labels that it lacked, in ascending order.
     pub added: Vec<String>,
-    /// Those that it had from other files.
+    /// Those that it had from other files, or with other [`Remarks`].
     pub changed: Vec<String>,
     /// Those that only it had.
     pub withdrawn: Vec<String>,
@@ -111,10 +137,11 @@ pub struct Changes {
 pub enum Baseline {
     /// There is no earlier job.
     Empty,
-    /// This job's version of the same store, which has these members.
-    Version(JobId, Members),
-    /// This job's output, whose labels have these [digests](Member::identity).
-    Output(JobId, Arc<BTreeMap<String, u64>>),
+    /// This job's version of the same store, which has these members. If it had other remarks, the
+    /// summary of its ledger tells them.
+    Version(JobId, Members, Option<BasePart>),
+    /// This job's output, whose labels have these [digests](Member::identity) and remarks.
+    Output(JobId, Arc<BTreeMap<String, u64>>, Arc<Remarks>),
 }
 
 /// What a reduce does in a job that works on a store. Each makes one blob of one range.
@@ -151,6 +178,13 @@ pub struct ReviewOrder {
     pub baseline: Option<Baseline>,
     /// The paths that the data set has dropped, as [`Cautions::judge`](crate::Cautions::judge) takes them.
     pub dropped: Vec<u64>,
+}
+
+impl ReviewOrder {
+    /// The summary that it reads before the batches, which is in the worker's store.
+    pub fn summary(&self) -> Option<BasePart> {
+        if let Some(Baseline::Version(.., summary)) = self.baseline { summary } else { None }
+    }
 }
 
 /// A [`CohortStep::Summarize`]. It reads the members of `touched` and of `fresh`.

@@ -164,6 +164,7 @@ pub async fn deliver(
 
 pub fn delivered(status: &JobStatus, destination: &Destination) -> Outcome {
     let folder = destination.path().to_string_lossy();
+    let status = &JobStatus { delivered: status.delivered.map(|_| true), ..status.clone() };
     Outcome::new(status, format!("{}output is in {folder}", show::status(status)))
         .with("folder", folder)
 }

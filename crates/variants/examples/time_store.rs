@@ -77,7 +77,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let mut version = first.expect("the same job has labelled them");
     for files in new.chunks(cohort.new_files) {
         let members = timed("map and append a night's files", || append(store, job, files))?;
-        let since = Some(Baseline::Version(JobId(1), version.members.clone()));
+        let since = Some(Baseline::Version(JobId(1), version.members.clone(), None));
         let update = || store.version(job, members.union(&version.members), Some(&version), since);
         version = timed("its sums", update)?.expect("the same job has labelled them");
     }

@@ -274,7 +274,9 @@ impl MetaState {
             StoreChange::Head(version) => {
                 store.traces.commit(&version.summaries, &version.members);
                 // The next night tells its changes since that job, whose output may be gone.
-                let alike = store.head.as_ref().filter(|head| head.members == version.members);
+                let alike = store.head.as_ref().filter(|head| {
+                    (&head.members, head.remarks) == (&version.members, version.remarks)
+                });
                 let job = version.job.or(alike.and_then(|head| head.job));
                 let has_all = store.lacking_files() == 0 && version.members == *store.current();
                 let twin = twin.filter(|_| has_all);

@@ -66,13 +66,15 @@ impl Batch {
 /// Some members, and what their records add up to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// The user's job that made it, or that made the head with the same members which it has replaced.
+    /// The user's job that made it, or that made the head with the same members and remarks which it has replaced.
     pub job: Option<JobId>,
     /// The ordinary job whose output has the same rows, if it is the head that a fill has made.
     pub twin: Option<JobId>,
     pub members: Members,
     /// The [`CohortSpec::summary_key`] of the job that made it.
     pub summary_key: ContentHash,
+    /// A hash of that job's [`CohortSpec::remarks`].
+    pub remarks: ContentHash,
     /// One for each range.
     pub summaries: Vec<BasePart>,
     /// Whether its [changes](sluice_protocol::Changes) may name a label that was withdrawn.
@@ -240,7 +242,7 @@ pub fn may_write(spec: &JobSpec, owner: &str) -> bool {
     spec.program.folders.is_none() || spec.user == owner
 }
 
-fn cohort_of(spec: &JobSpec) -> Option<&CohortSpec> {
+pub(crate) fn cohort_of(spec: &JobSpec) -> Option<&CohortSpec> {
     if let CohortUse::Fit(cohort) = &spec.cohort { Some(cohort) } else { None }
 }
 

@@ -25,7 +25,13 @@ struct World {
 
 fn spec(token: u32) -> Arc<JobSpec> {
     let (key, summary_key) = Default::default();
-    let cohort = CohortSpec { key, summary_key, grid: Vec::new(), is_worth_filling: true };
+    let cohort = CohortSpec {
+        key,
+        summary_key,
+        grid: Vec::new(),
+        is_worth_filling: true,
+        remarks: Default::default(),
+    };
     let spec =
         JobSpec::new(token.to_string(), Program::new("job", ""), vec![Input::Dataset(NAME.into())]);
     Arc::new(JobSpec { cohort: CohortUse::Fit(cohort.into()), ..spec })
@@ -78,6 +84,7 @@ impl World {
                 twin: None,
                 members,
                 summary_key,
+                remarks: Default::default(),
                 summaries,
                 names_withdrawn,
                 fresh,
@@ -229,6 +236,7 @@ fn only_a_reader_herself_builds_on_her_version() {
             twin: None,
             members,
             summary_key,
+            remarks: Default::default(),
             summaries,
             names_withdrawn,
             fresh,

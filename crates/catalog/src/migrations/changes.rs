@@ -4,8 +4,8 @@ use super::Migrate;
 use super::data::{Absences, Absent, Dataset, FoundFile, HashedCopy};
 use super::jobs::{Ending, JobPlan, JobReport, JobSpec};
 use super::rights::{Right, Withdrawal, memos};
-use super::state::{LazyAdoption, MetaState, SeenWorker};
-use crate::{Asker, FilesReread, PendingUpload, Provenance};
+use super::state::{LazyAdoption, MetaState, Provenance, SeenWorker};
+use crate::{Asker, FilesReread, PendingUpload};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{
@@ -107,7 +107,7 @@ impl Migrate for Change {
                 ending: ending.migrate(),
                 report: report.migrate(),
                 unix_ms,
-                provenance,
+                provenance: provenance.migrate(),
                 profile,
             },
             Self::Add { dataset, owner, token, absences } => crate::Change::Add {

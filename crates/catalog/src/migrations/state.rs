@@ -7,8 +7,9 @@ use super::receipts::{Making, Receipts};
 use super::rights::Withdrawals;
 use crate::access::AccessLists;
 use crate::audit::AuditLog;
+use crate::bases::{LabelledFile, Layout};
 use crate::rereads::Rereads;
-use crate::{AdoptionState, PendingUpload, Profiles, Provenance};
+use crate::{AdoptionState, PendingUpload, Profiles};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{self as protocol, ContentHash, JobId, Location, Role, Serial, Term};
@@ -152,11 +153,28 @@ impl Migrate for Entry {
             origin: self.origin.migrate(),
             history: self.history.migrate(),
             adoption: self.adoption.migrate(),
-            provenance: self.provenance,
+            provenance: self.provenance.migrate(),
             making: self.making.migrate(),
             absences: self.absences.migrate(),
             input_paths: self.input_paths,
         }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    series: ContentHash,
+    files: Vec<LabelledFile>,
+    supersedes: bool,
+    layout: Layout,
+}
+
+impl Migrate for Provenance {
+    type Live = crate::Provenance;
+
+    fn migrate(self) -> Self::Live {
+        let Provenance { series, files, supersedes, layout } = self;
+        crate::Provenance { series, files, supersedes, layout, remarks: Arc::default() }
     }
 }
 

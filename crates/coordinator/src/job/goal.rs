@@ -9,7 +9,7 @@ use super::input::MapStage;
 use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, baseline, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, CohortStep, CohortTask, ContentHash, Findings, JobId, JobReport, LEDGER,
+    BasePart, Baseline, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport, LEDGER,
     Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, SummaryOrder,
 };
 use std::sync::Arc;
@@ -52,7 +52,7 @@ pub(super) struct Append {
 
 pub(super) struct NewSummaries {
     pub order: ReviewOrder,
-    pub summary_key: ContentHash,
+    pub cohort: Arc<CohortSpec>,
     /// The version whose summaries are brought up to date.
     pub earlier: Option<Arc<Version>>,
     /// What the ledger's task has found. It follows from the order, so the first answer is final.
@@ -206,14 +206,15 @@ impl Step {
                     },
                     twin: if let Sponsor::Fill(job) = self.sponsor { Some(job) } else { None },
                     members: members.clone(),
-                    summary_key: version.summary_key,
+                    summary_key: version.cohort.summary_key,
+                    remarks: hash_of(&version.cohort.remarks),
                     summaries: blobs,
                     fresh: fresh
                         .map(|fresh| fresh.members.intersection(members))
                         .unwrap_or_default(),
                     names_withdrawn: match baseline {
                         None | Some(Baseline::Empty) => false,
-                        Some(Baseline::Version(_, had)) => !had.difference(members).is_empty(),
+                        Some(Baseline::Version(_, had, _)) => !had.difference(members).is_empty(),
                         Some(Baseline::Output(..)) => true,
                     },
                 }))
@@ -237,12 +238,15 @@ impl NewSummaries {
     pub fn all_members(&self) -> Members {
         let all = self.order.members.union(&self.order.earlier);
         match &self.order.baseline {
-            Some(Baseline::Version(_, members)) => all.union(members),
+            Some(Baseline::Version(_, members, _)) => all.union(members),
             _ => all,
         }
     }
 
     fn earlier_summary(&self, range: Partition) -> Option<BasePart> {
-        Some(self.earlier.as_ref().filter(|_| range != LEDGER)?.summaries[range as usize])
+        match range {
+            LEDGER => self.order.summary(),
+            _ => Some(self.earlier.as_ref()?.summaries[range as usize]),
+        }
     }
 }

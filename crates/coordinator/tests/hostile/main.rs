@@ -365,7 +365,10 @@ fn the_grid_of_a_cohort_store_is_bounded_and_ascends() {
     let mut scenario = Scenario::new();
     let mut submit = |grid| {
         let (key, summary_key, is_worth_filling) = Default::default();
-        let cohort = CohortUse::Fit(CohortSpec { key, summary_key, grid, is_worth_filling }.into());
+        let cohort = CohortUse::Fit(
+            CohortSpec { key, summary_key, grid, is_worth_filling, remarks: Default::default() }
+                .into(),
+        );
         scenario.submit(CLIENT, JobSpec { cohort, ..spec(1) }).err()
     };
     let even = |ranges: u32| (1..ranges).map(|cut| cut.to_be_bytes().into()).collect();

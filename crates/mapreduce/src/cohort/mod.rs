@@ -28,10 +28,10 @@ pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use review::review;
 pub use scan::merge_batches;
-pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Members, Subset};
+pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Members, Remarks, Subset};
 pub use version::{Update, Version, summarize};
 
-use crate::{ContentHash, Failure, Job, PartitionContext, Result};
+use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Result};
 use std::io::Write;
 
 /// What must be known of a job's records in order to read them from a store. An output format has
@@ -55,6 +55,12 @@ pub trait Summarizes: Sync {
     /// Stands for the options that decide a file's labels. While it stays the same, the members are not
     /// put to [`Reusable::accepts`](crate::Reusable::accepts) again.
     fn labelling_key(&self) -> ContentHash;
+
+    /// The [`CohortSpec::remarks`].
+    fn remarks(&self) -> Remarks;
+
+    /// Those of the job that wrote this summary of a first range.
+    fn remarks_in(&self, summary: PartBytes<'_>) -> Result<Remarks>;
 
     /// How to read the job's records.
     fn schema(&self) -> &dyn Schema;

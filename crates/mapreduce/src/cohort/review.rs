@@ -8,7 +8,7 @@ use super::ledger::Entry;
 use super::scan::Scan;
 use super::trailer::decode;
 use super::version::write_summary;
-use super::{Changes, Members, Subset, Update, malformed, summarizer};
+use super::{Changes, Members, Subset, Update, Version, malformed, summarizer};
 use crate::tasks::catching_panics;
 use crate::{Cautions, Failure, Job, KeyRange, PartBytes, PartitionContext, Result};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -16,7 +16,8 @@ use sluice_protocol::{Baseline, Findings, MemberId, Review, ReviewOrder, compare
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
-/// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary.
+/// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. Any
+/// [`ReviewOrder::summary`] comes before those blobs.
 pub fn review(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
@@ -25,7 +26,8 @@ pub fn review(
     out: &mut dyn Write,
 ) -> Result<Review> {
     catching_panics(|| {
-        let batches = Batches::pop(&mut ledger.into())?;
+        let before_batches = &mut ledger.into();
+        let batches = Batches::pop(before_batches)?;
         let records = read_records(job, &batches, &order.members)?;
         let entries = records.iter().map(|record| decode(record)).collect::<Result<Vec<_>>>()?;
         let relabelled = relabelled(job, order.members.iter().zip(&entries))?;
@@ -33,7 +35,8 @@ pub fn review(
             return Ok(Review::Relabelled(relabelled));
         }
 
-        let census = Census::take(&batches, order)?;
+        let mut census = Census::take(&batches, order)?;
+        census.compare_remarks(job, before_batches.as_part())?;
         let cautions = job.cautions();
         refuse_confusions(job, &cautions, &census, &entries)?;
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
@@ -144,11 +147,12 @@ struct Label {
     is_touched: bool,
     digest: u64,
     digest_in_baseline: Option<u64>,
+    has_new_remark: bool,
 }
 
 impl Label {
     fn is_fresh(&self) -> bool {
-        self.digest_in_baseline != Some(self.digest)
+        self.digest_in_baseline != Some(self.digest) || self.has_new_remark
     }
 }
 
@@ -166,8 +170,8 @@ impl<'a> Census<'a> {
         let mut baseline = &Members::default();
         match &order.baseline {
             None | Some(Baseline::Empty) => {}
-            Some(Baseline::Version(_, members)) => baseline = members,
-            Some(Baseline::Output(_, digests)) => {
+            Some(Baseline::Version(_, members, _)) => baseline = members,
+            Some(Baseline::Output(_, digests, _)) => {
                 for (name, digest) in digests.iter() {
                     labels.entry(name.as_str()).or_default().digest_in_baseline = Some(*digest);
                 }
@@ -190,6 +194,20 @@ impl<'a> Census<'a> {
             }
         }
         Ok(Census { order, members, labels })
+    }
+
+    fn compare_remarks(&mut self, job: &dyn Job, summary: PartBytes<'_>) -> Result<()> {
+        let job = summarizer(job)?;
+        let earlier = match &self.order.baseline {
+            Some(Baseline::Output(.., remarks)) => &**remarks,
+            Some(Baseline::Version(.., Some(_))) => {
+                &job.remarks_in(Version::open(summary)?.ok_or_else(malformed)?.summary())?
+            }
+            Some(Baseline::Version(.., None) | Baseline::Empty) | None => return Ok(()),
+        };
+        let differs = earlier.differences(&job.remarks());
+        self.labels.iter_mut().for_each(|(name, label)| label.has_new_remark = differs(name));
+        Ok(())
     }
 
     /// The members of the new version.
@@ -219,7 +237,7 @@ impl<'a> Census<'a> {
     fn changes(&self) -> Option<Changes> {
         let since = match self.order.baseline.as_ref()? {
             Baseline::Empty => None,
-            Baseline::Version(job, _) | Baseline::Output(job, _) => Some(*job),
+            Baseline::Version(job, ..) | Baseline::Output(job, ..) => Some(*job),
         };
         let mut changes = Changes { since, ..Changes::default() };
         for (name, label) in &self.labels {

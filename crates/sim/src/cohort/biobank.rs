@@ -182,6 +182,7 @@ impl World {
             twin: None,
             members,
             summary_key,
+            remarks: ContentHash::default(),
             summaries,
             names_withdrawn: false,
             fresh: Default::default(),

@@ -197,7 +197,7 @@ impl World {
         let fresh = baseline.as_ref().map(|baseline| {
             let before = match baseline {
                 Baseline::Empty => BTreeMap::new(),
-                Baseline::Version(since, _) | Baseline::Output(since, _) => {
+                Baseline::Version(since, ..) | Baseline::Output(since, ..) => {
                     assert!(stores.delivered.contains(since), "job {since} was never delivered");
                     totals(stores.expected[since].iter())
                 }

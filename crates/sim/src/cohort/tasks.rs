@@ -116,8 +116,8 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let fresh = order.baseline.as_ref().map(|baseline| {
         let before = match baseline {
             Baseline::Empty => BTreeMap::new(),
-            Baseline::Version(_, members) => digests(members),
-            Baseline::Output(_, digests) => BTreeMap::clone(digests),
+            Baseline::Version(_, members, _) => digests(members),
+            Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
         };
         let mut now = digests(&order.members);
         now.retain(|label, digest| before.get(label) != Some(digest));

@@ -81,6 +81,24 @@ fn store(sandbox: &Sandbox) -> Option<StoreStatus> {
 }
 
 #[test]
+fn a_sample_whose_sex_is_corrected_has_changed() {
+    let sandbox = cluster_and_cohort();
+    let options = "--genotypes --ploidy X --sexes sexes";
+    sandbox.write("sexes", "a M\nb M\nc F\n");
+    assert_unused(run(&sandbox, "", options).1, "");
+    sandbox.write("sexes", "a M\nb F\nc M\nd F\n");
+    assert_eq!(changes(&sandbox, "", options).0, "b changed, c changed");
+    assert_eq!(changes(&sandbox, "", options).0, "");
+    sandbox.write("sexes", "c M\n");
+    assert_eq!(changes(&sandbox, "", options), ("a changed".into(), 0));
+    let delivered = sandbox.shell("bcftools query -f '[%SAMPLE=%GT ]' night/new-samples.vcf.gz");
+    assert_eq!(delivered, "a=1/1 a=1/1 ");
+
+    let (_, report) = run(&sandbox, "--deliver changes --since 4", "--min-alt-reads 2");
+    assert!(report.warnings.concat().contains("job 4 had other options"), "{report:?}");
+}
+
+#[test]
 fn every_kind_of_night_reads_only_its_new_files_even_after_all_schedulers_restart() {
     let sandbox = cluster_and_cohort();
     assert_eq!(changes(&sandbox, "", "").1, 6);

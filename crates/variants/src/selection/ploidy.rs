@@ -5,6 +5,7 @@ use super::table::{Column, Row, at, read_table};
 use super::unknown_contig;
 use crate::reference::Reference;
 use serde::{Deserialize, Serialize};
+use sluice_mapreduce::cohort::Remarks;
 use sluice_mapreduce::{Failure, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -225,6 +226,15 @@ impl Ploidy {
     /// The samples whose sex or ploidy is given.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
         self.sexes.keys()
+    }
+
+    /// The sex or ploidy of each sample that differs from an unlisted one.
+    pub fn remarks(&self) -> Remarks {
+        let mut remarks = Remarks::default();
+        for (sample, sex) in self.sexes.iter().filter(|(_, sex)| *sex != "F") {
+            remarks.add(sample, sex);
+        }
+        remarks
     }
 
     fn add(&mut self, contig: &str, positions: RangeInclusive<u64>, sex: &str, ploidy: u8) {

@@ -22,12 +22,13 @@ pub use chunk::SummedRow;
 pub use file::{RowsOf, Summary};
 
 use crate::job::Counting;
+use crate::output::Style;
 use crate::pileup::{self, Strands};
 use crate::reference::Reference;
-use crate::selection::Regions;
+use crate::selection::{Ploidy, Regions};
 use crate::window::{KEY_BYTES, Key, undecodable};
-use sluice_mapreduce::cohort::{CohortSpec, Schema, Summarizes, Update};
-use sluice_mapreduce::{ContentHash, Failure, PartitionContext, Result};
+use sluice_mapreduce::cohort::{CohortSpec, Remarks, Schema, Summarizes, Update};
+use sluice_mapreduce::{ContentHash, Failure, PartBytes, PartitionContext, Result};
 use std::io::Write;
 
 /// A store has as many ranges as each has windows, within these limits. More ranges keep more workers
@@ -90,7 +91,16 @@ impl Summarizes for Counting {
             summary_key: self.options.summary_key(),
             grid: grid(self.reference().map_err(|failure| failure.to_string())?),
             is_worth_filling: self.options.prepared.0.regions.is_none(),
+            remarks: self.remarks().into(),
         })
+    }
+
+    fn remarks(&self) -> Remarks {
+        sexes(&self.options.style.0)
+    }
+
+    fn remarks_in(&self, summary: PartBytes<'_>) -> Result<Remarks> {
+        Ok(sexes(&Summary::open(summary)?.manifest.style))
     }
 
     fn labelling_key(&self) -> ContentHash {
@@ -109,6 +119,10 @@ impl Summarizes for Counting {
     ) -> Result<()> {
         update::summarize(&self.options, self.reference()?, partition, update, out)
     }
+}
+
+fn sexes(style: &Style) -> Remarks {
+    style.genotypes.as_ref().map(Ploidy::remarks).unwrap_or_default()
 }
 
 /// The windows at which the ranges of a store begin, except the first.

@@ -105,7 +105,8 @@ impl Cohort {
 
     /// A version that is brought up to date from `earlier`, and tells its changes `since` another.
     fn night(&self, job: &dyn Job, [earlier, since]: [Option<&LocalVersion>; 2]) -> LocalVersion {
-        let of_version = |since: &LocalVersion| Baseline::Version(JobId(7), since.members.clone());
+        let of_version =
+            |since: &LocalVersion| Baseline::Version(JobId(7), since.members.clone(), None);
         let baseline = since.map_or(Baseline::Empty, of_version);
         self.store.version(job, self.present(), earlier, Some(baseline)).unwrap().unwrap()
     }
@@ -418,7 +419,10 @@ fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
     bench.write("sites.vcf", "one\t2\t.\tC\tG\n");
     let of = |options: &str| spec(&*bench.job(options).unwrap()).unwrap();
     assert_eq!(of("--sample-sheet @sheet.tsv --format parquet --allow-duplicates"), of(""));
-    assert_eq!(of("--genotypes --ploidy X --sexes @sexes"), of("--genotypes --ploidy X"));
+    let (sexed, unsexed) =
+        (of("--genotypes --ploidy X --sexes @sexes"), of("--genotypes --ploidy X"));
+    assert_eq!(["x", "y"].map(sexed.remarks.differences(&unsexed.remarks)), [true, false]);
+    assert_eq!(CohortSpec { remarks: unsexed.remarks.clone(), ..sexed }, unsexed);
     let other_sums = ["--min-alt-reads 2", "--min-cohort-alt-reads 9", "--sites @sites.vcf"];
     for options in other_sums.into_iter().chain(["--genotypes", "--terse"]) {
         let (other, usual) = (of(options), of(""));

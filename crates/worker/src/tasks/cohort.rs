@@ -59,7 +59,8 @@ impl Runner<'_> {
     ) -> Result<Part> {
         let earlier = match step {
             CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier,
-            CohortStep::Append(_) | CohortStep::Merge(_) | CohortStep::Review(_) => None,
+            CohortStep::Review(ref order) => order.summary(),
+            CohortStep::Append(_) | CohortStep::Merge(_) => None,
         };
         let (blob, blobs) = (part.blob, Vec::from_iter(earlier.into_iter().chain(batches)));
         let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part };

@@ -59,8 +59,8 @@ impl Order<'_> {
     ) -> RunningJob {
         let (meta, spec) = (cluster.meta(), self.spec);
         let store = &meta.stores[&self.store];
-        let summary_key = match &spec.cohort {
-            CohortUse::Fit(cohort) => cohort.summary_key,
+        let cohort = match &spec.cohort {
+            CohortUse::Fit(cohort) => cohort.clone(),
             CohortUse::Never | CohortUse::Unfit(_) => unreachable!("such a job has no store"),
         };
         let distance = |version: &Version| {
@@ -68,7 +68,7 @@ impl Order<'_> {
         };
         let mut near = Vec::from_iter(store.trusted_by(spec).filter(|version| {
             spec.reuse == Reuse::All
-                && version.summary_key == summary_key
+                && version.summary_key == cohort.summary_key
                 && distance(version) < members.len()
         }));
         near.sort_by_cached_key(|version| distance(version));
@@ -86,7 +86,7 @@ impl Order<'_> {
         };
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             cluster.begin_store_job(flow, store, &order.members);
-            Work::Version(Box::new(NewSummaries { order, summary_key, earlier, review: None }))
+            Work::Version(Box::new(NewSummaries { order, cohort, earlier, review: None }))
         })
     }
 
@@ -198,7 +198,7 @@ pub(super) fn check_not_lost(
         _ if lost(members).next().is_some() => Err(Refusal::failed(
             "the cohort store has lost some of its files; submit the job again",
         )),
-        Some(Baseline::Version(job, members)) if lost(members).any(|range| range == LEDGER) => {
+        Some(Baseline::Version(job, members, _)) if lost(members).any(|range| range == LEDGER) => {
             Err(Refusal::failed(format!(
                 "the output of job {job} is lost, and with it the list of its samples; remove it with \
                  `sluice data rm job-{job}`, and submit the job again"

@@ -86,8 +86,16 @@ impl Rig {
         (0..workers).for_each(|worker| rig.add_worker(worker % racks));
         let (key, summary_key) = Default::default();
         let grid = (2..ranges).map(|cut| cut.to_be_bytes().into()).collect();
-        let cohort =
-            CohortUse::Fit(CohortSpec { key, summary_key, grid, is_worth_filling: true }.into());
+        let cohort = CohortUse::Fit(
+            CohortSpec {
+                key,
+                summary_key,
+                grid,
+                is_worth_filling: true,
+                remarks: Default::default(),
+            }
+            .into(),
+        );
         let spec = JobSpec::new("", Program::new("job", ""), vec![Input::Dataset(NAME.into())]);
         rig.change(StoreChange::Open(JobSpec { cohort, ..spec }.into()).of(STORE));
         rig.wait(10);
