@@ -259,22 +259,21 @@ impl Vector for Lanes8 {
 #[inline]
 #[target_feature(enable = "avx2")]
 unsafe fn gather_eight(table: &[u32], indexes: __m256i) -> __m256i {
+    let found;
+    // SAFETY: it reads only the table's values at those indexes.
     unsafe {
-        let places: [u32; 8] = std::mem::transmute(indexes);
-        let places = std::hint::black_box(&places);
-        let at = |lane: usize| {
-            x86::_mm256_broadcast_ss(&*table.as_ptr().add(places[lane] as usize).cast())
-        };
-        let a = x86::_mm256_blend_ps::<0x0c>(
-            x86::_mm256_blend_ps::<2>(at(0), at(1)),
-            x86::_mm256_blend_ps::<8>(at(2), at(3)),
+        std::arch::asm!(
+            "vpcmpeqd ymm4, ymm4, ymm4",
+            "vpxor {found}, {found}, {found}",
+            "vpgatherdd {found}, [{table} + 4 * {indexes}], ymm4",
+            found = out(ymm_reg) found,
+            table = in(reg) table.as_ptr(),
+            indexes = in(ymm_reg) indexes,
+            out("ymm4") _,
+            options(pure, readonly, nostack, preserves_flags),
         );
-        let b = x86::_mm256_blend_ps::<0xc0>(
-            x86::_mm256_blend_ps::<32>(at(4), at(5)),
-            x86::_mm256_blend_ps::<128>(at(6), at(7)),
-        );
-        x86::_mm256_castps_si256(x86::_mm256_blend_ps::<0xf0>(a, b))
     }
+    found
 }
 
 impl Avx512 {
