@@ -81,3 +81,17 @@ Reads with soft clips could join the plain loop. Unsorted files and slices of se
 `hts-sys` still ships 1.6.0, so 1.6.7 is now kept in `crates/htscodecs/vendor`, unchanged. It asks the processor for its vectors only if two more macros are defined, without which it would quietly use none.
 The fuzzer's first crash was an aligned store in its AVX-512 decoder, to a local that GCC had put on the sanitizer's separate stack. It went when that stack was turned off, which `fuzz/run.sh` now does.
 Two runs of ten minutes, with 380,000 inputs together, then found no difference between our decoder and the library.
+
+## On a quiet Zen 3
+
+We suspected that its gathers were why unbinned CRAM takes 0.75 to 0.78 of the old CPU there, or that the rule for slow gathers had turned the vectors off. Neither was so. A thousand lanes
+took 490 ns by gathers and 660 ns by loads, far from the rule's factor of two. These are CPU seconds of a whole job on 100 MB of BAM's reads, over three alternating runs:
+
+| | gathers | eight loads and blends (31cc7e3d) | htscodecs for streams that need a table |
+|---|---|---|---|
+| binned 3.0 | 0.61 to 0.62 | 0.69 to 0.70 | 0.72 to 0.73 |
+| unbinned 3.0 | 0.51 to 0.52 | 0.54 to 0.56 | 0.56 to 0.66 |
+| unbinned 3.1 | 0.47 to 0.48 | 0.51 to 0.53 | 0.46 to 0.47 |
+
+So the gathers stay, and gain nothing there on streams of 32 states. The functions that decode entropy take about 57% of unbinned 3.0, and inflating takes 55% of binned BAM. Making and counting plain reads takes 9% of
+that CRAM, and 20% of binned 3.1 on the Intel machine. That is the most that counting straight from features could gain, at the price of writing the rules of counting twice. We left it unbuilt.
