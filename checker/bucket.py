@@ -55,7 +55,7 @@ class Bucket:
         prefix = f"/{output.parent.name}/"
         if self._request(prefix + "_SUCCESS"):
             output.mkdir()
-            for name in ["variants.vcf.gz", "variants.vcf.gz.csi"]:
+            for name in ["variants.vcf.gz", "variants.vcf.gz.csi", "variants.vcf.gz.tbi"]:
                 self._request(prefix + name, "-o", output / name)
                 self._request(prefix + name, "-X", "DELETE")
 

@@ -238,7 +238,7 @@ def read_folder(lab: Lab, folder: Path) -> dict[str, str]:
     for file in sorted(folder.iterdir()):
         if name := re.fullmatch(r"(.+?)(-\d{5})?\.vcf\.gz", file.name):
             shards[name[1]].append(file)
-        elif file.suffix != ".csi":
+        elif file.suffix not in (".csi", ".tbi"):
             found[file.stem] = file.read_text()
     for name, files in shards.items():
         headers, rows = set(), []

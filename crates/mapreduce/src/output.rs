@@ -88,6 +88,12 @@ pub trait OutputFormat: Send + Sync {
         Ok(())
     }
 
+    /// An index of another kind, if the file can have one: the extension that it has in place of the
+    /// first's, and its content.
+    fn second_index(&self, _pieces: &[Vec<u8>]) -> io::Result<Option<(&'static str, Vec<u8>)>> {
+        Ok(None)
+    }
+
     /// Checks the selection of a [look-up](crate::LookUp), and makes the plan for [`OutputFormat::select`].
     /// A selection that makes no sense is a [`Failure::Input`].
     fn plan_selection(
@@ -268,7 +274,7 @@ pub fn assemble_in_shards(
     write_indexes(format, places.into_iter().map(with_piece), folder)
 }
 
-/// Writes the index of each file that has one, given all places in order, each with its piece of that.
+/// Writes the indexes of each file that has any, given all places in order, each with its piece of those.
 pub fn write_indexes(
     format: &dyn OutputFormat,
     places: impl IntoIterator<Item = (Placement, Vec<u8>)>,
@@ -280,6 +286,10 @@ pub fn write_indexes(
         pieces.push(piece);
         if ends_file {
             let (path, pieces) = (folder.join(index), std::mem::take(&mut pieces));
+            if let Some((extension, second)) = format.second_index(&pieces).map_err(disk(&path))? {
+                let path = path.with_extension(extension);
+                fs::write(&path, second).map_err(disk(&path))?;
+            }
             let file = File::create(&path);
             file.and_then(|mut file| format.write_index(pieces, &mut file)).map_err(disk(&path))?;
         }

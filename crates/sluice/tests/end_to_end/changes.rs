@@ -29,8 +29,8 @@ fn changes(sandbox: &Sandbox, folder: &str) -> String {
 fn changes_count_from_the_last_job_that_its_own_user_has_had_delivered() {
     let sandbox = Sandbox::new();
     let night = after_the_first_night(&sandbox);
-    let files =
-        "changes.tsv new-samples.vcf.gz new-samples.vcf.gz.csi sites.vcf.gz sites.vcf.gz.csi";
+    let files = "changes.tsv new-samples.vcf.gz new-samples.vcf.gz.csi new-samples.vcf.gz.tbi \
+        sites.vcf.gz sites.vcf.gz.csi sites.vcf.gz.tbi";
     assert_eq!(sandbox.names("first").join(" "), files);
     assert_eq!(changes(&sandbox, "first"), "#since none A added");
     assert_eq!(sandbox.moved(Purpose::Download), 0);

@@ -30,7 +30,7 @@ fn nothing_passes_through_the_client_even_if_a_holder_hangs() {
     sandbox.shell("umask 077; sluice fetch 1 -o again");
     sandbox.signal("worker-2", Signal::CONT);
     sandbox.shell("diff -r out again");
-    assert_eq!(sandbox.shell("stat -c %a again again/*"), "700\n600\n600\n");
+    assert_eq!(sandbox.shell("stat -c %a again again/*"), "700\n600\n600\n600\n");
     assert_eq!((sandbox.moved(Purpose::Download), hidden_names(&sandbox)), (0, vec![]));
 }
 
@@ -177,7 +177,7 @@ fn a_new_try_takes_over_what_a_killed_client_has_delivered_as_far_as_it_is_intac
         let said =
             sandbox.shell(&format!("rm -rf out; {killed}; {harm}; {fetch}; diff -r right out"));
         assert!(said.contains(words) && hidden_names(&sandbox).is_empty(), "{harm}: {said}");
-        assert_eq!(sandbox.shell("stat -c %a out/*"), "600\n600\n");
+        assert_eq!(sandbox.shell("stat -c %a out/*"), "600\n600\n600\n");
     }
     // Other files have other bytes.
     let said =
@@ -189,7 +189,7 @@ fn a_new_try_takes_over_what_a_killed_client_has_delivered_as_far_as_it_is_intac
 fn shards_are_indexed_vcfs_that_together_have_every_row_once() {
     let sandbox = Sandbox::new();
     committed(&sandbox, "--stages 1 -o cut --shard-size 1kB");
-    assert_eq!(sandbox.names("cut").len(), 6);
+    assert_eq!(sandbox.names("cut").len(), 9);
     let most_bytes = sandbox.path("expected/variants.vcf.gz").metadata().unwrap().len() * 9 / 10;
     sandbox.ok(&format!("fetch 1 -o two --shard-size {most_bytes} --download"));
     assert_eq!(
@@ -203,6 +203,8 @@ fn shards_are_indexed_vcfs_that_together_have_every_row_once() {
         for folder in cut two alone piece; do
             for shard in $folder/variants-0000?.vcf.gz; do
                 bgzip -t $shard; cmp <(zgrep '^#' $shard) <(zgrep '^#' expected/*.gz)
+                cp $shard by-tbi.gz; cp $shard.tbi by-tbi.gz.tbi
+                cmp <(tabix by-tbi.gz $(tabix -l by-tbi.gz)) <(zgrep -v '^#' $shard)
                 tabix $shard $(tabix -l $shard)
             done >rows
             zgrep -v '^#' expected/*.gz | cmp - rows
@@ -239,7 +241,7 @@ const LOG_READS: &str = r#"
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     char link[32], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".vcf.gz") && !strstr(path, ".csi"))
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".vcf.gz") && !strstr(path, ".csi") && !strstr(path, ".tbi"))
 #ifdef DIES
         syscall(SYS_kill, getpid(), 9);
 #else

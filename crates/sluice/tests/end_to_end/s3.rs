@@ -134,8 +134,14 @@ fn dense_cohort(sandbox: &Sandbox) {
 /// The VCF under this prefix must give all of that cohort's rows, by way of its index.
 fn compare(sandbox: &Sandbox, prefix: &str) {
     s3(sandbox, &format!("s3 /{prefix}/variants.vcf.gz >got.gz"));
-    s3(sandbox, &format!("s3 /{prefix}/variants.vcf.gz.csi >got.gz.csi; bgzip -t got.gz"));
-    sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
+    sandbox.shell("bgzip -t got.gz");
+    for index in ["tbi", "csi"] {
+        s3(
+            sandbox,
+            &format!("rm -f got.gz.*; s3 /{prefix}/variants.vcf.gz.{index} >got.gz.{index}"),
+        );
+        sandbox.shell("cmp <(tabix got.gz $(tabix -l got.gz)) <(zgrep -v '^#' dense/*.gz)");
+    }
 }
 
 fn until_a_chunk_is_uploaded(sandbox: &Sandbox, file: &str) {
@@ -180,7 +186,7 @@ fn what_is_uploaded_before_the_commit_is_used_after_it_or_else_discarded() {
     run.until_it_says("parts were uploaded before the commit");
     run.ends_with(0);
     compare(&sandbox, "out");
-    s3(&sandbox, "for f in _SUCCESS variants.vcf.gz{,.csi}; do s3 /out/$f -X DELETE; done");
+    s3(&sandbox, "for f in _SUCCESS variants.vcf.gz{,.csi,.tbi}; do s3 /out/$f -X DELETE; done");
 
     // These parts are lost after their upload, and come out differently the second time.
     sandbox.shell("seq 100000 >numbers; echo 'sed s/$/-$(date +%N)/' >stamp");
@@ -236,7 +242,7 @@ fn a_new_try_takes_over_the_chunks_that_the_store_still_has() {
         let said = s3(&sandbox, &format!("{upload}; {harm}; sluice {fetch} 2>&1"));
         assert!(said.contains(words) && said.contains("afresh") == (words == "afresh"), "{said}");
         s3(&sandbox, "s3 /out/variants.vcf.gz | cmp - got.gz");
-        assert_eq!(keys(&sandbox, "out").len(), 3);
+        assert_eq!(keys(&sandbox, "out").len(), 4);
     }
 
     sandbox.fails("fetch 1 -o s3://lab/cut --shard-size 6TB", "5.37 TB at most");
@@ -279,7 +285,12 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
         "run variants --reference s3://lab/ref.fa {DENSE} --reuse none --reducers 2 s3://lab/in"
     );
     sandbox.ok(&format!("{run} -o s3://lab/out"));
-    let whole = ["out/_SUCCESS", "out/variants.vcf.gz", "out/variants.vcf.gz.csi"];
+    let whole = [
+        "out/_SUCCESS",
+        "out/variants.vcf.gz",
+        "out/variants.vcf.gz.csi",
+        "out/variants.vcf.gz.tbi",
+    ];
     assert_eq!(
         (keys(&sandbox, "out"), sandbox.moved(Purpose::Download)),
         (whole.map(String::from).into(), 0)
@@ -290,7 +301,7 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     // Parts that are too short for a chunk are gathered by later ones.
     sandbox.ok(&format!("{} -o s3://lab/short", run.replace("--reducers 2", "--reducers 9")));
     compare("short");
-    assert_eq!(keys(&sandbox, "short").len(), 3);
+    assert_eq!(keys(&sandbox, "short").len(), 4);
     // An ETag is a hash of the chunks' hashes, so it shows that they all have one length.
     let etag = sandbox.shell(
         r#"python3 -c 'from hashlib import md5; file = open("got.gz", "rb")
@@ -341,7 +352,7 @@ print(md5(b"".join(md5(it).digest() for it in iter(lambda: file.read(5 << 20), b
     compare("detour");
     sandbox.ok(&format!("{run} --cluster= -o s3://lab/alone"));
     compare("alone");
-    assert_eq!(keys(&sandbox, "detour").len() + keys(&sandbox, "alone").len(), 6);
+    assert_eq!(keys(&sandbox, "detour").len() + keys(&sandbox, "alone").len(), 8);
 
     sandbox.shell(&format!("sluice report 1 --json >cluster/report; ! grep -r {SECRET} cluster"));
 }

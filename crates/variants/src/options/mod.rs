@@ -139,7 +139,7 @@ pub struct Variants {
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Format {
-    /// variants.vcf.gz and its CSI index: a row for each allele
+    /// variants.vcf.gz and its indexes: a row for each allele
     Vcf,
     /// variants.parquet/, a folder of files: a row for each allele and sample
     Parquet,

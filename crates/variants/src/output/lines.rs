@@ -121,10 +121,7 @@ impl Header {
 
     /// The name and the length of each contig.
     pub fn contigs(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.preamble.lines().filter_map(|line| {
-            let (name, length) = line.strip_prefix("##contig=<ID=")?.split_once(",length=")?;
-            Some((name, length.trim_end_matches('>').parse().unwrap_or(u64::MAX)))
-        })
+        self.preamble.lines().filter_map(contig_in)
     }
 
     /// What follows `##KEY=`.
@@ -134,12 +131,22 @@ impl Header {
     }
 }
 
-/// Calls `visit` with each row's contig, the positions of its `REF` from 0, and the virtual offset
-/// where it begins. No row is held, as one can have gigabytes. Returns the part's length in bytes.
-pub fn for_each_place(
-    part: impl Read,
-    mut visit: impl FnMut(&[u8], Range<u64>, u64),
-) -> io::Result<u64> {
+/// The name and the length of the contig that a line of the header lists, if it lists one.
+pub fn contig_in(line: &str) -> Option<(&str, u64)> {
+    let (name, length) = line.strip_prefix("##contig=<ID=")?.rsplit_once(",length=")?;
+    Some((name, length.strip_suffix('>')?.parse().ok()?))
+}
+
+/// What an index needs of a line.
+pub enum Line<'l> {
+    /// A line of the header, as far as its first tab.
+    Header(&'l [u8]),
+    /// The positions of a row's `REF` from 0, and the virtual offset where it begins.
+    Row { contig: &'l [u8], positions: Range<u64>, start: u64 },
+}
+
+/// Visits each line. No row is held, as one can have gigabytes. Returns the part's length in bytes.
+pub fn for_each_place(part: impl Read, mut visit: impl FnMut(Line<'_>)) -> io::Result<u64> {
     let (mut contig, mut digits, mut field, mut letters) = (Vec::new(), Vec::new(), 0, 0);
     for_each_piece(part, |mut piece, ends| {
         while field < 4 {
@@ -155,9 +162,11 @@ pub fn for_each_place(
             (piece, field) = (&piece[tab + 1..], field + 1);
         }
         let Some(began) = ends else { return Ok(()) };
-        if !is_of_header(&contig) {
+        if is_of_header(&contig) {
+            visit(Line::Header(&contig));
+        } else {
             let start = position(&digits).filter(|_| letters > 0).ok_or_else(not_a_row)? - 1;
-            visit(&contig, start..start + letters, began);
+            visit(Line::Row { contig: &contig, positions: start..start + letters, start: began });
         }
         contig.clear();
         digits.clear();

@@ -5,11 +5,11 @@
 mod cells;
 mod changes;
 mod compact;
-mod csi;
 mod format;
 mod frequencies;
 mod genotype;
 mod grid;
+mod index;
 mod lines;
 mod parquet;
 mod part_writer;

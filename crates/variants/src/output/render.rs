@@ -1,6 +1,6 @@
 //! Renders a part as a stretch of the VCF, on many threads, or as plain lines.
 
-use super::csi::Chunks;
+use super::index::Chunks;
 use super::lines::LineReader;
 use super::select::Places;
 use super::table::{Block, Table};

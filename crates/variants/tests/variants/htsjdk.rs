@@ -6,12 +6,22 @@ use crate::bench::{Bench, SMALL_HEADER, assert_same_lines, available, bench, sam
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/htsjdk");
 const WRITER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/htsjdk/WriteCram.java");
+const QUERY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/htsjdk/QueryVcf.java");
+
+fn is_installed(release: &str) -> bool {
+    available(&format!("command -v java && ls '{RELEASES}/{release}/installed'"))
+}
+
+/// The positions that it finds in a VCF by its index, if it is installed.
+pub fn query_vcf(bench: &Bench, release: &str, arguments: &str) -> Option<String> {
+    is_installed(release)
+        .then(|| bench.shell(&format!("java -cp '{RELEASES}/{release}/*' '{QUERY}' {arguments}")))
+}
 
 /// Converts `s.bam` to `s.cram`, and says whether htsjdk is installed. `encoding` gives the
 /// profile, the reads in a slice and the slices in a container.
 pub fn write_cram(bench: &Bench, release: &str, encoding: &str) -> bool {
-    let is_installed =
-        available(&format!("command -v java && ls '{RELEASES}/{release}/installed'"));
+    let is_installed = is_installed(release);
     if is_installed {
         // htsjdk adds no `M5` to a header, and a slice of several contigs is refused without it.
         bench.shell(&format!(

@@ -1,6 +1,7 @@
-//! The CSI index, as bcftools and tabix use it.
+//! The indexes, as bcftools, tabix and htsjdk use them.
 
-use crate::bench::{bench, sam_lines};
+use crate::bench::{bench, sam_lines, small_sam};
+use crate::htsjdk::query_vcf;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 #[test]
@@ -40,6 +41,10 @@ fn queries_find_exactly_the_rows_that_overlap_them() {
         ),
         ""
     );
+    // Given both indexes, htslib takes the CSI.
+    bench.shell("mkdir tbi; cp out/*.gz out/*.tbi tbi");
+    assert_eq!(bench.shell("bcftools index -n tbi/variants.vcf.gz").trim(), rows.len().to_string());
+    let (mut queries, mut answers) = (String::new(), String::new());
     for query in 0..60 {
         let contig = contigs.choose(&mut rng).unwrap();
         let first: usize = rng.random_range(1..560_000);
@@ -50,8 +55,36 @@ fn queries_find_exactly_the_rows_that_overlap_them() {
         };
         let expected: String =
             rows.iter().filter(overlaps).map(|row| format!("{}\n", row[1])).collect();
-        let tool =
-            ["bcftools view -H out/variants.vcf.gz -r", "tabix out/variants.vcf.gz"][query % 2];
-        assert_eq!(bench.shell(&format!("{tool} {contig}:{first}-{last} | cut -f2")), expected);
+        for file in ["out/variants.vcf.gz", "tbi/variants.vcf.gz"] {
+            let tool = &[format!("bcftools view -H {file} -r"), format!("tabix {file}")][query % 2];
+            assert_eq!(bench.shell(&format!("{tool} {contig}:{first}-{last} | cut -f2")), expected);
+        }
+        queries += &format!(" {contig} {first} {last}");
+        answers += &expected;
+    }
+    for release in ["2.24.1", "4.3.0"] {
+        let found = query_vcf(&bench, release, &format!("out/variants.vcf.gz{queries}"));
+        assert!(found.is_none_or(|found| found == answers), "htsjdk {release}");
+    }
+}
+
+#[test]
+fn there_is_a_tbi_only_if_it_can_hold_every_contig_and_row() {
+    let bench = bench!();
+    bench.write("s.sam", small_sam(&[]));
+    bench.run("", &["s.sam"]).unwrap();
+    assert_eq!(bench.shell("rm out/*.csi; tabix out/variants.vcf.gz one"), "");
+    let most = 1 << 29;
+    for (length, position, has_tbi) in
+        [(most, most, true), (most + 1, 1, false), (9, most + 1, false)]
+    {
+        let row = format!("c\t{position}\t.\tA\tC\t.\t.\t.\n");
+        bench.write("text", format!("##contig=<ID=c,length={length}>\n#CHROM\tPOS\n{row}"));
+        bench.shell("rm -r out; bgzip <text >part");
+        bench.job("").unwrap().assemble(&[bench.path("part")], &bench.path("out")).unwrap();
+        assert_eq!(bench.path("out/variants.vcf.gz.tbi").exists(), has_tbi);
+        let query =
+            format!("[ ! -e out/*.tbi ] || rm out/*.csi; tabix out/*.gz c:{position}-{position}");
+        assert_eq!(bench.shell(&query), row);
     }
 }

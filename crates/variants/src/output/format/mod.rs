@@ -3,7 +3,7 @@
 
 use super::changes::ChangeList;
 use super::compact::{self, Part};
-use super::csi::{self, Chunks};
+use super::index::Chunks;
 use super::lines::Header;
 use super::sites::SitesOf;
 use super::stored::{Scope, View};
@@ -133,11 +133,11 @@ impl OutputFormat for Rendering {
     }
 
     fn write_index(&self, pieces: Vec<Vec<u8>>, out: &mut dyn Write) -> io::Result<()> {
-        let mut chunks = Chunks::default();
-        for piece in pieces {
-            chunks.append(postcard::from_bytes(&piece).map_err(io::Error::other)?);
-        }
-        csi::write(&chunks, out)
+        Chunks::join(&pieces)?.write_csi(out)
+    }
+
+    fn second_index(&self, pieces: &[Vec<u8>]) -> io::Result<Option<(&'static str, Vec<u8>)>> {
+        Ok(Chunks::join(pieces)?.tbi()?.map(|index| ("tbi", index)))
     }
 
     fn can_be_sharded(&self) -> bool {
