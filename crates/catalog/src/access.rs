@@ -439,6 +439,11 @@ pub fn authorize(
     request: &mut Request,
     audit: &mut Vec<AuditEntry>,
 ) -> Result<(), Refusal> {
+    if let Request::Put { name, files, .. } = request
+        && let (OnDemand::DATASET_PREFIX, [file]) = (name.as_str(), &files[..])
+    {
+        *name = OnDemand::dataset_of(&caller.user, file.hash);
+    }
     let meta = facts.meta;
     let uses = uses(facts, request)?;
     for it in &uses {

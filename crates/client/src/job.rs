@@ -1,7 +1,7 @@
 //! Submitting a job and waiting for it, with the uploads that go with those.
 
 use crate::error::{Error, Result};
-use crate::input::attachments::detach_options;
+use crate::input::attachments::{detach_options, uploaded_first};
 use crate::session::call::Deadline;
 use crate::session::requests::expect_reply;
 use crate::{Client, Command, EarlyUpload, Notice};
@@ -29,6 +29,11 @@ impl Client {
         let (mut spec, attached) = detach_options(spec)?;
         self.hash_where_needed(&mut spec.inputs).await?;
         self.hold(&spec.program.on_demand);
+        for file in &spec.program.on_demand {
+            if *file == uploaded_first(file.hash) {
+                self.supply(file).await?;
+            }
+        }
         // The output cannot be fetched without its options, so they need as many copies.
         let (copies, submit) = (spec.copies, Request::Submit(spec));
         // To check the repeat of an adoption, the workers list its folder.

@@ -30,6 +30,7 @@ mod session;
 mod transfer;
 
 pub use error::{Error, Result};
+pub use input::attachments::uploaded_first;
 pub use input::s3::{cached_copy, copy_objects};
 pub use input::{check_as_listed, inputs, inputs_of_kind};
 pub use local_file::LocalFile;

@@ -111,7 +111,7 @@ pub struct Host {
     /// On a worker, where to keep what is cheap to make, but whose source may be gone when the worker
     /// has restarted. It is apart, so that it pushes nothing costly out.
     pub small_cache: Option<Cache>,
-    /// On a worker, the files that the job named in [`Job::on_demand`].
+    /// On a worker, the files that the job named in [`Job::on_demand`] and [`Job::uploads`].
     pub on_demand: Vec<OnDemand>,
     /// On a worker, a folder that all of the job's executors share, and that is removed when it ends.
     /// The stem of its name stays the same when the worker restarts.
@@ -140,6 +140,18 @@ impl Host {
         let file = self.on_demand.iter().find(|file| file.hash == hash)?;
         let (found, opened) = self.cache.as_ref()?.recall(&file.dataset)?;
         (found == hash).then_some(opened)
+    }
+
+    /// Opens one of the job's [uploads](Job::uploads), or else asks for it. A failure calls it `what`.
+    pub fn uploaded(&self, hash: ContentHash, what: &str) -> Result<std::fs::File> {
+        let file = match self.common_folder {
+            Some(_) => self.received(hash),
+            // This is no worker, so all that the cache holds is the user's own.
+            None => self.cache.as_ref().and_then(|cache| cache.get(hash)),
+        };
+        let lost =
+            || Failure::Fatal(format!("{what} is not in this machine's cache; run the job again"));
+        file.ok_or_else(|| self.ask_for(hash, lost()))
     }
 
     /// Turns the failure to find an on-demand file into a request for it, if it can be sent here.
@@ -295,6 +307,14 @@ pub trait Job: Send + Sync {
     /// it at once if most workers lack this.
     fn on_demand_source(&self, _file: ContentHash) -> Option<PathBuf> {
         None
+    }
+
+    /// Further on-demand files, which no worker can have. The client uploads them before it submits the
+    /// job, and need not stay. A task opens one with [`Host::uploaded`].
+    // Unlike options, such a file can have any size, and a task reads only what it needs. There are none
+    // by default, since only the job knows its files. See journal/thirty-million-sites.md.
+    fn uploads(&self) -> Vec<ContentHash> {
+        Vec::new()
     }
 
     /// About how much the job makes of its input, for the first plan and for judging whether it

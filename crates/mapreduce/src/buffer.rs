@@ -68,25 +68,19 @@ impl SortBuffer {
     }
 
     /// Empties the buffer into a stream of records.
-    pub fn drain<'a>(&mut self, job: &'a dyn Job) -> Sorted<'a> {
+    pub fn drain<'a>(&mut self, combiner: Option<&'a dyn Job>) -> Sorted<'a> {
         let (arena, mut entries) =
             (std::mem::take(&mut self.arena), std::mem::take(&mut self.entries));
-        let combines = job.combines();
         // Two sorts beat one: the first compares bare numbers, without branches.
         entries.sort_unstable_by_key(|entry| entry.prefix);
         for ties in entries.chunk_by_mut(|a, b| a.prefix == b.prefix) {
-            if combines {
+            if combiner.is_some() {
                 ties.sort_unstable_by_key(|entry| entry.key(&arena));
             } else {
                 ties.sort_unstable_by_key(|entry| (entry.key(&arena), entry.value(&arena)));
             }
         }
-        Sorted {
-            combiner: combines.then_some(job),
-            arena,
-            entries: entries.into_iter(),
-            value: Vec::new(),
-        }
+        Sorted { combiner, arena, entries: entries.into_iter(), value: Vec::new() }
     }
 }
 

@@ -58,11 +58,12 @@ pub use output::{
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Blame, Cautions, ContentHash, Failure, FileKind, FileReads, Fingerprint,
-    FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds, Program, Reach,
-    RecordBoundaries, RecordTotals, Roster, Selection, SelectionPlan, Selectivity, Sequence,
-    SkewSample, Staging, StoredRecords, TaskWarnings, tails,
+    Accumulators, Blame, Cautions, ContentHash, ContentHasher, Failure, FileKind, FileReads,
+    Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds,
+    Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection, SelectionPlan, Selectivity,
+    Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
+pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
 };

@@ -51,6 +51,12 @@ pub trait Staged: Sync {
         None
     }
 
+    /// For a job that has much output for keys that nobody emitted: a later group at which a trial that
+    /// begins with `group` should end, so that it stays small.
+    fn trial_end(&self, _group: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
     /// Runs on each worker that holds map outputs of the partition. `records` are that worker's
     /// own, merged with the job's combiner, and are the same in every stage. What is appended to
     /// `out` goes to the partition's reducer, whatever its keys.

@@ -30,7 +30,12 @@ pub fn trial(
 ) -> Result<Option<Trial>> {
     catching_panics(|| {
         let (began, workspace) = (Instant::now(), &half_of(workspace));
-        let sample = sample(job, run, workspace)?;
+        let mut sample = sample(job, run, workspace)?;
+        if let (Some(staged), Some((first, _))) = (job.staged(), sample.0.first())
+            && let Some(end) = staged.trial_end(job.group(first))?
+        {
+            sample.0.retain(|(key, _)| *key < end);
+        }
         let (Some(_), Some((first, _)), Some((last, _))) =
             (job.staged(), sample.0.first(), sample.0.last())
         else {

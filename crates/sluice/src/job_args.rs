@@ -365,6 +365,7 @@ impl Submission {
         let job = registry.open(&self.program, &host)?;
         let on_demand = |hash| OnDemand { hash, dataset: String::new() };
         self.program.on_demand = job.on_demand().into_iter().map(on_demand).collect();
+        self.program.on_demand.extend(job.uploads().into_iter().map(sluice_client::uploaded_first));
         let mut legend = Box::new(job.legend());
         legend.names.preparation = registry.preparation(&self.program.kind)?.into();
         legend.cautions = job.cautions();

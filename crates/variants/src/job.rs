@@ -5,7 +5,7 @@ use crate::input::{self, HeaderCache};
 use crate::output::Rendering;
 use crate::pileup::{Allele, Pileup};
 use crate::reference::{Contig, LazyReference, Reference};
-use crate::selection::Regions;
+use crate::selection::{Regions, Sites};
 use crate::summary::Pileups;
 use crate::window::{Key, WIDTH, Window, undecodable};
 use crate::{Variants, pileup, rows};
@@ -33,7 +33,8 @@ pub struct Counting {
 }
 
 impl Counting {
-    pub fn new(options: Variants, host: Host) -> Counting {
+    pub fn new(mut options: Variants, host: Host) -> Counting {
+        options.given.iter_mut().for_each(|sites| sites.host = host.clone());
         Counting {
             options,
             host,
@@ -65,6 +66,8 @@ impl Job for Counting {
     }
 
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
+        // The sample of its records needs them, and it is better to wait before the work than after.
+        self.options.given.iter().try_for_each(Sites::check_is_here)?;
         input::map(self, split, out)
     }
 
@@ -84,8 +87,12 @@ impl Job for Counting {
         self.reference().ok().and_then(Reference::store).into_iter().collect()
     }
 
-    fn on_demand_source(&self, _: ContentHash) -> Option<std::path::PathBuf> {
-        Some(self.options.reference.clone())
+    fn on_demand_source(&self, file: ContentHash) -> Option<std::path::PathBuf> {
+        (file == self.options.prepared.0.reference).then(|| self.options.reference.clone())
+    }
+
+    fn uploads(&self) -> Vec<ContentHash> {
+        self.options.given.iter().filter_map(Sites::file).collect()
     }
 
     fn combines(&self) -> bool {
@@ -186,7 +193,11 @@ impl SkewSplitter for Counting {
                 false => row(&window.place(allele.offset), number),
             }
         };
-        options.prepared.0.sites.in_window(window).for_each(&mut expect_row);
+        options
+            .sites_near(window)?
+            .iter()
+            .flat_map(|sites| sites.in_window(window))
+            .for_each(&mut expect_row);
         if options.only_sites || Key::pileup_of_claims(key).is_some() {
             return Ok(());
         }

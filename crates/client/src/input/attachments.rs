@@ -2,7 +2,8 @@
 //! happens below the jobs, which see their options as they gave them.
 //!
 //! A job's on-demand files are uploaded later, and only if a worker turns out to lack them. A client
-//! that will not wait for its job asks the workers before it leaves.
+//! that will not wait for its job asks the workers before it leaves. Files that no worker can have are
+//! uploaded first.
 
 use crate::error::{Error, Result, at};
 use crate::{Client, LocalFile};
@@ -35,6 +36,12 @@ pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Option<(String,
     let dataset = format!("{}{}", Attachment::DATASET_PREFIX, ContentHash::of(identity.as_bytes()));
     spec.program.attachments.push(Attachment::new(Attachment::OPTIONS, &dataset));
     Ok((spec, Some((dataset, options))))
+}
+
+/// An on-demand file that [`Client::submit`] is to upload before it submits the job. The leader
+/// completes the name of its data set, since only it knows who the user is.
+pub fn uploaded_first(hash: ContentHash) -> OnDemand {
+    OnDemand { hash, dataset: OnDemand::DATASET_PREFIX.into() }
 }
 
 impl Client {

@@ -41,5 +41,6 @@ mod s3;
 mod same_answer;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
+mod sites;
 mod store_homes;
 mod verdicts;

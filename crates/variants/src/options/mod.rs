@@ -10,16 +10,20 @@ pub use thresholds::Thresholds;
 use crate::input::{IndexChunks, ProvedFiles};
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names, format_named};
+use crate::pileup::Allele;
 use crate::query::FetchOptions;
 use crate::reference::Reference;
-use crate::selection::{Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, Sites, checksum};
+use crate::selection::{
+    Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, SiteBlock, SiteRules, Sites, checksum,
+};
 use crate::window::Window;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
-    Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, OutputFormat, Result,
-    Roster,
+    Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, KeyRange, OutputFormat,
+    Result, Roster,
 };
 use std::path::PathBuf;
+use std::rc::Rc;
 
 /// Counts the reads that support each allele in each sample.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -58,12 +62,12 @@ pub struct Variants {
     #[arg(long, value_name = "BED|REGIONS")]
     regions: Vec<PathBuf>,
 
-    /// Report these alleles too, whatever their counts
+    /// Report the alleles of this VCF or BCF file too, whatever their counts
     // Gives counts at known alleles that would get no row; the gain was not measured. It is off
     // since it needs your list. Give it to count or genotype such a list, with its indels shifted
-    // left. See journal/bugs/unshifted-site-is-called-reference.md, and journal/attachments.md for
-    // the cost of a long one.
-    #[arg(long, value_name = "VCF")]
+    // left. See journal/bugs/unshifted-site-is-called-reference.md, and
+    // journal/thirty-million-sites.md for the cost of a long one.
+    #[arg(long, value_name = "VCF|BCF")]
     sites: Option<PathBuf>,
 
     /// Report no alleles but those of --sites
@@ -72,6 +76,20 @@ pub struct Variants {
     // treats it, apart from checks of other fixes.
     #[arg(long, requires = "sites")]
     pub(crate) only_sites: bool,
+
+    /// Give the rows of --sites the IDs that they have there
+    // Lets plink2 and others find the variants by name. It is off since IDs make the list and the
+    // output larger, and change the text. See journal/thirty-million-sites.md.
+    #[arg(long, requires = "sites")]
+    #[serde(skip)]
+    keep_ids: bool,
+
+    /// Skip the alleles of --sites that cannot be counted, and say how many there were for each reason
+    // Lets a list be used as it was published. It is off since such an allele may mean a wrong file, and
+    // then has no row. See journal/thirty-million-sites.md.
+    #[arg(long, requires = "sites")]
+    #[serde(skip)]
+    skip_unusable_sites: bool,
 
     /// Also call a genotype from each sample's counts: GT, GQ and PL
     // Lets plink2, sgkit and `bcftools call` use the output. On simulated reads of three bacterial
@@ -131,6 +149,11 @@ pub struct Variants {
     #[serde(default, skip_serializing_if = "ProvedFiles::are_none")]
     pub(crate) proved: Compressed<ProvedFiles>,
 
+    /// The alleles of `--sites`.
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) given: Option<Sites>,
+
     /// What the client found doubtful in the files that the options name.
     #[arg(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -155,7 +178,8 @@ pub struct Prepared {
     pub reference: ContentHash,
     pub sheet: Option<SampleSheet>,
     pub regions: Option<Regions>,
-    pub sites: Sites,
+    /// Revisions up to 4 had the sites here. Nothing needs those to fetch an output.
+    former_sites: Vec<(Window, Allele)>,
     pub index_chunks: IndexChunks,
 }
 
@@ -172,6 +196,9 @@ impl Variants {
             regions: _,
             sites: _,
             // These only choose and format rows.
+            given: _,
+            keep_ids: _,
+            skip_unusable_sites: _,
             thresholds: _,
             only_sites: _,
             genotypes: _,
@@ -189,7 +216,7 @@ impl Variants {
             allow_duplicates: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
-        let Prepared { reference, regions, sites: _, sheet: _, index_chunks: _ } = prepared;
+        let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } = prepared;
         // The pileups of a whole file do for any regions.
         let selections = regions.iter().map(Some).chain([None]);
         selections.map(|regions| crate::reuse::hash(&(pileup, reference, regions))).collect()
@@ -202,11 +229,31 @@ impl Variants {
     /// nothing to save.
     pub(crate) fn series(&self) -> Option<ContentHash> {
         let Variants { pileup, thresholds, only_sites, prepared, .. } = self;
-        let Prepared { reference, regions, sites, sheet: _, index_chunks: _ } = &prepared.0;
-        let all = (pileup, thresholds, only_sites, reference, regions, sites);
+        let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } =
+            &prepared.0;
+        let all = (pileup, thresholds, only_sites, reference, regions, self.sites_key());
         let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
         (thresholds.min_cohort_alt_reads.is_none() && !pileup.count_mates_once)
             .then(|| ContentHash::of(&bytes))
+    }
+
+    /// Stands for the given sites, and for any IDs that they have.
+    fn sites_key(&self) -> Option<(ContentHash, bool)> {
+        self.given.as_ref().map(|sites| (sites.totals.content, sites.totals.has_ids))
+    }
+
+    pub(crate) fn keeps_ids(&self) -> bool {
+        self.given.as_ref().is_some_and(|sites| sites.totals.has_ids)
+    }
+
+    /// The windows of a partition that have given sites, ascending.
+    pub(crate) fn windows_with_sites(&self, keys: &KeyRange) -> Result<Vec<Window>> {
+        self.given.as_ref().map_or(Ok(Vec::new()), |sites| sites.windows(keys))
+    }
+
+    /// Some given sites, among which are all of this window's.
+    pub(crate) fn sites_near(&self, window: Window) -> Result<Option<Rc<SiteBlock>>> {
+        self.given.as_ref().map_or(Ok(None), |sites| sites.block_of(window))
     }
 
     /// Whether an allele at this position can earn a row by its reads.
@@ -290,32 +337,29 @@ impl JobFactory for Variants {
         if !self.regions.is_empty() {
             prepared.regions = Some(Regions::from_arguments(&self.regions, &reference)?);
         }
-        if let Some(vcf) = &self.sites {
-            let advice = "use bcftools norm -f with the reference";
-            prepared.sites = Sites::read(vcf, &reference, prepared.regions.as_ref(), |problem| {
-                if self.genotypes {
-                    return Err(format!(
-                        "{problem}, so its carriers would be called 0/0; {advice}"
-                    ));
-                }
-                if self.warnings.is_empty() {
-                    let effect = "few reads will count for it or for any others like it";
-                    self.warnings.push(format!("--sites: {problem}, so {effect}; {advice}"));
-                }
-                Ok(())
-            })?;
+        if let Some(path) = &self.sites {
+            let rules = SiteRules {
+                reference: &reference,
+                regions: prepared.regions.as_ref(),
+                keep_ids: self.keep_ids,
+                skip_unusable: self.skip_unusable_sites,
+                genotypes: self.genotypes,
+            };
+            let (sites, warnings) = Sites::read(path, rules)?;
+            self.given = Some(sites);
+            self.warnings.extend(warnings);
         }
         if prepared.regions.as_ref().is_some_and(|regions| regions.count() == 0) {
             self.warnings.push("--regions holds no position of the reference".into());
-        } else if self.sites.is_some() && prepared.sites.count() == 0 {
+        } else if self.given.as_ref().is_some_and(|sites| sites.totals.count == 0) {
             self.warnings.push("--sites has no SNV or indel in ALT, within any --regions".into());
         }
         if self.style.0.genotypes.as_ref().is_some_and(Ploidy::overlooks_males) {
             let advice = "give --ploidy, or a --ploidy-file that names M or F";
             self.warnings.push(format!("--sexes changes nothing for its males; {advice}"));
         }
-        if self.only_sites {
-            prepared.regions = Some(prepared.sites.regions());
+        if let Some(sites) = self.given.as_ref().filter(|_| self.only_sites) {
+            prepared.regions = sites.regions()?.or(prepared.regions.take());
         }
         Ok(())
     }

@@ -28,15 +28,18 @@ impl Variants {
         let Variants {
             thresholds,
             only_sites,
-            prepared: Compressed(prepared),
             style: Compressed(Style { genotypes, terse }),
             // This is in the store's key.
             pileup: _,
-            // These are in `prepared` or in `style`, by their content.
+            // These are in that key, in the sites' or in `style`, by their content.
+            prepared: _,
             reference: _,
             sample_sheet: _,
             regions: _,
             sites: _,
+            given: _,
+            keep_ids: _,
+            skip_unusable_sites: _,
             genotypes: _,
             ploidy: _,
             ploidy_file: _,
@@ -49,15 +52,15 @@ impl Variants {
             allow_duplicates: _,
             proved: _,
         } = self;
-        let Prepared { sites, reference: _, regions: _, sheet: _, index_chunks: _ } = prepared;
         let ploidy = genotypes.as_ref().map(Ploidy::checksum_of_rules);
-        hash(&(SUMS_REVISION, thresholds, only_sites, sites, ploidy, terse))
+        hash(&(SUMS_REVISION, thresholds, only_sites, self.sites_key(), ploidy, terse))
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
     /// and that is not in the store's key.
     pub(crate) fn labelling_key(&self) -> ContentHash {
-        let Prepared { sheet, index_chunks, reference: _, regions: _, sites: _ } = &self.prepared.0;
+        let Prepared { sheet, index_chunks, reference: _, regions: _, former_sites: _ } =
+            &self.prepared.0;
         hash(&(sheet, index_chunks))
     }
 }

@@ -43,9 +43,12 @@ impl<'a> PartWriter<'a> {
     }
 
     /// Whether an allele passes the thresholds, or is a given site.
-    pub fn earns_row(&self, window: Window, allele: &Allele, counts: &[Counts]) -> bool {
-        let Variants { thresholds, prepared, .. } = self.options;
-        thresholds.are_met_by(counts) || prepared.0.sites.contains(window, allele)
+    pub fn earns_row(&self, window: Window, allele: &Allele, counts: &[Counts]) -> Result<bool> {
+        Ok(self.options.thresholds.are_met_by(counts)
+            || self
+                .options
+                .sites_near(window)?
+                .is_some_and(|sites| sites.find(window, allele).is_some()))
     }
 
     /// Writes the row of an allele that has enough reads or is a given site, unless the reads are
@@ -56,13 +59,18 @@ impl<'a> PartWriter<'a> {
         allele: &Allele,
         counts: &[Counts],
     ) -> Result<()> {
-        if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts) {
+        if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts)? {
             return Ok(());
         }
         let contig = &self.reference.contigs()[window.contig as usize].name;
         let position = window.start() + u64::from(allele.offset) + 1;
         let annex = |letters: &[u8]| self.out.write_annex(letters).map_err(unwritable);
         let inside = letters.spell(allele, self.reference, annex)?;
+        if self.options.keeps_ids()
+            && let Some(sites) = self.options.sites_near(*window)?
+        {
+            self.out.set_id(sites.find(*window, allele).unwrap_or_default().as_bytes());
+        }
         self.out.write_row((contig, position), inside, &allele.change, counts).map_err(unwritable)
     }
 

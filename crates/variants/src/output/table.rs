@@ -74,6 +74,8 @@ pub struct Row<'a> {
     pub contig: &'a str,
     /// Counts from 1.
     pub position: u64,
+    /// It is empty if the row has none.
+    pub id: &'a [u8],
     pub change: &'a Change,
     /// The start of `REF`.
     pub letters: &'a [u8],
@@ -143,7 +145,7 @@ impl Row<'_> {
         mut drain: impl FnMut(&mut W) -> io::Result<()>,
     ) -> io::Result<()> {
         let Row { contig, position, change, letters, counts, cells, .. } = *self;
-        vcf::begin_row(contig, position, text(out));
+        vcf::begin_row(contig, position, self.id, text(out));
         text(out).extend_from_slice(letters);
         self.annex.for_each_piece(|letters| {
             text(out).extend_from_slice(letters);

@@ -37,6 +37,9 @@ const GENOTYPE_DEFINITIONS: &str = "\
     ##FORMAT=<ID=PL,Number=G,Type=Integer,Description=\"Phred-scaled genotype likelihoods\">\n\
 ";
 
+/// The header's line of options has this if the rows may have IDs.
+pub const KEEP_IDS: &str = " --keep-ids";
+
 /// One sample's counts for one allele.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Counts {
@@ -148,12 +151,16 @@ pub fn titles(samples: &[&str], text: &mut Vec<u8>) {
 /// since their paths differ from one cluster to the next.
 fn provenance(options: &Variants, text: &mut impl Write) -> io::Result<()> {
     let Variants { pileup, thresholds, only_sites, genotypes, terse, prepared, .. } = options;
-    let (Prepared { reference, regions, sites, .. }, style) = (&prepared.0, &options.style.0);
+    let (Prepared { reference, regions, .. }, style) = (&prepared.0, &options.style.0);
     writeln!(text, "##reference=checksum:{reference}")?;
     let only_sites = if *only_sites { " --only-sites" } else { "" };
+    let keep_ids = if options.keeps_ids() { KEEP_IDS } else { "" };
     let genotypes = if *genotypes { " --genotypes" } else { "" };
     let terse = if *terse { " --terse" } else { "" };
-    writeln!(text, "##sluice_options={pileup} {thresholds}{only_sites}{genotypes}{terse}")?;
+    writeln!(
+        text,
+        "##sluice_options={pileup} {thresholds}{only_sites}{keep_ids}{genotypes}{terse}"
+    )?;
     if let Some(ploidy) = style.genotypes.as_ref().filter(|it| **it != Ploidy::default()) {
         writeln!(text, "##sluice_ploidy=checksum:{:016x}", checksum(ploidy))?;
     }
@@ -165,18 +172,22 @@ fn provenance(options: &Variants, text: &mut impl Write) -> io::Result<()> {
             checksum(regions)
         )?;
     }
-    if sites.count() > 0 {
-        writeln!(text, "##sluice_sites={}, checksum:{:016x}", sites.count(), checksum(sites))?;
+    if let Some(sites) =
+        options.given.as_ref().map(|sites| sites.totals).filter(|sites| sites.count > 0)
+    {
+        writeln!(text, "##sluice_sites={}, checksum:{:016x}", sites.count, sites.checksum)?;
     }
     Ok(())
 }
 
 /// Appends one allele's line as far as its `REF`, which the caller appends. `position` counts from
 /// 1.
-pub fn begin_row(contig: &str, position: u64, text: &mut Vec<u8>) {
+pub fn begin_row(contig: &str, position: u64, id: &[u8], text: &mut Vec<u8>) {
     text.extend(contig.as_bytes());
     number(b'\t', position, text);
-    text.extend(b"\t.\t");
+    text.push(b'\t');
+    text.extend_from_slice(if id.is_empty() { b"." } else { id });
+    text.push(b'\t');
 }
 
 /// Appends the columns from `ALT` to `INFO`.

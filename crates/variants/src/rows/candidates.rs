@@ -88,7 +88,8 @@ impl<'a> Candidates<'a> {
     fn take_listed(&mut self, letters: &LazyLetters<'_>) -> Result<Vec<Row>> {
         let (window, keys) = (letters.window, self.partition.keys);
         let has_all = keys.contains(&window.key()) && keys.contains(&window.place(WIDTH as u16));
-        let given = self.options.prepared.0.sites.in_window(window).cloned();
+        let sites = self.options.sites_near(window)?;
+        let given = sites.iter().flat_map(|sites| sites.in_window(window)).cloned();
         let sums = std::mem::take(&mut self.sums).into_iter();
         let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
         let alleles = found.map(|(allele, _)| allele).chain(given);

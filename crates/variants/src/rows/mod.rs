@@ -101,8 +101,7 @@ pub fn for_each_window(
     records: &mut dyn Records,
     mut visit: impl FnMut(&LazyLetters<'_>, &mut Lookahead<'_>) -> Result<()>,
 ) -> Result<()> {
-    let ours = |window: &Window| !window.offsets_in(partition.keys).is_empty();
-    let mut with_sites = options.prepared.0.sites.windows().filter(ours).peekable();
+    let mut with_sites = options.windows_with_sites(partition.keys)?.into_iter().peekable();
     let (mut records, reader) = (Lookahead::new(records), LetterReader::new(reference));
     loop {
         let with_records = records.peek()?.map(Window::parse).transpose()?;

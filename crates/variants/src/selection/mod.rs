@@ -1,5 +1,6 @@
 //! The sample sheet, regions, sites and ploidy of a job. The client parses these files into the
-//! job's options, so workers need no access to them.
+//! job's options, or into a file of sites that goes with those, so workers need
+//! no access to them.
 
 mod ploidy;
 mod region_strings;
@@ -12,7 +13,7 @@ pub use ploidy::{Ploidy, PloidyPreset};
 pub use region_strings::parse_regions;
 pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
-pub use sites::{Sites, can_shift_left, change};
+pub use sites::{Block as SiteBlock, SiteRules, Sites, can_shift_left, change};
 pub use table::{Row as TableRow, at as at_line, letters as title_letters, read_table};
 
 use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
@@ -28,7 +29,7 @@ use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Every worker holds the selection in memory, outside its budget.
-const MAX_COMPRESSED_BYTES: usize = 8 << 20;
+const MAX_COMPRESSED_BYTES: usize = 16 << 20;
 const MAX_RAW_BYTES: u64 = 128 << 20;
 
 /// A value that is serialised as one compressed string, a small fraction of its size as JSON.
@@ -41,7 +42,7 @@ impl<T: Serialize> Serialize for Compressed<T> {
         let compressed = zstd::bulk::compress(&raw, 0).map_err(S::Error::custom)?;
         if compressed.len() > MAX_COMPRESSED_BYTES || raw.len() as u64 > MAX_RAW_BYTES {
             return Err(S::Error::custom(
-                "there are too many regions or sites; divide them among several jobs",
+                "there are too many regions; divide them among several jobs",
             ));
         }
         serializer.serialize_str(&BASE64_STANDARD.encode(compressed))
@@ -84,23 +85,26 @@ fn unreadable(path: &Path) -> impl Fn(std::io::Error) -> Failure {
     move |error| Failure::Input(format!("{}: {error}; check the file", path.display()))
 }
 
-/// Calls `visit` with each line of a text file that is neither blank nor a `#` comment.
+/// Calls `visit` with each line of a text file that is neither blank nor a `#` comment, and its number.
 fn for_each_line(
     path: &Path,
-    mut visit: impl FnMut(&str) -> std::result::Result<(), String>,
+    mut file: impl BufRead,
+    mut visit: impl FnMut(&str, u64) -> Result<()>,
 ) -> Result<()> {
-    let mut number = 0u64;
-    for lines in open_text(path)?.lines() {
+    let (mut number, mut text) = (0u64, String::new());
+    while file.read_line(&mut text).map_err(unreadable(path))? > 0 {
+        let lines = text.strip_suffix('\n').unwrap_or(&text);
         // Some spreadsheets end a line with a carriage return alone.
-        for line in lines.map_err(unreadable(path))?.split('\r') {
+        for line in lines.strip_suffix('\r').unwrap_or(lines).split('\r') {
             number += 1;
-            let line = line.trim_start_matches(BYTE_ORDER_MARK);
-            let at = |problem: String| table::at(path, number, &problem);
-            refuse_zeros(line.as_bytes()).map_err(|problem| at(format!("{problem}; check it")))?;
+            let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+            refuse_zeros(line.as_bytes())
+                .map_err(|problem| table::at(path, number, &format!("{problem}; check it")))?;
             if !line.trim().is_empty() && !line.starts_with('#') {
-                visit(line).map_err(at)?;
+                visit(line, number)?;
             }
         }
+        text.clear();
     }
     Ok(())
 }

@@ -122,7 +122,7 @@ pub fn finish(
                 base.check_new(&options.thresholds, counts)?;
             } else {
                 base.fill(letters.window, allele, counts)?;
-                if !part.earns_row(letters.window, allele, counts) {
+                if !part.earns_row(letters.window, allele, counts)? {
                     return Ok(());
                 }
             }

@@ -35,6 +35,10 @@ impl Staged for Counting {
         self.options.series()
     }
 
+    fn trial_end(&self, group: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.options.given.as_ref().map_or(Ok(None), |sites| sites.trial_end(group))
+    }
+
     fn map(
         &self,
         stage: u32,

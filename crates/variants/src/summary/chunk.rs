@@ -59,6 +59,8 @@ pub struct SummedRow {
     /// Where the summary has the rest.
     pub annex: Range<u64>,
     pub info: Info,
+    /// It is empty if the row has none.
+    pub id: Letters,
 }
 
 impl SummedRow {
@@ -129,6 +131,12 @@ impl Encoder {
         self.push_allele(allele, support);
         self.push_site(site);
         self.letters.extend_from_slice(letters);
+    }
+
+    /// Gives the last row its ID. That is done for all rows of a summary, or for none.
+    pub(super) fn push_id(&mut self, id: &str) {
+        self.letters.extend_from_slice(id.as_bytes());
+        self.letters.push(b'\n');
     }
 
     fn step_to(&mut self, offset: u16) {
@@ -242,13 +250,18 @@ impl<'a> Decoder<'a> {
     }
 
     /// The next row, whose annex begins at `annex`.
-    pub fn row(&mut self, window: Window, annex: u64) -> Option<SummedRow> {
+    pub fn row(&mut self, window: Window, annex: u64, has_ids: bool) -> Option<SummedRow> {
         let (allele, Support { reads, share, earners: _ }) = self.allele()?;
         let SiteSums { samples, site } = self.site()?;
         let (inside, beyond) = allele.reference_lengths();
         let info = Info { samples, sums: Counts { site, allele: reads }, share };
         let letters = self.letters(inside as u64)?;
-        Some(SummedRow { window, allele, letters, annex: annex..annex + beyond, info })
+        let mut id = Letters::new();
+        if has_ids {
+            id = self.letters(memchr::memchr(b'\n', self.letters)? as u64)?;
+            self.letters.split_off_first();
+        }
+        Some(SummedRow { window, allele, letters, annex: annex..annex + beyond, info, id })
     }
 
     fn next(&mut self, field: Field) -> Option<u64> {

@@ -35,6 +35,9 @@ pub struct Manifest {
     pub style: Style,
     /// Its range.
     pub keys: KeyRange,
+    /// Whether each row is followed by its ID.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ids: bool,
     /// The names of the contigs that the tables have, by their numbers.
     pub contigs: BTreeMap<u32, String>,
     pub sums: TableSize,
@@ -108,7 +111,9 @@ impl<'a> Summary<'a> {
             }
             let (mut chunk, mut annex) = (table.decode(body).map_err(failed)?, annex.start);
             while chunk.items_left() > 0 {
-                let row = chunk.row(window, annex).ok_or_else(|| failed(unreadable()))?;
+                let row = chunk
+                    .row(window, annex, self.manifest.has_ids)
+                    .ok_or_else(|| failed(unreadable()))?;
                 annex = row.annex.end;
                 if wants(contig, row.position(), row.position()) {
                     visit(row)?;

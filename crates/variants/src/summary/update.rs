@@ -24,8 +24,7 @@ pub fn summarize(
     out: &mut dyn Write,
 ) -> Result<()> {
     let (workspace, mut contigs) = (partition.workspace, BTreeSet::new());
-    let is_ours = |window: &Window| partition.keys.contains(&window.key());
-    let with_sites = || options.prepared.0.sites.windows().filter(is_ours).collect();
+    let with_sites = || options.windows_with_sites(partition.keys).map(BTreeSet::from_iter);
 
     // The rows are made beside the sums, but are stored after them.
     let mut spool = tempfile::spooled_tempfile_in(workspace.memory_bytes / 8, &workspace.folder);
@@ -35,7 +34,7 @@ pub fn summarize(
             (pass.earlier_sums, pass.earlier_rows) =
                 (earlier.sums()?, earlier.rows(RowsOf::Cohort)?)
         }
-        None => pass.lacking_sites = with_sites(),
+        None => pass.lacking_sites = with_sites()?,
     }
     let (before, after) = (&mut update.before()?, &mut update.after()?);
     let before = Side::new(options, workspace, Sign::Minus, before);
@@ -46,7 +45,7 @@ pub fn summarize(
 
     let mut pass = Pass::new(options, Detail::Rows, io::sink(), &mut *out);
     if let Some(fresh) = &mut update.fresh()? {
-        pass.lacking_sites = with_sites();
+        pass.lacking_sites = with_sites()?;
         pass.run(reference, &mut [Side::new(options, workspace, Sign::Plus, fresh)])?;
     }
     let (_, fresh_rows) = pass.finish(&mut contigs)?;
@@ -56,6 +55,7 @@ pub fn summarize(
         preamble: partition.keys.start.is_none().then(|| text_of_preamble(options, reference)),
         style: options.style.0.clone(),
         keys: partition.keys.clone(),
+        has_ids: options.keeps_ids(),
         contigs: contigs.into_iter().map(named).collect(),
         sums,
         rows,
@@ -135,7 +135,8 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         sums.chunk.push_positions(positions, &letters.letters);
         sums.end_chunk(window)?;
 
-        for site in options.prepared.0.sites.in_window(window) {
+        let given = options.sites_near(window)?;
+        for site in given.iter().flat_map(|sites| sites.in_window(window)) {
             let term = Term::new((site.clone(), Support::default()), letters);
             listed.push(Term { is_given: true, ..term });
         }
@@ -159,6 +160,10 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
             if gets_row(options, window, sum, site) {
                 let inside = letters.spell(allele, reference, |annex| rows.write_annex(annex))?;
                 rows.chunk.push_row(allele, inside, (site, support));
+                if options.keeps_ids() {
+                    let id = given.as_ref().and_then(|sites| sites.find(window, allele));
+                    rows.chunk.push_id(id.unwrap_or_default());
+                }
                 if rows.chunk.is_full() {
                     rows.end_chunk(window)?;
                 }

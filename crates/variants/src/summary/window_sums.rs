@@ -59,6 +59,13 @@ impl WindowSums {
         let info = Info { samples, sums: Counts { site, allele: reads }, share };
         let (inside, beyond) = allele.reference_lengths();
         let letters = letters[..letters.len().min(inside + beyond as usize)].into();
-        SummedRow { window: self.window, allele, letters, annex: 0..0, info }
+        SummedRow {
+            window: self.window,
+            allele,
+            letters,
+            annex: 0..0,
+            info,
+            id: Default::default(),
+        }
     }
 }

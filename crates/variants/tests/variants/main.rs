@@ -20,6 +20,7 @@ mod options;
 mod reference;
 mod same_reads;
 mod selection;
+mod sites;
 mod splitting;
 mod staged;
 mod store;

@@ -3,13 +3,14 @@
 //!
 //! ```text
 //! part     = text, block…, manifest, the manifest's length, MAGIC
-//! block    = annex, body, perhaps sums
+//! block    = annex, body, perhaps sums, perhaps IDs
 //! ```
 //!
 //! - The *text* is BGZF blocks of VCF, and goes into the file as it is. It is the header in the
 //!   first part, and empty in the others.
 //! - A [block] has a few hundred thousand cells, and can be read alone. Its *annex* has the
-//!   letters by which deletions reach past their windows, which may be gigabytes.
+//!   letters by which deletions reach past their windows, which may be gigabytes. Its *IDs* are
+//!   compressed lines, one for each row, and are left out if no row has one.
 //! - The answer to a look-up may lack some samples. Its blocks then end with each row's [`block::Sums`].
 //! - The [`Manifest`] names the samples, and says which positions each block covers.
 //!
@@ -47,12 +48,14 @@ struct Manifest {
 struct BlockEntry {
     annex_bytes: u64,
     body_bytes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ids_bytes: Option<u64>,
     spans: Vec<Span>,
 }
 
 impl BlockEntry {
     fn bytes(&self) -> u64 {
-        self.annex_bytes + self.body_bytes
+        self.annex_bytes + self.body_bytes + self.ids_bytes.unwrap_or(0)
     }
 }
 

@@ -126,8 +126,18 @@ impl Block<'_> {
         &self.entry.spans
     }
 
+    fn body_end(&self) -> u64 {
+        self.offset + self.entry.annex_bytes + self.entry.body_bytes
+    }
+
+    /// A line for each row, or else nothing.
+    fn ids(&self) -> io::Result<Vec<u8>> {
+        let Some(bytes) = self.entry.ids_bytes else { return Ok(Vec::new()) };
+        zstd::decode_all(&self.part.bytes.read(self.body_end()..self.body_end() + bytes)?[..])
+    }
+
     fn open(&self) -> io::Result<(Vec<PlacedHead>, Decoder, Vec<Sums>)> {
-        let body = self.offset + self.entry.annex_bytes..self.offset + self.entry.bytes();
+        let body = self.offset + self.entry.annex_bytes..self.body_end();
         let stored = self.part.bytes.read(body)?;
         let (body, sums) = postcard::take_from_bytes::<Body>(&stored).map_err(|_| damaged())?;
         let spans = self.spans().iter().enumerate();
@@ -154,6 +164,8 @@ impl table::Block for Block<'_> {
         let cells = &Cells::new(style, &Vec::from_iter(samples.iter().map(String::as_str)));
         let counts = &mut vec![Counts::default(); samples.len()];
         let (mut annex_end, mut sums) = (self.offset, sums.iter());
+        let ids = self.ids()?;
+        let mut ids = ids.split(|byte| *byte == b'\n');
         for &(span, position, RowHead { ref change, ref letters, .. }) in &heads {
             decoder.next(counts).ok_or_else(damaged)?;
             let annex_start = annex_end;
@@ -169,6 +181,7 @@ impl table::Block for Block<'_> {
             visit(Row {
                 contig,
                 position,
+                id: ids.next().unwrap_or_default(),
                 change,
                 letters,
                 annex,

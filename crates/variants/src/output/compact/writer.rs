@@ -37,14 +37,15 @@ pub struct Writer<W> {
     /// It is begun with the first row, which says how many samples there are.
     counts: Option<(Encoder, usize)>,
     sums: Vec<Sums>,
+    ids: Vec<u8>,
 }
 
 impl<W: Write> Writer<W> {
     /// Continues a part whose `text_bytes` have been written to `out`.
     pub fn new(out: W, text_bytes: u64, samples: Vec<String>, style: Style) -> Writer<W> {
         let manifest = Manifest { samples, style, text_bytes, ..Manifest::default() };
-        let (entry, rows, heads, counts, sums) = Default::default();
-        Writer { out, manifest, entry, rows, heads, counts, sums }
+        let (entry, rows, heads, counts, sums, ids) = Default::default();
+        Writer { out, manifest, entry, rows, heads, counts, sums, ids }
     }
 
     /// The same for a part that is [joined](Writer::join) to another, or named [at its end](Writer::finish_as).
@@ -63,6 +64,7 @@ impl<W: Write> Writer<W> {
         if row.info.is_some() || !row.frequencies.counts.is_empty() {
             self.sums.push(Sums::new(row.info(), row.frequencies.counts));
         }
+        self.set_id(row.id);
         self.write_row((row.contig, row.position), row.letters, row.change, row.counts)
     }
 
@@ -81,6 +83,11 @@ impl<W: Write> Writer<W> {
     pub fn write_annex(&mut self, letters: &[u8]) -> io::Result<()> {
         self.entry.annex_bytes += letters.len() as u64;
         self.out.write_all(letters)
+    }
+
+    /// Gives the next row an ID.
+    pub fn set_id(&mut self, id: &[u8]) {
+        self.ids.extend_from_slice(id);
     }
 
     /// Adds a row whose `REF` begins with `letters`. `position` counts from 1.
@@ -113,6 +120,7 @@ impl<W: Write> Writer<W> {
             .get_or_insert_with(|| (Encoder::new(counts.len()), counts.len()))
             .0
             .push(counts);
+        self.ids.push(b'\n');
         self.rows += 1;
         let is_full = self.rows >= MIN_BLOCK_ROWS && self.rows * counts.len() >= BLOCK_CELLS;
         if is_full || self.heads.len() >= MAX_HEADS_BYTES { self.end_block() } else { Ok(()) }
@@ -121,12 +129,16 @@ impl<W: Write> Writer<W> {
     /// Writes the block that is being filled, if it has any rows.
     pub fn end_block(&mut self) -> io::Result<()> {
         let Some((counts, samples)) = self.counts.take() else { return Ok(()) };
+        let ids = Some(take(&mut self.ids)).filter(|lines| lines.len() > self.rows);
+        let ids = ids.map(|lines| zstd::bulk::compress(&lines, 1)).transpose()?;
+        self.entry.ids_bytes = ids.as_ref().map(|ids| ids.len() as u64);
         let body = Body::new(&take(&mut self.heads), [take(&mut self.rows), samples], counts)?;
         let mut body = postcard::to_stdvec(&body).map_err(io::Error::other)?;
         body.extend(Sums::encode(&take(&mut self.sums))?);
         let body_bytes = body.len() as u64;
         self.manifest.blocks.push(BlockEntry { body_bytes, ..take(&mut self.entry) });
-        self.out.write_all(&body)
+        self.out.write_all(&body)?;
+        self.out.write_all(&ids.unwrap_or_default())
     }
 
     /// Ends a part that has these samples, and frequencies in these groups.

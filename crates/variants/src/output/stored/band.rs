@@ -223,6 +223,7 @@ impl Block for BandBlock<'_> {
             visit(Row {
                 contig: self.summary.contig_of(row.window).map_err(io::Error::other)?,
                 position: row.position(),
+                id: &row.id,
                 change: &row.allele.change,
                 letters: &row.letters,
                 annex: Annex { file: self.summary.bytes, range: row.annex.clone() },
