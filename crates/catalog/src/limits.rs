@@ -136,6 +136,9 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
     if !tasks.iter().all(|task| task.step.keeps_to(destination.as_deref())) {
         return Err(Refusal::invalid("an export may write only to the destination that it names"));
     }
+    if setup.look_up.is_some() && !tasks.iter().all(|task| task.step.selects()) {
+        return Err(Refusal::invalid("a look-up may only select"));
+    }
     // So one request costs the workers no more time and space than its output does.
     let mut parts = BTreeSet::new();
     if !tasks.iter().all(|task| parts.insert(task.part)) {

@@ -139,6 +139,11 @@ impl ExportStep {
         matches!(self, ReadHeader | Render | Write { target: Target::Upload(..), .. })
     }
 
+    /// Whether it is one of the two steps of a look-up.
+    pub fn selects(&self) -> bool {
+        matches!(self, ExportStep::PlanSelection(_) | ExportStep::Select)
+    }
+
     /// Whether it only gathers fragments, and so has no use for its part.
     pub fn only_gathers(&self) -> bool {
         matches!(self, ExportStep::Write { target: Target::Upload(_, UploadAs::Gathered(_)), .. })

@@ -68,7 +68,9 @@ impl World {
             later,
             ..Delivery::default()
         };
-        let setup = ExportSetup { kind: program.kind.clone(), ..ExportSetup::default() }.into();
+        let look_up = (selects && !is_rendering && node % 2 == 0).then_some(Reach::Rows);
+        let setup =
+            ExportSetup { kind: program.kind.clone(), look_up, ..ExportSetup::default() }.into();
         let destination = Some(format!("/{node}"));
         Request::Export(Export { dataset: dataset.name.clone(), destination, setup, tasks })
     }

@@ -100,13 +100,27 @@ impl BlobWriter {
 
     /// The same, with a call between its two syncs.
     pub fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(u64, ContentHash), Failure> {
+        self.finish(|draft| draft.commit_in_steps(halfway))
+    }
+
+    /// Makes visible a blob that is only to be sent on, and so need not outlast a crash.
+    pub fn publish_unsynced(self) -> Result<(u64, ContentHash), Failure> {
+        self.finish(|Draft { store, id, file }| {
+            store.publish_unsynced(id, file.into_temp_path()).map_err(|error| store.failing(error))
+        })
+    }
+
+    fn finish(
+        self,
+        publish: impl FnOnce(Draft) -> Result<(), Failure>,
+    ) -> Result<(u64, ContentHash), Failure> {
         let (writer, draft) = (self.writer?, self.draft);
         let bytes = writer.bytes();
         let (_, hash) = writer.finish().map_err(|error| draft.store.failing(error))?;
         if self.expected.is_some_and(|expected| expected != hash) {
             return Err(Failure::Retryable(format!("blob {} does not match its hash", draft.id)));
         }
-        draft.commit_in_steps(halfway).map(|()| (bytes, hash))
+        publish(draft).map(|()| (bytes, hash))
     }
 }
 

@@ -240,6 +240,13 @@ impl Store {
         synced
     }
 
+    /// Lists a new blob that a crash may lose.
+    pub(crate) fn publish_unsynced(&self, id: BlobId, written: TempPath) -> io::Result<()> {
+        written.persist(self.path(id))?;
+        lock(&self.0.index).insert(id);
+        Ok(())
+    }
+
     /// Moves the copy in the file `inode`, whose content has this `hash`, out of the store. It is
     /// intact, so it may be the only copy of something else.
     pub(crate) fn move_mismatched(

@@ -56,7 +56,7 @@ impl Cluster {
         })
     }
 
-    /// The request has proved invalid, so the audit log gets only what it was denied.
+    /// The request is invalid or on record already, so the audit log gets only what it was denied.
     pub fn discard_audit(&mut self) {
         self.log.discard_allowed();
     }

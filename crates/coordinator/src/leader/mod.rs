@@ -61,6 +61,8 @@ pub struct Leader {
     attachments: Attachments,
     adoptions: LazyAdoptions,
     operations: BTreeMap<RequestId, Operation>,
+    /// The look-up whose plan each client has last been given. Its entry in the audit log covers one selection too.
+    planned: BTreeMap<sluice_slots::NodeId, (String, Reach)>,
     tries: tries::Tries,
     /// The workers that were gone, and wait for the log to say that they are back.
     returning: Vec<(SessionId, Hello)>,
@@ -92,6 +94,7 @@ impl Leader {
             next_housekeeping: cluster.now(),
             cluster,
             operations: BTreeMap::new(),
+            planned: BTreeMap::new(),
             tries: Default::default(),
             returning: Vec::new(),
             watchers: Vec::new(),

@@ -82,6 +82,7 @@ impl Leader {
     }
 
     pub(super) fn end_operations_of(&mut self, client: NodeId) {
+        self.planned.remove(&client);
         let request_ids: Vec<_> =
             self.operations.keys().copied().filter(|request_id| request_id.0 == client).collect();
         for request_id in request_ids {
@@ -133,7 +134,11 @@ impl Leader {
         let (cluster, job) = (&mut self.cluster, self.tries.jobs.remove(&request_id));
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
-            Some(Operation::Export(export)) => export.stop(cluster),
+            Some(Operation::Export(export)) => {
+                let planned = export.looks_up().filter(|_| export.only_plans && finish.is_ok());
+                self.planned.extend(planned.map(|read| (request_id.0, read)));
+                export.stop(cluster)
+            }
             Some(Operation::Adoption(_)) if let Ok(Success::Change(change)) = &finish => {
                 finish = cluster.check_room_of(request_id.0, size_of(change)).and(finish);
             }

@@ -217,6 +217,10 @@ impl Leader {
             Request::Export(export) => {
                 let finished = |job| self.jobs.finished_parts(&self.cluster, job, 0);
                 let export = RunningExport::new(&self.cluster, export, finished)?;
+                let planned = self.planned.remove(&request_id.0).filter(|_| !export.only_plans);
+                if planned.is_some() && planned == export.looks_up() {
+                    self.cluster.discard_audit();
+                }
                 return self.start_operation(request_id, &user, Operation::Export(export));
             }
             Request::Topic(name) => {

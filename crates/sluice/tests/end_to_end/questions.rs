@@ -147,7 +147,9 @@ fn an_allele_without_a_row_is_counted_from_the_store_for_those_who_may_read_the_
     sandbox.ok("share data:reads eve");
     sandbox.ok(&hers);
     let audit = sandbox.shell("sluice audit | grep eve | grep look-up");
-    assert!(audit.contains("data:reads") && audit.contains("job-1"), "{audit}");
+    // She has read the rows three times, and has once been refused the data set and once been allowed it.
+    let entries = ["job-1", "data:reads"].map(|object| audit.matches(object).count());
+    assert_eq!(entries, [3, 2], "{audit}");
 
     // Neither her job, nor one over a region or over files, takes the data set's name.
     let contig = place.split(':').next().unwrap();
