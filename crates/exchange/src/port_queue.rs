@@ -105,7 +105,7 @@ impl Watch {
         loop {
             self.report(queued_bytes(socket.as_raw_fd()));
             if !self.has_warned {
-                return;
+                return self.table.tell_any_leader(self.transfer, TransferEvent::Stopped);
             }
             sleep(self.interval()).await;
         }

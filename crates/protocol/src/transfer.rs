@@ -260,4 +260,6 @@ pub enum TransferEvent {
     /// sending. From the client it means that the connection is reset, and that it will speak of
     /// whatever is [`Queued`](Self::Queued).
     Interrupted(Ticket),
+    /// The sender has reset its connection, and its port has nothing of the transfer left.
+    Stopped,
 }

@@ -240,6 +240,38 @@ fn a_sender_cannot_free_a_slot() {
 }
 
 #[test]
+fn a_transfer_that_nobody_waits_for_gives_way_to_a_job_once_its_sender_has_stopped() {
+    for has_job_ended in [true, false] {
+        let mut scenario = Scenario::with_slots(1);
+        let [idle, job] = [1, 2].map(|job| Flow::Job(JobId(job)));
+        [idle, job].into_iter().for_each(|flow| scenario.table.close(scenario.now, flow));
+        scenario.table.open(idle, "", IDLE_PRIORITY);
+        scenario.want(1, 0, 1);
+        scenario.receiver_says(0, TransferEvent::Progress(500));
+        scenario.table.open(job, "bo", 0);
+        scenario.want(2, 0, 1);
+        scenario.receiver_says(0, TransferEvent::Stopped);
+        scenario.pass(Duration::from_millis(500));
+        scenario.sender_says(0, TransferEvent::Stopped);
+        assert_eq!(scenario.granted.len(), 1, "its bytes may still be in the switch");
+        scenario.pass(Duration::from_millis(200));
+        assert_eq!(scenario.granted[1].1.flow, job);
+
+        scenario.receiver_says(1, TransferEvent::Drained);
+        scenario.pass(Duration::from_secs(1));
+        assert_eq!(scenario.granted.len(), 2, "the job may be between two stages");
+        scenario.received_bytes = 500;
+        if has_job_ended {
+            scenario.table.close(scenario.now, job);
+            scenario.pass(Duration::from_millis(100));
+        } else {
+            scenario.await_grant_after(1);
+        }
+        assert_eq!((scenario.granted[2].1.flow, &scenario.resumed_at[..]), (idle, &[500][..]));
+    }
+}
+
+#[test]
 fn a_client_cannot_free_the_slot_of_its_download() {
     for lie in [TransferEvent::Drained, TransferEvent::Skipped, TransferEvent::Sent] {
         let mut scenario = Scenario::with_slots(1);

@@ -69,6 +69,8 @@ pub(crate) const LAST_COPIES: usize = 3;
 pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// How long its ports stay reserved once it is served again.
 pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(5);
+/// How long the transfers that nobody waits for give way to jobs. A longer job hardly notices them.
+pub(crate) const YIELD_FOR: Duration = Duration::from_secs(10);
 /// How long a loan may keep a slot or a port that another user needs.
 pub(crate) const LOAN_TURN: Duration = Duration::from_secs(5);
 

@@ -108,16 +108,22 @@ impl SlotTable {
 
     /// Suspends a transfer until others have had the chance to take its slot and its ports.
     fn give_way(&mut self, now: Time, id: TransferId) {
+        let mut batch = self.suspend(now, id);
+        let until = self.grace_periods.last().map_or(now, |it| it.until) + SHORT_DISK_PATIENCE;
+        batch.resume.iter_mut().for_each(|resume| resume.still += until - now);
+        self.queue.rest(batch, until);
+    }
+
+    /// Ends a try that has not failed, and returns what is left to send.
+    pub(super) fn suspend(&mut self, now: Time, id: TransferId) -> Batch {
         let transfer = &self.transfers[&id];
-        let (mut resume, has_advanced) = (transfer.next_resume(now, id), transfer.has_advanced());
+        let (resume, has_advanced) = (transfer.next_resume(now, id), transfer.has_advanced());
         let mut batch = self.end_try(now, id);
         batch.route.flow.span(id).in_scope(|| tracing::debug!("giving way"));
-        let until = self.grace_periods.last().map_or(now, |it| it.until) + SHORT_DISK_PATIENCE;
-        resume.iter_mut().for_each(|resume| resume.still += until - now);
         batch.failures *= u32::from(!has_advanced);
         self.suspended.insert(id, batch.route);
         self.actions.push_back(Action::Suspend(id, batch.route));
-        self.queue.rest(Batch { resume, ..batch }, until);
+        Batch { resume, ..batch }
     }
 
     fn note_stall(&mut self, now: Time, worker: NodeId, id: TransferId) {
