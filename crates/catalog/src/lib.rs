@@ -88,6 +88,8 @@ pub struct MetaState {
     /// The mark of each [`Change::ColdStart`] since the last of those.
     cold_starts: Vec<u64>,
     pub rereads: rereads::Rereads,
+    /// The last job number that the latest [`Change::ColdStart`] has skipped.
+    skipped_to: JobId,
     /// For how long each output has existed at least, by [`Change::Elapsed`].
     pub output_ages: BTreeMap<JobId, Duration>,
     pub memos: memos::Memos,
@@ -412,7 +414,7 @@ impl MetaState {
                 Some(Change::ColdStart { term, job_gap: 0, id_offset: 0, mark: 0 })
             }
             (None, None) => Some(Change::Found(rng.random())),
-            (Some(_), _) if !is_cold => self.missing_reread(),
+            (Some(_), _) if !is_cold => None,
             (Some(_), _) => Some(Change::ColdStart {
                 term,
                 // Job numbers stay below 2^53, where JSON is exact, for thousands of cold starts.
@@ -522,6 +524,7 @@ impl MetaState {
                 self.earlier_epochs.insert(self.id_offset);
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
+                self.skipped_to = JobId(self.last_job);
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);

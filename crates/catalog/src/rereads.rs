@@ -6,11 +6,12 @@
 //! owner's for all who read her files, and any other for her own jobs.
 //!
 //! A restore or a rollback forgets the latest rereads, and a rollback cannot be told from a restart. So
-//! every cold start counts as an operator's reread of every file.
+//! every cold start counts as a reread of every file that is known only by its stamp. One with a hash cannot
+//! have changed unnoticed, since every read of it was checked, and so loses nothing.
 
-use super::{Change, MetaState};
+use super::MetaState;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{FileKey, JobId, Reread};
+use sluice_protocol::{DataFile, FileKey, JobId, Reread};
 use std::collections::BTreeMap;
 
 /// Beyond so many files of one user, her latest reread counts for every file.
@@ -57,13 +58,10 @@ impl Rereads {
 }
 
 impl MetaState {
-    /// The change that retires all that was made before the latest cold start, unless that is done.
-    /// It follows that, so its number is far from those of a history that was lost.
-    pub(super) fn missing_reread(&self) -> Option<Change> {
-        let job = JobId(self.last_job);
-        let is_missing =
-            self.memos.doubt().is_some() && self.rereads.latest(OPERATORS, None, &[]).newest < job;
-        is_missing.then(|| Change::Reread(FilesReread { job, analyst: None, files: None }.into()))
+    /// What the latest cold start counts as for a file. Its number is far from those of a history that was lost.
+    pub fn reread_by_cold_start(&self, file: &DataFile) -> Reread {
+        let job = if file.is_hashed() { JobId::default() } else { self.skipped_to };
+        Reread { newest: job, by: job }
     }
 
     pub(super) fn note_reread(&mut self, FilesReread { job, analyst, files }: &FilesReread) {
@@ -80,7 +78,7 @@ impl MetaState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::ContentHash;
+    use sluice_protocol::{ContentHash, Location};
 
     #[test]
     fn a_reread_retires_other_jobs_work_only_for_those_whom_its_user_could_have_served() {
@@ -115,7 +113,9 @@ mod tests {
         while let Some(step) = meta.next_step_to_serve(1, 1, Some(&earlier), &mut rand::rng()) {
             meta.apply(&step);
         }
-        let (reread, next) = (meta.rereads.latest("ada", None, &[key]), JobId(meta.last_job + 1));
+        let file = |hash| DataFile::new("reads".into(), 1, hash, Location::Adopted(Vec::new()));
+        assert!(meta.reread_by_cold_start(&file(Some(ContentHash::default()))).allows(JobId(4)));
+        let (reread, next) = (meta.reread_by_cold_start(&file(None)), JobId(meta.last_job + 1));
         assert!(!reread.allows(JobId(4)), "the reread is forgotten");
         // The lost history may have made a cold start of its own.
         assert!([5, 1 << 50].iter().all(|job| !reread.allows_run(JobId(*job), next)));

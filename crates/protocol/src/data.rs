@@ -180,6 +180,12 @@ impl DataFile {
         })
     }
 
+    /// Whether every read of it is checked against a hash that workers have verified.
+    pub fn is_hashed(&self) -> bool {
+        let is_shared = matches!(self.location, Location::Shared(_));
+        self.hash.is_some() && !is_shared && self.unproved.copies.is_empty()
+    }
+
     /// The [key](FileVersion::key) of its version.
     pub fn identity(&self) -> ContentHash {
         self.version().key()

@@ -86,6 +86,8 @@ pub struct KeptQuery {
     pub keys: Vec<FileKey>,
     /// Which jobs' runs may be offered.
     pub reread: Reread,
+    /// Whether the file [is hashed](DataFile::is_hashed), so that the runs of a lost history are as good as any.
+    pub is_hashed: bool,
 }
 
 /// The last time that a file was read afresh, which retired what other jobs had made of it. The

@@ -83,6 +83,8 @@ impl Migrate for MetaState {
             restores: self.restores,
             cold_starts: self.cold_starts,
             rereads: self.rereads,
+            // Their cold starts are among their rereads.
+            skipped_to: Default::default(),
             output_ages: self.output_ages,
             memos: self.withdrawals.migrate(self.id_offset),
             seen_draining: self.seen_draining.migrate(),

@@ -90,7 +90,9 @@ impl Cluster {
 
     /// The latest reread of a file that counts for a job.
     pub fn reread_of(&self, spec: &JobSpec, file: &DataFile, keeping: &Keeping) -> Reread {
-        self.meta.rereads.latest(&spec.user, keeping.owner.as_deref(), &keeping.keys(file))
+        let asked =
+            self.meta.rereads.latest(&spec.user, keeping.owner.as_deref(), &keeping.keys(file));
+        asked.max(self.meta.reread_by_cold_start(file))
     }
 
     /// Whether some worker has runs of a file that it would offer to this job. The answer goes to the

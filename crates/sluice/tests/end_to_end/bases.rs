@@ -237,3 +237,21 @@ fn a_restore_retires_every_base_and_pileup_since_it_may_have_forgotten_a_check()
     assert_eq!((after.base, after.reused_bytes), (None, 0));
     assert!(night("").base.is_some());
 }
+
+#[test]
+fn restarts_of_all_schedulers_cost_no_reuse_of_files_that_have_hashes() {
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --schedulers 1");
+    sandbox.ok("admin store-room 0");
+    write_reads(&sandbox, "reads/a.sam", "", &[(7, "C", "")]);
+    write_reads(&sandbox, "reads/b.sam", "", &[(9, "G", "")]);
+    sandbox.ok("data put reads reads/a.sam");
+    sandbox.ok(&format!("data add reads --adopt {} b.sam", sandbox.path("reads").display()));
+    let night = |options| count_as(&sandbox, options, "data:reads", "reads");
+    night("--reuse none");
+    for (options, has_base) in [("", true), ("--min-alt-reads 4", false)] {
+        sandbox.signal("scheduler", Signal::KILL);
+        sandbox.restart();
+        let after = night(options);
+        assert_eq!((after.base.is_some(), after.reused_bytes), (has_base, after.input_bytes));
+    }
+}

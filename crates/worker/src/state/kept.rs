@@ -204,10 +204,13 @@ impl<D: Disk> WorkerState<D> {
     /// Starts to look at those runs of some files that the job's user may use.
     pub(super) fn find_kept(&mut self, job: JobId, queries: Vec<KeptQuery>) {
         let Some(user) = self.jobs.get(&job).map(|job| job.user) else { return };
-        let candidates = |KeptQuery { file, keys, reread }| {
+        let candidates = |KeptQuery { file, keys, reread, is_hashed }| {
             let runs = keys.iter().flat_map(|key| self.kept.of(key));
             let allowed = runs.filter(|run| [user, Audience::ALL].contains(&run.audience));
-            let allowed = allowed.filter(|run| reread.allows_run(run.job, job));
+            let allowed = allowed.filter(|run| match is_hashed {
+                true => reread.allows(run.job),
+                false => reread.allows_run(run.job, job),
+            });
             Some((file, Vec::from_iter(allowed.copied()))).filter(|(_, runs)| !runs.is_empty())
         };
         let files = Vec::from_iter(queries.into_iter().filter_map(candidates));

@@ -475,7 +475,10 @@ impl Driver {
     fn find_kept(&mut self, job: JobId, reread: Reread) {
         let (name, source) = (String::new(), Source::Blobs(Vec::new()));
         let file = InputCheck { file: 0, name, file_bytes: 100, content: ContentId(0), source };
-        self.obey(FromLeader::FindKept(job, vec![KeptQuery { file, keys: vec![FILE], reread }]));
+        self.obey(FromLeader::FindKept(
+            job,
+            vec![KeptQuery { file, keys: vec![FILE], reread, is_hashed: false }],
+        ));
     }
 
     fn reuse(&mut self, attempt: u64, range: std::ops::Range<u64>) {

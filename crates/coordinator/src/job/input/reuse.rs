@@ -268,7 +268,7 @@ impl MapStage {
             let content = self.locality.identity(file).id();
             let name = name.clone();
             let file = InputCheck { content, file, name, file_bytes: *bytes, source };
-            Some(KeptQuery { file, keys, reread })
+            Some(KeptQuery { file, keys, reread, is_hashed: data.is_hashed() })
         };
         let files = self.files_asked(cx.cluster, worker);
         let queries = Vec::from_iter(files.into_iter().filter_map(query));
