@@ -213,6 +213,12 @@ pub enum ClusterCommand {
         #[command(flatten)]
         shape: Shape,
     },
+    /// Stop a cluster that `up` started, and keep its data. `up` starts it again
+    Stop {
+        /// The cluster's folder
+        #[arg(long, default_value = CLUSTER_DIR)]
+        dir: PathBuf,
+    },
     /// Stop a cluster that `up` started, and delete it, with all of its data sets and outputs
     Down {
         /// The cluster's folder
@@ -256,7 +262,8 @@ pub async fn cluster(command: ClusterCommand, interrupts: &mut Interrupts) -> Re
             let quoted = format!("'{}'", dir.replace('\'', r"'\''"));
             let web = cluster.web_addresses()?;
             let text = format!(
-                "# {} and {} are up. To stop them: sluice cluster down --dir {quoted}
+                "# {} and {} are up. To stop them: sluice cluster stop --dir {quoted}
+# To stop them and delete all of their data: sluice cluster down --dir {quoted}
 # To watch them: sluice dashboard. The HTTP API and the metrics are at {}
 export SLUICE_CLUSTER={quoted}",
                 show::count(cluster.count("scheduler") as u64, "scheduler"),
@@ -267,6 +274,12 @@ export SLUICE_CLUSTER={quoted}",
         }
         ClusterCommand::Init(options) => setup::init(options),
         ClusterCommand::Installer(options) => setup::installer(options),
+        ClusterCommand::Stop { dir } => {
+            LocalCluster::open(&dir)?.stop()?;
+            Ok(Outcome::done(
+                "the cluster is stopped; `sluice cluster up` starts it again, with its data",
+            ))
+        }
         ClusterCommand::Down { dir } => {
             LocalCluster::open(&dir)?.remove()?;
             Ok(Outcome::done(match (dir.exists(), dir.display()) {

@@ -1,4 +1,4 @@
-//! A whole cluster on this machine, as separate processes: `sluice cluster up` and `down`.
+//! A whole cluster on this machine, as separate processes: `sluice cluster up`, `stop` and `down`.
 //!
 //! All of it lies in one folder, which only its owner can enter. A process is recorded there as
 //! soon as it is started, and only recorded processes are ever signalled. Outside the nodes' own
@@ -246,8 +246,8 @@ impl LocalCluster {
         self.record()
     }
 
-    /// Stops every node, and deletes the cluster. The folder stays if anything else is in it.
-    pub fn remove(self) -> Result<()> {
+    /// Stops every node.
+    pub fn stop(&self) -> Result<()> {
         for (signal, timeout) in [(Signal::TERM, STOP_TIMEOUT), (Signal::KILL, KILL_TIMEOUT)] {
             self.nodes.iter().for_each(|node| {
                 [signal, Signal::CONT].into_iter().for_each(|one| node.signal(one))
@@ -260,7 +260,12 @@ impl LocalCluster {
         if let Some(node) = self.nodes.iter().find(|node| node.is_alive()) {
             bail!("{} does not stop; is it another user's?", node.name);
         }
-        self.check_none_is_unrecorded()?;
+        self.check_none_is_unrecorded()
+    }
+
+    /// Stops every node, and deletes the cluster. The folder stays if anything else is in it.
+    pub fn remove(self) -> Result<()> {
+        self.stop()?;
         for node in &self.nodes {
             let is_own = match node.command() {
                 "worker" => sluice_worker::is_workers_path,

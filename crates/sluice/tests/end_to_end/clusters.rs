@@ -93,6 +93,18 @@ fn settings_and_credentials_are_on_the_disk_before_they_are_confirmed() {
 }
 
 #[test]
+fn a_cluster_that_is_stopped_comes_up_again_with_its_data() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("text", "a b a");
+    sandbox.ok("data put words text");
+    sandbox.ok("cluster stop --dir cluster");
+    assert!(!sandbox.cluster().nodes().iter().any(|node| node.is_alive()));
+    sandbox.ok("cluster up --dir cluster");
+    sandbox.ok("data get words -o back");
+    assert_eq!(sandbox.shell("cat back/text"), "a b a");
+}
+
+#[test]
 fn down_ends_and_deletes_only_what_is_its_own() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.shell("mkdir copy; cp -a cluster/{*.json,*.toml,credentials} copy");
