@@ -194,5 +194,4 @@ def chances(case: Case) -> dict[str, int]:
         "changes of readers": sum(one.of_changes and (one.user or "").startswith("reader") for one in folders),
         "nights with a sheet": sum(bool(night.sheet) and not night.error for night in case.nights.values()),
         "deliveries killed half-way": len(torn),
-        "purges": sum(call.words[1] == "purge" for call in case.record.calls("admin")),
     }

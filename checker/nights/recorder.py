@@ -4,7 +4,6 @@ import itertools
 import subprocess
 import time
 from argparse import Namespace
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -172,9 +171,6 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         lab.wait_until(lambda: lab.all_up("workers") and not pending(), every_s=1)
         limit = lab.now() + DELETION_S
         while (left := traces(lab, withdrawn(), blobs)) and lab.now() < limit:
-            # A purge also empties the trash, so it must not be made while it could hide anything there.
-            if are_set_aside(lab, left):
-                lab.insist("admin", "purge")
             time.sleep(2)
         lab.note(Erasure(sorted(withdrawn()), traces(lab, withdrawn(), blobs), pending(), before))
 
@@ -190,13 +186,6 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))
     remove_outputs(set(), blobs)
-
-
-def are_set_aside(lab: Lab, files: list[str]) -> bool:
-    """Whether all of these may be blobs that a restart of the schedulers has left for an operator to purge."""
-    workers = lab.insist("nodes").get("workers", [])
-    reported = Counter({f"{worker['name']}/blobs": worker["set_aside_blobs"] for worker in workers})
-    return Counter(file.rpartition("/")[0] for file in files) <= reported
 
 
 def traces(lab: Lab, samples: set[str], blobs: set[str]) -> list[str]:

@@ -32,7 +32,8 @@ impl MetaState {
 
     /// Removes a data set by a user's wish. If it is an output, that wish covers the attachments that
     /// were uploaded for its token, so their blobs are deleted when they expire, however old they are.
-    /// It does not cover on-demand files, which the jobs of a lost history may share.
+    /// A cohort store that has taken them over only puts that off.
+    /// The wish does not cover on-demand files, which the jobs of a lost history may share.
     pub(super) fn remove_with_attachments(&mut self, name: &str) {
         let attachments = match self.datasets.get(name).map(|entry| &entry.origin) {
             Some(Origin::Job { program, .. }) => program.attachments.clone(),
@@ -41,7 +42,7 @@ impl MetaState {
         self.remove(name);
         for Attachment { dataset: name, .. } in attachments {
             if !name.starts_with(OnDemand::DATASET_PREFIX)
-                && !self.attachments_in_use().contains_key(name.as_str())
+                && !self.attachments_of_jobs().contains_key(name.as_str())
                 && let Some(dataset) = self.datasets.get(&name).map(|it| it.dataset.clone())
             {
                 self.note_removed(&dataset.files);
@@ -67,6 +68,12 @@ impl MetaState {
             let names = store.spec.program.attached_datasets();
             used.extend(names.map(|name| (name, format!("a cohort store of {}", store.dataset))));
         }
+        used.extend(self.attachments_of_jobs());
+        used
+    }
+
+    fn attachments_of_jobs(&self) -> BTreeMap<&str, String> {
+        let mut used = BTreeMap::new();
         for (&job, record) in &self.jobs {
             let mut names = record.spec.program.attached_datasets().peekable();
             if names.peek().is_some()

@@ -548,5 +548,7 @@ pub const MAX_SMALL_BATCHES: usize = 16;
 /// The cluster must have been idle for so long before work begins that nobody waits for. That outlasts the
 /// pauses between the steps of a delivery.
 pub const IDLE_BEFORE_UPKEEP: Duration = Duration::from_secs(1);
-/// Merging and erasing wait no longer than this for an idle cluster, or after a failure.
+/// An erasure waits no longer than this for an idle cluster.
+pub const MAX_ERASURE_DELAY: Duration = Duration::from_secs(10);
+/// A merge waits no longer than this for one, and neither waits longer after a failure.
 pub const MAX_UPKEEP_DELAY: Duration = Duration::from_secs(120);

@@ -76,7 +76,7 @@ pub use roster::{Absent, RollCall, RosterEdit, Storage};
 pub use session::*;
 pub use size::*;
 pub use stage::*;
-pub use store_status::{StoreRoom, StoreStatus, VersionStatus};
+pub use store_status::{ErasureWait, StoreRoom, StoreStatus, VersionStatus};
 pub use task::*;
 pub use time::*;
 pub use trace::*;

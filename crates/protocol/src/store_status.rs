@@ -88,10 +88,16 @@ pub struct StoreStatus {
     pub files_to_erase: u64,
     /// Whether some summary has yet to lose a withdrawn sample or her name.
     pub summary_to_erase: bool,
+    /// What an erasure waits for, unless none is due or it is going on.
+    pub erasure_waits_for: Option<ErasureWait>,
+    /// How many blobs the workers have set aside, if it has ever erased a file. Nothing says what those hold.
+    pub set_aside_blobs: u64,
     /// The workers that are down, if it has ever erased a file. They delete their copies when they return.
     pub workers_to_catch_up: Vec<String>,
     /// How many batches it has.
     pub batches: u64,
+    /// Whether some of those are about to be merged.
+    pub is_merge_due: bool,
     /// The size of one copy of its batches and summaries.
     pub bytes: u64,
     /// The jobs whose outputs are versions of it.
@@ -106,6 +112,31 @@ pub struct StoreStatus {
     pub wanted_copies: u8,
     /// Why it cannot grow, if it cannot.
     pub no_room: Option<String>,
+}
+
+/// What holds up an erasure from a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErasureWait {
+    /// Jobs over the data set that were accepted before the withdrawal have yet to end.
+    EarlierJobs,
+    /// It lets jobs go first for a few seconds, or follows other work on the store.
+    ItsTurn,
+    /// The workers that have a batch are down, or those that are up cannot rewrite it.
+    Workers,
+    /// It has failed, and the leader's log says why.
+    AnotherTry,
+}
+
+impl fmt::Display for ErasureWait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            ErasureWait::EarlierJobs => "the jobs that were accepted before the withdrawal",
+            ErasureWait::ItsTurn => "its turn",
+            ErasureWait::Workers => "workers that have its batches and room to rewrite them",
+            ErasureWait::AnotherTry => "another try, and the leader's log says why one has failed",
+        })
+    }
 }
 
 /// What is special about an output that is a version of a store.

@@ -268,6 +268,12 @@ impl Submission {
             );
         } else if registry.change_formats(kind)?.is_empty() {
             bail!("`{kind}` cannot tell what has changed; leave out --deliver");
+        } else if matches.try_contains_id("format").is_ok_and(|has_it| has_it)
+            && matches.value_source("format") == Some(clap::parser::ValueSource::CommandLine)
+        {
+            crate::outcome::say(
+                "--format is for the whole output, which `sluice fetch` gives, and not for the changes",
+            );
         }
         let (file_kind, inputs) = (registry.file_kind(kind)?, std::mem::take(&mut args.inputs));
         let [on_s3, on_disk] =

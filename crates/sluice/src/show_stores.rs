@@ -57,7 +57,10 @@ fn pending(store: &StoreStatus) -> impl Iterator<Item = String> {
         some(store.lacking_files, "file", "to take in"),
         some(store.files_to_erase, "file", "to erase"),
         store.summary_to_erase.then(|| "a summary to erase".into()),
+        store.erasure_waits_for.map(|what| format!("an erasure waits for {what}")),
+        some(store.set_aside_blobs, "blob", "set aside, which only `sluice admin purge` erases"),
         (!down.is_empty()).then(|| format!("erasures cannot reach {} while down", some_of(down))),
+        store.is_merge_due.then(|| "batches to merge".into()),
         some(store.moving_ranges.into(), "range", "to copy or move"),
         store.no_room.clone(),
     ];

@@ -3,10 +3,10 @@
 
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, Fate, MAX_STORES, MemberKey, Placement, Store, StoreId, Version, cohort_of,
-    dataset_of,
+    Batch, BatchId, Fate, MAX_STORES, MemberKey, Placement, Source, Store, StoreId, Version,
+    cohort_of, dataset_of,
 };
-use crate::{Change, Ending, MetaState};
+use crate::{Change, Ending, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
@@ -22,7 +22,7 @@ pub enum StoreChange {
     /// Makes the store that this job can use. If it exists, this only renews [`Store::spec`].
     Open(Arc<JobSpec>),
     /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
-    Begin { ids: Range<u64>, members: Members },
+    Begin { ids: Range<u64>, members: Members, sources: Vec<Source> },
     /// Adds a batch. Its members supersede any that their files had.
     Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
     /// Replaces some batches by one, or by none if no member is left. Their other members are erased.
@@ -248,12 +248,15 @@ impl MetaState {
         };
         match change {
             StoreChange::Open(spec) => store.spec = template(spec),
-            StoreChange::Begin { ids, members } => {
-                store.traces.begin(ids, members);
-                let entry = self.datasets.get(&store.dataset);
-                if entry.is_none_or(|entry| entry.retired_files().next().is_some()) {
-                    store.traces.note_withdrawal();
-                }
+            StoreChange::Begin { ids, members, sources } => {
+                store.traces.begin(ids, members, sources);
+                let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
+                let retired = entry.into_iter().flat_map(|entry| entry.retired_files());
+                let retired = FxHashSet::from_iter(retired.filter_map(MemberKey::of));
+                store.traces.withdraw(|source| match source {
+                    Source::File(key) => entry.is_none() || retired.contains(key),
+                    Source::Output(job) => !self.datasets.contains_key(&output_name(*job)),
+                });
                 store.reserve(members);
             }
             StoreChange::Append { first, files, blank, blobs } => {

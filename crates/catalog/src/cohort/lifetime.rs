@@ -4,8 +4,9 @@
 //! *released*. They stay so while any job over the data set that was accepted before is unfinished. A
 //! store whose data set is removed loses its head, and lives for as long as its versions do.
 
-use super::{Fate, Store, StoreId, Version};
+use super::{Fate, MemberKey, Source, Store, StoreId, Version};
 use crate::MetaState;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, JobId, Members, Resource};
 use std::ops::Range;
@@ -58,12 +59,15 @@ impl MetaState {
     pub(crate) fn edit_stores(&mut self, name: &str) {
         let Some(entry) = self.datasets.get(name) else { return };
         let Some((removed, added)) = entry.latest_edit() else { return };
+        let source = |file| MemberKey::of(file).map(Source::File);
+        let mut dropped = FxHashSet::from_iter(removed.iter().filter_map(|(_, file)| source(file)));
+        for again in entry.dataset.files.iter().rev().take(added).filter_map(source) {
+            dropped.remove(&again);
+        }
         let is_its = |store: &&mut Store| store.is_attached && store.dataset == name;
         for store in self.stores.values_mut().filter(is_its) {
             let left = store.files.edit(removed, added, &entry.dataset.files);
-            if !removed.is_empty() {
-                store.traces.note_withdrawal();
-            }
+            store.traces.withdraw(|source| dropped.contains(source));
             store.release(self.last_job, Release::Members(left));
         }
     }
@@ -77,7 +81,7 @@ impl MetaState {
             store.release(self.last_job, Release::Members(left));
             if files.is_none() {
                 store.is_attached = false;
-                store.traces.note_withdrawal();
+                store.traces.withdraw(|_| true);
                 store.set_head(self.last_job, None);
             }
         }
@@ -89,9 +93,9 @@ impl MetaState {
         self.survey_stores(name);
         let mut was_version = false;
         for store in self.stores.values_mut() {
-            if let Resource::Job(job) = Resource::in_catalog(name)
-                && let Some(version) = store.versions.remove(&job)
-            {
+            let Resource::Job(job) = Resource::in_catalog(name) else { break };
+            store.traces.withdraw(|source| *source == Source::Output(job));
+            if let Some(version) = store.versions.remove(&job) {
                 store.release(self.last_job, Release::Version(version, fate));
                 store.readers.remove(&job);
                 was_version = true;
@@ -130,15 +134,15 @@ impl MetaState {
         }
     }
 
-    /// The ids of the blobs that jobs on stores may have made, and have not committed.
-    pub fn store_scratch(&self) -> impl Iterator<Item = Range<BlobId>> {
-        self.stores.values().flat_map(|store| store.traces.uncommitted())
+    /// The ids of the blobs that jobs on stores may have made of something that has been removed since, and
+    /// have not committed.
+    pub fn withdrawn_scratch(&self) -> impl Iterator<Item = Range<BlobId>> {
+        self.stores.values().flat_map(|store| store.traces.withdrawn())
     }
 
-    /// Whether a job on a store may have made this blob, perhaps of a file that has left its data set, and has
-    /// not committed.
+    /// Whether this is one of those.
     pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
-        self.stores.values().any(|store| store.traces.is_withdrawn_scratch(blob))
+        self.stores.values().any(|store| store.traces.is_withdrawn(blob))
     }
 
     pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {

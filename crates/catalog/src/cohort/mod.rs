@@ -18,6 +18,7 @@ mod traces;
 pub use changes::{NewVersion, StoreChange};
 pub use files::{Coverage, MemberKey};
 pub(crate) use traces::Fate;
+pub use traces::Source;
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
@@ -206,6 +207,16 @@ impl Store {
         let released = self.released.iter().map(|released| released.members());
         let needed = released.chain(self.head.iter().map(|head| &head.members));
         needed.fold(self.without_kept(&self.held), |left, needed| left.difference(needed))
+    }
+
+    /// Whether only the jobs that are still running keep some member from being erased.
+    pub fn keeps_members_for_jobs(&self) -> bool {
+        self.released.iter().any(|released| !self.without_kept(released.members()).is_empty())
+    }
+
+    /// How many files it remembers: its members, and those of the appends that were never committed.
+    pub fn remembered_files(&self) -> usize {
+        self.held.len() + self.traces.sources()
     }
 
     /// Whether only the head keeps somebody, or her name, from being erased.

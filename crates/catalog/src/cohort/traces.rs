@@ -3,9 +3,13 @@
 //! Each job on a store takes the ids of its blobs from runs that are its alone, and the log is told
 //! whose records those blobs may have. A run is remembered after its blobs have gone to the trash, and
 //! also if they were never committed.
+//!
+//! A log that was lost may have committed those. So they are given up only for a withdrawal that concerns
+//! them: the erasure of one of their members, or the removal of one of their other [`Source`]s.
 
+use super::MemberKey;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, BlobId, Members};
+use sluice_protocol::{BasePart, BlobId, JobId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -22,6 +26,15 @@ pub(crate) enum Fate {
     Expired,
 }
 
+/// Something that a job's blobs tell of, and that no erasure of a member covers until they are committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Source {
+    /// A file that is to become a member.
+    File(MemberKey),
+    /// An output, of which a version may name a withdrawn label.
+    Output(JobId),
+}
+
 /// The runs, by their first ids.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Traces {
@@ -34,30 +47,28 @@ struct Trace {
     end: u64,
     members: Members,
     state: State,
-    /// Whether its job may have read a file that has left the data set.
-    may_be_withdrawn: bool,
+
     /// How many were begun before it.
     number: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum State {
-    Uncommitted,
+    Uncommitted(Vec<Source>),
+    /// It is uncommitted, and one of its sources has been removed.
+    Withdrawn,
     InUse,
     Expired,
 }
 
 impl Traces {
-    pub fn begin(&mut self, ids: &Range<u64>, members: &Members) {
+    pub fn begin(&mut self, ids: &Range<u64>, members: &Members, sources: &[Source]) {
         let earlier = self.runs.range(..ids.end).next_back();
         if ids.is_empty() || earlier.is_some_and(|(_, trace)| trace.end > ids.start) {
             return;
         }
-        let (members, state) = (members.clone(), State::Uncommitted);
-        self.runs.insert(
-            ids.start,
-            Trace { end: ids.end, members, state, may_be_withdrawn: false, number: self.begun },
-        );
+        let (members, state) = (members.clone(), State::Uncommitted(sources.to_vec()));
+        self.runs.insert(ids.start, Trace { end: ids.end, members, state, number: self.begun });
         self.begun += 1;
         let unused = self.runs.iter().filter(|(_, trace)| trace.state != State::InUse);
         if self.runs.len() > REMEMBERED
@@ -73,28 +84,41 @@ impl Traces {
         (blob.0 < trace.end).then_some((*first, trace))
     }
 
-    pub fn note_withdrawal(&mut self) {
-        self.runs.values_mut().for_each(|trace| trace.may_be_withdrawn = true);
+    pub fn withdraw(&mut self, is_removed: impl Fn(&Source) -> bool) {
+        for Trace { state, .. } in self.runs.values_mut() {
+            if matches!(state, State::Uncommitted(sources) if sources.iter().any(&is_removed)) {
+                *state = State::Withdrawn;
+            }
+        }
     }
 
-    pub fn is_withdrawn_scratch(&self, blob: BlobId) -> bool {
-        self.run_of(blob).is_some_and(|(_, trace)| trace.may_be_withdrawn)
-            && !self.was_committed(blob)
+    pub fn is_withdrawn(&self, blob: BlobId) -> bool {
+        self.run_of(blob).is_some_and(|(_, trace)| trace.state == State::Withdrawn)
     }
 
-    pub fn uncommitted(&self) -> impl Iterator<Item = Range<BlobId>> {
-        let runs = self.runs.iter().filter(|(_, trace)| trace.state == State::Uncommitted);
+    pub fn withdrawn(&self) -> impl Iterator<Item = Range<BlobId>> {
+        let runs = self.runs.iter().filter(|(_, trace)| trace.state == State::Withdrawn);
         runs.map(|(first, trace)| BlobId(*first)..BlobId(trace.end))
     }
 
+    /// How many sources are remembered.
+    pub fn sources(&self) -> usize {
+        let count = |trace: &Trace| match &trace.state {
+            State::Uncommitted(sources) => sources.len(),
+            _ => 0,
+        };
+        self.runs.values().map(count).sum()
+    }
+
     pub fn was_committed(&self, blob: BlobId) -> bool {
-        self.run_of(blob).is_some_and(|(_, trace)| trace.state != State::Uncommitted)
+        self.run_of(blob)
+            .is_some_and(|(_, trace)| matches!(trace.state, State::InUse | State::Expired))
     }
 
     /// Notes the blobs of a new batch or version. One that is in no run gets its own.
     pub fn commit(&mut self, parts: &[BasePart], members: &Members) {
         for BasePart { blob, .. } in parts {
-            self.begin(&(blob.0..blob.0 + 1), members);
+            self.begin(&(blob.0..blob.0 + 1), members, &[]);
             if let Some((_, trace)) = self.runs.range_mut(..=blob.0).next_back()
                 && trace.state != State::InUse
             {

@@ -150,7 +150,7 @@ impl Cluster {
     pub fn apply(&mut self, change: &Change) -> (Option<RequestId>, Result<(), Refusal>) {
         let request_id = self.log.pop();
         let verdict = self.meta.judge(change);
-        let last_removed = self.meta.removed_runs().next();
+        let removals = self.removals();
         let seen = self.meta.memos.seen.clone();
         self.apply_to_meta(change);
         let concerns_stores = |part: &Change| {
@@ -165,7 +165,7 @@ impl Cluster {
         };
         if change.parts().iter().any(concerns_stores) {
             self.follow_stores();
-            self.suspect_removed_since(last_removed);
+            self.suspect_removed_since(removals);
         }
         self.send_memos(!matches!(change, Change::NoteOnRoster(_)) && seen != self.meta.memos.seen);
         change.parts().iter().for_each(|part| self.follow(part, request_id));

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | is one that a user has removed | deleted, from the workers' trash too |
 //! | was made for a job that this leader ran, and was not committed | deleted |
-//! | was made for a cohort store, perhaps of a file that has been dropped, and was not committed | deleted |
+//! | was made for a cohort store of a file or an output that has been removed, and was not committed | deleted, even after a cold start |
 //! | is a selection that an export has made for a client, under whichever leader | deleted |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
@@ -37,6 +37,13 @@ pub(super) struct Trash {
     strayed: FxHashMap<NodeId, BTreeSet<BlobId>>,
     /// When the copies that must be gone by now were last forgotten.
     pruned: Time,
+}
+
+/// How far the catalog had come in naming blobs for deletion.
+pub(super) struct Removals {
+    last_run: Option<Range<BlobId>>,
+    /// The first ids of the runs of withdrawn scratch.
+    scratch: BTreeSet<BlobId>,
 }
 
 struct Trashed {
@@ -89,14 +96,23 @@ impl Cluster {
         self.trash.copies.contains_key(&blob)
     }
 
+    pub(super) fn removals(&self) -> Removals {
+        let scratch = self.meta.withdrawn_scratch().map(|run| run.start).collect();
+        Removals { last_run: self.meta.removed_runs().next(), scratch }
+    }
+
     /// An erasure from a cohort store also names blobs in the trash or set aside. This has the next
-    /// sweep look at those that were named after the `last` run, and at what jobs on stores have left.
-    pub(super) fn suspect_removed_since(&mut self, last: Option<Range<BlobId>>) {
-        if self.meta.removed_runs().next() != last {
+    /// sweep look at those that were not named `before`.
+    pub(super) fn suspect_removed_since(&mut self, before: Removals) {
+        let removed =
+            self.meta.removed_runs().take_while(|run| Some(run) != before.last_run.as_ref());
+        let scratch =
+            self.meta.withdrawn_scratch().filter(|run| !before.scratch.contains(&run.start));
+        let mut runs = removed.chain(scratch).peekable();
+        if runs.peek().is_some() {
             self.replicas.suspect_set_aside();
         }
-        let removed = self.meta.removed_runs().take_while(|run| Some(run) != last.as_ref());
-        for run in removed.chain(self.meta.store_scratch()) {
+        for run in runs {
             self.trash.copies.range(run).for_each(|(blob, _)| self.replicas.suspect(*blob));
         }
     }
@@ -182,7 +198,7 @@ impl Cluster {
             || self.meta.was_removed(id)
             || self.meta.has_expired(id)
             || id.0 >= FIRST_SELECTION
-            || self.meta.is_withdrawn_scratch(id) && self.may_have_been_removed(id)
+            || self.meta.is_withdrawn_scratch(id)
     }
 
     pub(super) fn was_issued_since_cold_start(&self, id: BlobId) -> bool {

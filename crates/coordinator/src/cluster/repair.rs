@@ -177,11 +177,7 @@ impl Cluster {
         self.repair.waiting.clear();
         self.reset_third_copies();
         self.recover_from_trash();
-        for blob in self.replicas.damaged_in_stores() {
-            if self.is_complete(blob) {
-                self.drop_damaged(blob);
-            }
-        }
+        self.drop_replaced_copies();
         let has_one_domain =
             self.spread_of_staying(&Vec::from_iter(self.workers.ids())).copies() < 2;
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {

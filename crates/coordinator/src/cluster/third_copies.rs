@@ -62,6 +62,11 @@ impl Cluster {
         self.third_copies.waiting.clear();
     }
 
+    /// Whether some upload or output is getting a further copy.
+    pub fn is_copying_blobs(&self) -> bool {
+        self.repair.ends_under_way().next().is_some()
+    }
+
     pub(super) fn idle_slots(&mut self) -> Option<IdleSlots> {
         let none_waits = self.third_copies.waiting.is_empty() && !self.has_unhurried_shipments();
         let (now, table) = (self.now, &self.table);

@@ -196,7 +196,7 @@ impl Step {
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
             }
             Work::Version(version) => {
-                let ReviewOrder { members, baseline, .. } = &version.order;
+                let members = &version.order.members;
                 let fresh = version.findings().and_then(|findings| findings.fresh.as_ref());
                 StoreChange::Head(Arc::new(Version {
                     job: if let Sponsor::Night { job, .. } = self.sponsor {
@@ -212,11 +212,7 @@ impl Step {
                     fresh: fresh
                         .map(|fresh| fresh.members.intersection(members))
                         .unwrap_or_default(),
-                    names_withdrawn: match baseline {
-                        None | Some(Baseline::Empty) => false,
-                        Some(Baseline::Version(_, had, _)) => !had.difference(members).is_empty(),
-                        Some(Baseline::Output(..)) => true,
-                    },
+                    names_withdrawn: version.names_withdrawn_of().is_some(),
                 }))
             }
         }
@@ -232,6 +228,15 @@ impl Append {
 impl NewSummaries {
     pub fn findings(&self) -> Option<&Findings> {
         if let Some(Review::Sound(findings)) = &self.review { Some(findings) } else { None }
+    }
+
+    /// The job of which its changes may name a label that has been withdrawn since.
+    pub fn names_withdrawn_of(&self) -> Option<JobId> {
+        match self.order.baseline.as_ref()? {
+            Baseline::Version(_, had, _) if had.difference(&self.order.members).is_empty() => None,
+            Baseline::Version(job, ..) | Baseline::Output(job, ..) => Some(*job),
+            Baseline::Empty => None,
+        }
     }
 
     /// Every member that any of its tasks may read.

@@ -564,7 +564,13 @@ impl Leader {
             true => asked.confirmed_at(),
             false => asked.kept_on(machines),
         };
-        let stores = self.cluster.meta().stores_of(&dataset.name);
+        let stores = self.cluster.meta().stores_of(&dataset.name).map(|store| {
+            self.jobs.with_upkeep(
+                &self.cluster,
+                store,
+                survey.store(&self.cluster, store, machines),
+            )
+        });
         DatasetSummary {
             name: dataset.name.clone(),
             owner: owner.clone(),
@@ -573,7 +579,7 @@ impl Leader {
             copies,
             wanted_copies,
             needed_copies: asked.confirmed_at(),
-            stores: stores.map(|store| survey.store(&self.cluster, store, machines)).collect(),
+            stores: stores.collect(),
             version,
             lacks_second_rack,
             incomplete: match entry.failure() {

@@ -121,7 +121,7 @@ fn night(token: &str) -> JobSpec {
 
 fn begin(blobs: &[BasePart]) -> StoreChange {
     let ids = blobs[0].blob.0..blobs[0].blob.0 + blobs.len() as u64;
-    StoreChange::Begin { ids, members: Members::default() }
+    StoreChange::Begin { ids, members: Members::default(), sources: Vec::new() }
 }
 
 impl World {

@@ -3,7 +3,7 @@
 use crate::kept::write_reads;
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use sluice::local_cluster::Signal;
-use sluice_protocol::{JobReport, StoreReport, StoreStatus};
+use sluice_protocol::{ErasureWait, JobReport, StoreReport, StoreStatus};
 use std::fs;
 
 const BOB: &str = "--credential cluster/credentials/client-bob.pem";
@@ -20,7 +20,7 @@ fn write(sandbox: &Sandbox, file: &str, sample: &str, at: u32) {
 
 /// A cluster with the data set `reads`, which has the samples `a` to `f`.
 fn cluster_and_cohort() -> Sandbox {
-    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
+    let sandbox = Sandbox::with_cluster("--workers 3 --threads 1 --allow-stream");
     for (at, sample) in (1..).zip(["a", "b", "c", "d", "e", "f"]) {
         write(&sandbox, sample, sample, 1000 * at);
     }
@@ -196,6 +196,32 @@ fn a_night_whose_output_is_removed_is_still_the_baseline_after_an_erasure() {
     until("the head is moved", || store(&sandbox).is_some_and(|store| !store.summary_to_erase));
     add(&sandbox, "g", "g", 7000);
     assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 1));
+}
+
+#[test]
+fn an_erasure_says_what_it_waits_for_and_ends_in_a_cluster_that_is_never_idle() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    sandbox.write("endless", "#!/bin/sh\nsleep 1000");
+    sandbox.ok("submit stream --file endless --mapper endless reads/b.sam");
+    withdraw(&sandbox, "a");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok("data rm job-1");
+    let waits_for = || store(&sandbox).unwrap().erasure_waits_for;
+    until("it misses the workers", || waits_for() == Some(ErasureWait::Workers));
+    sandbox.restart();
+    until("she is erased", || {
+        store(&sandbox).is_some_and(|store| store.former_files + store.files_to_erase == 0)
+    });
+    assert!(waits_for().is_none() && !sandbox.status(2).state.is_final());
+}
+
+#[test]
+fn a_check_retires_only_the_store_of_its_own_options() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    run(&sandbox, "--reuse none", "--min-mapq 5");
+    assert_eq!(changes(&sandbox, "", "").1, 0);
 }
 
 #[test]

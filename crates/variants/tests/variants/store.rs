@@ -411,6 +411,18 @@ fn parquet_has_the_same_table_as_from_ordinary_parts() {
     }
 }
 
+/// If this fails, every cohort would be read afresh after an upgrade. A new option that changes the pileups must
+/// leave the key as it is while it has its default.
+#[test]
+fn the_key_of_a_store_is_the_same_in_every_release() {
+    let bench = bench!();
+    let filters =
+        "--pooled --exclude-flags 4 --min-mapq 20 --min-baseq 7 --exclude-spliced --regions one";
+    let key =
+        |options| spec(&*bench.job(options).unwrap()).unwrap().key.to_string()[..16].to_owned();
+    assert_eq!(["", filters].map(key), ["4fbe7dcb02c1a5d1", "06e9cff23dc54b60"]);
+}
+
 #[test]
 fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
     let bench = bench!();

@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
 use sluice_catalog::Change;
-use sluice_catalog::cohort::{StoreChange, StoreId};
+use sluice_catalog::cohort::{MemberKey, Source, StoreChange, StoreId};
 use sluice_protocol::{BlobId, MemberId, Members, Partition};
 use sluice_slots::Flow;
 use std::ops::Range;
@@ -19,25 +19,40 @@ const IDS_PER_RANGE: u64 = 16;
 pub(super) struct StoreJob {
     store: StoreId,
     members: Members,
+    sources: Vec<Source>,
     unused_ids: Range<u64>,
     ranges: FxHashMap<BlobId, Partition>,
 }
 
 impl Cluster {
-    /// Notes that a flow makes a batch of so many files, and returns their members.
-    pub fn begin_append(&mut self, flow: Flow, store: StoreId, files: usize) -> Range<MemberId> {
+    /// Notes that a flow makes a batch of these files, and returns their members.
+    pub fn begin_append(
+        &mut self,
+        flow: Flow,
+        store: StoreId,
+        files: &[MemberKey],
+    ) -> Range<MemberId> {
         let Some(state) = self.homes.stores.get_mut(&store) else { return 0..0 };
         let first = state.next_member.max(self.meta.stores[&store].next_member());
-        let members = first..first.saturating_add(files as MemberId);
+        let members = first..first.saturating_add(files.len() as MemberId);
         state.next_member = members.end;
-        self.begin_store_job(flow, store, &members.clone().into());
+        let sources = files.iter().copied().map(Source::File).collect();
+        self.begin_store_job(flow, store, &members.clone().into(), sources);
         members
     }
 
-    /// Notes that a flow makes blobs for a store, from the records of these members.
-    pub fn begin_store_job(&mut self, flow: Flow, store: StoreId, members: &Members) {
+    /// Notes that a flow makes blobs for a store, from the records of these members and from other `sources`.
+    pub fn begin_store_job(
+        &mut self,
+        flow: Flow,
+        store: StoreId,
+        members: &Members,
+        sources: Vec<Source>,
+    ) {
         let (members, ranges) = (members.clone(), FxHashMap::default());
-        self.homes.jobs.insert(flow, StoreJob { store, members, unused_ids: 0..0, ranges });
+        self.homes
+            .jobs
+            .insert(flow, StoreJob { store, members, sources, unused_ids: 0..0, ranges });
         self.reserve_part_ids(flow);
     }
 
@@ -68,7 +83,7 @@ impl Cluster {
         let first = self.term.fresh_ids(count);
         job.unused_ids = first..first + count;
         let (ids, members) = (job.unused_ids.clone(), job.members.clone());
-        let begin = StoreChange::Begin { ids, members }.of(job.store);
+        let begin = StoreChange::Begin { ids, members, sources: job.sources.clone() }.of(job.store);
         self.propose(begin, None);
     }
 

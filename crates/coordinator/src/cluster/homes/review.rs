@@ -51,12 +51,12 @@ impl Cluster {
     }
 
     /// A damaged copy whose worker has ceased to be a home is replaced by no shipment.
-    fn drop_replaced_copies(&mut self) {
-        let workers = self.workers.ids().filter(|_| !self.homes.stores.is_empty());
-        let damaged = workers.flat_map(|worker| self.replicas.damaged_on(worker));
-        let replaced = damaged
-            .filter(|blob| self.replicas.catalog_item(*blob).is_some() && self.is_complete(*blob));
-        Vec::from_iter(replaced).into_iter().for_each(|blob| self.drop_damaged(blob));
+    pub(in crate::cluster) fn drop_replaced_copies(&mut self) {
+        for blob in self.replicas.damaged_in_stores() {
+            if self.is_complete(blob) {
+                self.drop_damaged(blob);
+            }
+        }
     }
 
     /// Returns about how many blobs it has looked at.

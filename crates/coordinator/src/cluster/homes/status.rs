@@ -44,6 +44,8 @@ impl StoreSurvey {
             |name: &str| cluster.workers.find(name).is_some_and(|id| cluster.workers[id].up);
         let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_up(name));
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
+        let workers = cluster.workers.ids().filter(|_| store.has_erased());
+        let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
         StoreStatus {
@@ -54,6 +56,10 @@ impl StoreSurvey {
             former_files: (store.held().len() - files - files_to_erase) as u64,
             files_to_erase: files_to_erase as u64,
             summary_to_erase: store.head_is_stale(),
+            // Only the jobs know these two.
+            erasure_waits_for: None,
+            is_merge_due: false,
+            set_aside_blobs: set_aside.count() as u64,
             workers_to_catch_up: down.cloned().collect(),
             batches: store.batches().len() as u64,
             bytes: cluster.homes.stores[&store.id].bytes,

@@ -27,16 +27,24 @@ pub(super) fn dataset<'a>(cluster: &'a Cluster, spec: &JobSpec) -> Result<&'a En
         _ if spec.reuse != Reuse::All && spec.changes.is_none() => "--reuse rules the cohort store out".into(),
         _ if spec.copies.confirmed_at() > copies => format!("the cohort store has only {copies} copies; leave out --copies"),
         (CohortUse::Fit(_), [Input::Dataset(name)]) => {
-            if cluster.meta().store_room.is_none() { cluster.store_room(0)?; }
-let entry = cluster.meta().entry(name)?;
-            if !entry.is_growing() {
-                return cluster.meta().editable(name);
-            }
-            format!("{name} is still being adopted, and a cohort store needs its files' hashes; `sluice data ls` says what it waits for")
+            return hashed_dataset(cluster, name);
         }
         _ => "only a job over one data set has a cohort store; make one of the files with `sluice data adopt` or `sluice data put`".into(),
     };
     Err(Refusal::invalid(reason))
+}
+
+fn hashed_dataset<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Entry, Refusal> {
+    if cluster.meta().store_room.is_none() {
+        cluster.store_room(0)?;
+    }
+    if cluster.meta().entry(name)?.is_growing() {
+        return Err(Refusal::invalid(format!(
+            "a cohort store needs the hashes of the files, which {name} lacks while it is still being \
+             adopted; run `sluice data adopt` first in place of --adopt, or wait for a lazy adoption to end"
+        )));
+    }
+    cluster.meta().editable(name)
 }
 
 /// What the store has of a job's input, if the job can run on it. The files of `stale` members are lacking.
@@ -150,22 +158,13 @@ pub(super) fn for_changes(refusal: Refusal) -> Refusal {
     Refusal { reason: format!("changes cannot be delivered: {}", refusal.reason), ..refusal }
 }
 
-/// If a job that commits has read its files afresh, the stores that it may write to forget what they have
-/// of them, except the one that it has `renewed`. A job that fails retires nothing: a file may be gone.
-pub(in crate::job) fn retire_members(
-    cluster: &mut Cluster,
-    job: JobId,
-    spec: &JobSpec,
-    renewed: Option<StoreId>,
-) {
-    if spec.reuse != Reuse::None {
-        return;
-    }
+/// If an ordinary job that commits has read its files afresh, the store that it could have written to forgets
+/// what it has of them. A job that fails retires nothing, since a file may be gone.
+pub(in crate::job) fn retire_members(cluster: &mut Cluster, job: JobId, spec: &JobSpec) {
     let meta = cluster.meta();
-    let stores = dataset_names(&spec.inputs).flat_map(|name| meta.stores_of(name));
-    let stores = stores.filter(|store| Some(store.id) != renewed);
-    let retire =
-        |store: &Store| StoreChange::Retire(meta.coverage(store, Some(job)).members).of(store.id);
-    let changes = Vec::from_iter(stores.filter(|store| may_write(spec, &store.owner)).map(retire));
-    changes.into_iter().for_each(|change| cluster.propose(change, None));
+    let is_checked = |store: &&Store| spec.reuse == Reuse::None && may_write(spec, &store.owner);
+    if let Some(store) = meta.store_for(spec).filter(is_checked) {
+        let members = meta.coverage(store, Some(job)).members;
+        cluster.propose(StoreChange::Retire(members).of(store.id), None);
+    }
 }

@@ -26,6 +26,7 @@ mod upkeep;
 
 pub(super) use night::complete_report;
 pub(super) use steps::suppose;
+pub(super) use upkeep::is_merge_due;
 
 use super::context::{Conclusion, Phase};
 use super::goal::{Goal, Step, Work};
@@ -200,7 +201,10 @@ impl Cohorts {
             tracing::warn!(%refusal, "a step on the cohort store came too late");
         }
         match (verdict, job.core.goal.night()) {
-            (Ok(()), Some(night)) => self.goes_first = Some(night),
+            (Ok(()), Some(night)) => {
+                self.goes_first = Some(night);
+                self.nights.entry(night).and_modify(|night| night.note_commit(change));
+            }
             (Err(_), Some(night)) => {
                 self.nights.get_mut(&night).into_iter().for_each(Night::note_setback)
             }

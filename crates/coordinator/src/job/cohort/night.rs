@@ -35,8 +35,8 @@ pub(super) struct Night {
     started: Time,
     queued_for: Duration,
     state: State,
-    /// Whether all of its files' members have yet to be called stale, as `--reuse none` asks.
-    must_reread: bool,
+    /// The members that its own appends have made. With `--reuse none` it takes no others.
+    appended: Members,
     /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
     stale: Members,
     /// How many of its steps were in vain.
@@ -81,7 +81,7 @@ impl Night {
                 cluster.unix_ms().saturating_sub(record.submitted_unix_ms),
             ),
             state: if is_inherited && has_store { State::Recovering } else { State::Ready },
-            must_reread: record.spec.reuse == Reuse::None,
+            appended: Members::default(),
             stale: Members::default(),
             setbacks: 0,
             so_far: JobReport::default(),
@@ -115,9 +115,9 @@ impl Night {
         }
         let (meta, entry) = (cluster.meta(), choice::dataset(cluster, spec)?);
         if let Some(store) = meta.store_for(spec)
-            && std::mem::take(&mut self.must_reread)
+            && spec.reuse == Reuse::None
         {
-            self.stale = meta.coverage(store, Some(job)).members;
+            self.stale = self.stale.union(&store.held().difference(&self.appended));
         }
         let coverage = choice::coverage(cluster, Some(job), spec, &self.stale)?;
         self.count(&coverage);
@@ -197,6 +197,13 @@ impl Night {
         self.note_setback();
     }
 
+    /// The catalog has taken one of its steps.
+    pub fn note_commit(&mut self, change: &StoreChange) {
+        if let StoreChange::Append { first, files, .. } = change {
+            self.appended = self.appended.union(&(*first..first + files.len() as u32).into());
+        }
+    }
+
     pub fn note_setback(&mut self) {
         self.setbacks += 1;
     }
@@ -213,7 +220,6 @@ impl Night {
         store: StoreId,
         version: Arc<Version>,
     ) {
-        choice::retire_members(cluster, self.job, &self.spec, Some(store));
         let owner = cluster.meta().stores.get(&store).map(|store| &store.owner);
         let moves_head = owner.is_some_and(|owner| choice::may_write(&self.spec, owner));
         self.end(

@@ -7,7 +7,7 @@ use crate::job::RunningJob;
 use crate::job::goal::{Append, Goal, NewSummaries, Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
-use sluice_catalog::cohort::{BatchId, MemberKey, Store, StoreId, Version};
+use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
 use sluice_protocol::{
     Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, Members, Refusal, Reuse,
     ReviewOrder,
@@ -17,6 +17,9 @@ use std::sync::Arc;
 
 /// The numbers of steps lie above those of all users' jobs.
 const FIRST_STEP: u64 = 1 << 63;
+
+/// The steps that nobody waits for have a fair share of their own.
+const UPKEEP_USER: &str = "(upkeep)";
 
 /// What every step is begun with.
 pub(super) struct Order<'a> {
@@ -46,7 +49,7 @@ impl Order<'_> {
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
         let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
         self.build(cluster, files, |cluster, flow, store| {
-            Work::Append(Append::new(cluster.begin_append(flow, store, keys.len()).start, keys))
+            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys))
         })
     }
 
@@ -85,8 +88,10 @@ impl Order<'_> {
             baseline,
         };
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            cluster.begin_store_job(flow, store, &order.members);
-            Work::Version(Box::new(NewSummaries { order, cohort, earlier, review: None }))
+            let version = NewSummaries { order, cohort, earlier, review: None };
+            let sources = Vec::from_iter(version.names_withdrawn_of().map(Source::Output));
+            cluster.begin_store_job(flow, store, &version.order.members, sources);
+            Work::Version(Box::new(version))
         })
     }
 
@@ -98,7 +103,7 @@ impl Order<'_> {
         members: Members,
     ) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            cluster.begin_store_job(flow, store, &members);
+            cluster.begin_store_job(flow, store, &members, Vec::new());
             Work::Merge { replaced, members }
         })
     }
@@ -113,8 +118,9 @@ impl Order<'_> {
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
         let (user, priority) = match sponsor {
             Sponsor::Night { .. } => (spec.user.clone(), spec.priority),
-            // It is charged to nobody's fair share.
-            Sponsor::Fill(_) | Sponsor::Upkeep => ("(upkeep)".into(), IDLE_PRIORITY),
+            Sponsor::Fill(_) => (UPKEEP_USER.into(), IDLE_PRIORITY),
+            // An erasure must end even in a cluster that is never idle.
+            Sponsor::Upkeep => (UPKEEP_USER.into(), 0),
         };
         let owner = &cluster.meta().stores[&store].owner;
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));

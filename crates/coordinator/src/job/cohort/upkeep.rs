@@ -8,31 +8,35 @@
 //! 4. Small batches are [merged](super::merging).
 //!
 //! A step begins when no job has run and no output has been delivered for a moment. A cluster may never be
-//! that idle, so only a fill waits for ever. It also stands still whenever a user's job runs.
+//! that idle, so the first two wait for only a few seconds, and only a fill waits for ever. That also lets the
+//! outputs' third copies go first, and stands still whenever a user's job runs.
 //!
 //! The wish for a fill is not replicated. If a leader takes it along, the next ordinary job renews it.
 
 use super::steps::{self, Order};
 use super::{Running, append_to, choice, merging, steps_where};
 use crate::cluster::Cluster;
-use crate::job::RunningJob;
 use crate::job::context::Phase;
 use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::policy::sites;
+use crate::job::{RunningJob, report};
 use crate::tuning::{
-    FIRST_PAUSE, IDLE_BEFORE_UPKEEP, MAX_SMALL_BATCHES, MAX_TRIES, MAX_UPKEEP_DELAY,
+    FIRST_PAUSE, IDLE_BEFORE_UPKEEP, MAX_ERASURE_DELAY, MAX_SMALL_BATCHES, MAX_TRIES,
+    MAX_UPKEEP_DELAY,
 };
 use sluice_catalog::Change;
+use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Batch, BatchId, Coverage, Store, StoreChange, StoreId};
 use sluice_protocol::{
-    CohortUse, JobId, JobReport, JobSpec, Members, Program, Refusal, Reuse, Time,
+    BasePart, CohortUse, ErasureWait, JobId, JobReport, JobSpec, Members, Program, Refusal, Reuse,
+    Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Default)]
 pub(in crate::job) struct Upkeep {
-    /// When a user's job last ran, or an output was last being delivered.
+    /// When a user's job last ran, a data set was last edited, or an output was last being delivered.
     last_busy: Time,
     /// When to go over the stores next.
     look_at: Time,
@@ -87,10 +91,17 @@ impl Upkeep {
         }
     }
 
-    /// Stops the appends of fills whose files may have left their data sets, or may no longer be read.
-    /// Unlike a user's job, a fill has no claim on them.
+    /// Stops the steps that may no longer read their folders, and the appends of fills whose files may have left
+    /// their data sets. Unlike a user's job, a fill has no claim on them.
     pub(super) fn follow(&mut self, cluster: &mut Cluster, running: &mut Running, change: &Change) {
+        // A night is likely to follow.
+        if let Change::Edit(_) = change {
+            self.note_busy(cluster.now());
+        }
         let is_upset = |step: &Step, job: &RunningJob| match change {
+            Change::Unshare(_) | Change::Recall(_) => {
+                job.core.goal.is_background() && job.core.program.folders.is_some()
+            }
             _ if !matches!((&step.sponsor, &step.work), (Sponsor::Fill(_), Work::Append(_))) => {
                 false
             }
@@ -102,7 +113,7 @@ impl Upkeep {
                     .is_none_or(|store| store.dataset == edit.added.name)
                     && (edit.edit.replace || !edit.edit.remove.is_empty())
             }
-            Change::Unshare(_) | Change::Recall(_) => job.core.program.folders.is_some(),
+
             Change::Reread(_) => true,
             _ => false,
         };
@@ -184,13 +195,40 @@ impl Upkeep {
                 running.extend(step.map(|step| (step.core.id, steps::launch(cluster, step))));
             }
         }
-        if is_idle {
+        if is_idle && !cluster.is_copying_blobs() {
             let mut fills = std::mem::take(&mut self.fills);
             fills.retain_mut(|fill| {
                 let outcome = self.fill(cluster, running, fill);
                 outcome.inspect_err(|why| tracing::info!(job = fill.job.0, %why, "its cohort store is not filled")).is_ok()
             });
             self.fills = fills;
+        }
+    }
+
+    /// What holds up the erasures of a store, unless there are none or one is going on.
+    pub fn erasure_waits_for(
+        &self,
+        cluster: &Cluster,
+        running: &Running,
+        store: &Store,
+    ) -> Option<ErasureWait> {
+        if !has_to_erase(store) {
+            return store.keeps_members_for_jobs().then_some(ErasureWait::EarlierJobs);
+        }
+        let is_its =
+            |step: &Step| step.store == store.id && matches!(step.sponsor, Sponsor::Upkeep);
+        let step = running.values().find(|job| job.core.goal.step().is_some_and(is_its));
+        let (tended, now) = (self.stores.get(&store.id), cluster.now());
+        let is_held = |part: &BasePart| !cluster.holders_of_all([part.blob]).is_empty();
+        let read = if store.head_is_stale() { store.held() } else { &store.unneeded() };
+        if !store.batches_of(read).all(|batch| batch.blobs.iter().all(is_held)) {
+            Some(ErasureWait::Workers)
+        } else if let Some(step) = step {
+            report::waiting_for(step, cluster).map(|_| ErasureWait::Workers)
+        } else if tended.is_some_and(|tended| now < tended.rests_until) {
+            Some(ErasureWait::AnotherTry)
+        } else {
+            Some(ErasureWait::ItsTurn)
         }
     }
 
@@ -204,7 +242,7 @@ impl Upkeep {
 
     fn tend(&mut self, cluster: &mut Cluster, id: StoreId, is_idle: bool) -> Option<RunningJob> {
         let (store, tended) = (&cluster.meta().stores[&id], self.stores.entry(id).or_default());
-        let program = runnable(cluster, &store.spec.program);
+        let program = runnable(cluster, &store.spec);
         let since = tended.due_since.take().unwrap_or(cluster.now());
         // A batch that is lost must not hold up the others.
         let is_there = |blob| sites::is_available(cluster, &program, blob);
@@ -214,13 +252,15 @@ impl Upkeep {
         let chore = next_chore(store, &batches)?;
         tended.due_since = Some(since);
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
+        let patience = if has_to_erase(store) { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
         let chore = match chore {
-            chore if is_idle || cluster.now() - since > MAX_UPKEEP_DELAY => chore,
+            chore if is_idle || cluster.now() - since > patience => chore,
             _ if small.count() > MAX_SMALL_BATCHES => merge_of(store, &tier_to_merge(&batches)?),
             _ => return None,
         };
         // Another revision may summarize otherwise under these options.
-        let can_move = program == store.spec.program && tended.failures < MAX_TRIES;
+        let can_move =
+            program.revision == store.spec.program.revision && tended.failures < MAX_TRIES;
         let spec = &JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
         let order = Order { store: id, spec, sponsor: Sponsor::Upkeep };
         let change = match chore {
@@ -285,6 +325,8 @@ impl Upkeep {
             (fill.is_opened, self.look_at) = (true, Time(0));
             return Ok(());
         };
+        let program = Program { folders: present_folders(cluster, spec), ..spec.program.clone() };
+        let spec = &JobSpec { program, ..spec.clone() };
         let order = Order { store, spec, sponsor: Sponsor::Fill(fill.job) };
         let step = match files.is_empty() {
             true => order.version(cluster, members, None),
@@ -296,11 +338,22 @@ impl Upkeep {
 }
 
 /// A store's program, in a revision that the workers have. It may have been written before an upgrade.
-fn runnable(cluster: &Cluster, program: &Program) -> Program {
+fn runnable(cluster: &Cluster, spec: &JobSpec) -> Program {
+    let (program, folders) = (&spec.program, present_folders(cluster, spec));
     let workers = cluster.workers().schedulable(cluster.now());
     let revisions = workers.filter_map(|(_, worker)| worker.revision_of(&program.kind));
     let revision = revisions.max_by_key(|revision| (*revision == program.revision, *revision));
-    Program { revision: revision.unwrap_or(program.revision), ..program.clone() }
+    Program { revision: revision.unwrap_or(program.revision), folders, ..program.clone() }
+}
+
+/// The folders that a job's user may read now. Some may have been unshared since it ran.
+fn present_folders(cluster: &Cluster, spec: &JobSpec) -> Option<Vec<String>> {
+    let is_operator = spec.program.folders.is_none();
+    Caller { user: spec.user.clone(), is_operator }.folders(cluster.meta())
+}
+
+fn has_to_erase(store: &Store) -> bool {
+    store.head_is_stale() || !store.unneeded().is_empty()
 }
 
 fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
@@ -313,6 +366,10 @@ fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
     let to_erase =
         void.or_else(|| readable.iter().copied().find(|batch| batch.members.intersects(&unneeded)));
     Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
+}
+
+pub(in crate::job) fn is_merge_due(store: &Store) -> bool {
+    tier_to_merge(&Vec::from_iter(store.batches().iter().map(|batch| &**batch))).is_some()
 }
 
 fn tier_to_merge<'a>(batches: &[&'a Batch]) -> Option<Vec<&'a Batch>> {

@@ -174,7 +174,8 @@ impl Study<'_> {
                 self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
-            36 | 37 => self.damage_what_is_kept(),
+            36 => self.damage_what_is_kept(),
+            37 => self.change_the_reference(),
             38 => self.restart_the_workers(),
             _ => {
                 self.tell("the scheduler was killed");

@@ -5,7 +5,7 @@ mod rig;
 use super::review::BLOBS_PER_RANGE;
 use crate::tuning::REVIEW_HOMES_EVERY;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rig::{BLOB_BYTES, Rig, STORE, Spent};
+use rig::{BLOB_BYTES, Rig, STORE, Spent, keys};
 use sluice_catalog::Change;
 use sluice_catalog::cohort::{MemberKey, StoreChange};
 use sluice_protocol::{BasePart, Failure, JobId, Setting, StoreRoom};
@@ -154,7 +154,7 @@ fn a_range_whose_homes_have_each_lost_another_blob_is_whole_again_at_once() {
 fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_down() {
     let mut rig = Rig::new(4, 2, RANGES as u16);
     let flow = Flow::Job(JobId(1));
-    rig.cluster.begin_append(flow, STORE, 1);
+    rig.cluster.begin_append(flow, STORE, &keys("hers"));
     let mut hers = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), false);
     rig.wait(5);
@@ -186,7 +186,7 @@ fn an_erasure_reaches_merged_batches_moved_copies_orphans_and_a_worker_that_was_
 #[test]
 fn what_a_cold_start_has_set_aside_goes_with_its_store() {
     let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
-    rig.cluster.begin_append(flow, STORE, 1);
+    rig.cluster.begin_append(flow, STORE, &keys("new"));
     let orphans = rig.make(flow);
     rig.elect(rig.cluster.meta.clone(), true);
     rig.wait(5);
@@ -194,6 +194,22 @@ fn what_a_cold_start_has_set_aside_goes_with_its_store() {
     rig.change(StoreChange::Remove.of(STORE));
     rig.step();
     assert!(rig.workers.iter().all(|worker| worker.blobs.is_empty() && worker.trash.is_empty()));
+}
+
+#[test]
+fn what_a_cold_start_has_set_aside_goes_when_its_own_file_is_dropped_and_not_before() {
+    let (mut rig, flow) = (Rig::filled(4, 2), Flow::Job(JobId(1)));
+    rig.cluster.begin_append(flow, STORE, &keys("hers"));
+    let orphans = rig.make(flow);
+    rig.elect(rig.cluster.meta.clone(), true);
+    rig.append("hers");
+    rig.edit(Vec::new(), vec!["second".into()]);
+    rig.append("hers");
+    rig.wait(5);
+    assert!(rig.has_any_of(&orphans), "a log that was lost may have committed them");
+    rig.edit(Vec::new(), vec!["hers".into()]);
+    rig.step();
+    assert!(!rig.has_any_of(&orphans));
 }
 
 #[test]
@@ -234,7 +250,8 @@ fn files_are_taken_in_again_if_their_batch_is_lost_but_not_while_its_holders_are
 #[test]
 fn the_blobs_of_a_job_that_is_stopped_wait_for_its_commit() {
     let (mut rig, flow) = (Rig::filled(6, 3), Flow::Job(JobId(1)));
-    let (first, blobs) = (rig.cluster.begin_append(flow, STORE, 1).start, rig.make(flow));
+    let (first, blobs) =
+        (rig.cluster.begin_append(flow, STORE, &keys("new")).start, rig.make(flow));
     let (files, blank) = (vec![MemberKey([0; 16])], Default::default());
     rig.cluster.propose(StoreChange::Append { first, files, blank, blobs }.of(STORE), None);
     rig.cluster.close_flow(flow);

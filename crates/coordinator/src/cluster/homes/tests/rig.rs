@@ -57,6 +57,11 @@ fn file(name: &str) -> DataFile {
     )
 }
 
+/// What an append of the one file of this name is begun with.
+pub fn keys(name: &str) -> Vec<MemberKey> {
+    Vec::from_iter(MemberKey::of(&file(name)))
+}
+
 fn dataset(files: Vec<DataFile>) -> Dataset {
     Dataset { name: NAME.into(), files, copies: Copies::Default }
 }
@@ -206,8 +211,9 @@ impl Rig {
     pub fn append(&mut self, name: &str) -> Vec<BasePart> {
         self.edit(vec![file(name)], Vec::new());
         let flow = Flow::Job(JobId(self.cluster.fresh_id()));
-        let (first, blobs) = (self.cluster.begin_append(flow, STORE, 1).start, self.make(flow));
-        let (files, blank) = (Vec::from_iter(MemberKey::of(&file(name))), Members::default());
+        let (files, blank) = (keys(name), Members::default());
+        let (first, blobs) =
+            (self.cluster.begin_append(flow, STORE, &files).start, self.make(flow));
         self.change(StoreChange::Append { first, files, blank, blobs: blobs.clone() }.of(STORE));
         self.cluster.close_flow(flow);
         blobs
@@ -220,7 +226,7 @@ impl Rig {
         let replaced = old.iter().map(|batch| batch.id()).collect();
         let members = had.difference(&self.store().unneeded());
         let flow = Flow::Job(JobId(self.cluster.fresh_id()));
-        self.cluster.begin_store_job(flow, STORE, &members);
+        self.cluster.begin_store_job(flow, STORE, &members, Vec::new());
         let blobs = self.make(flow);
         self.change(StoreChange::Merge { replaced, members, blobs: blobs.clone() }.of(STORE));
         self.cluster.close_flow(flow);
