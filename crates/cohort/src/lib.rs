@@ -5,6 +5,7 @@
 //! no other part of Sluice, so that a mistake in the engine cannot also be in the answer that it is
 //! checked against.
 
+mod ageing;
 mod bam;
 mod cohort;
 mod deflater;
@@ -23,6 +24,7 @@ mod skewed;
 mod text;
 mod truth;
 
+pub use ageing::{Ageing, AgeingShape};
 pub use cohort::{Cohort, NextNight};
 pub use deflater::Deflater;
 pub use growth::{Growth, GrowthShape};

@@ -1,6 +1,6 @@
 //! The engine's command line, run on one of the lab's clients.
 
-use super::status::{Catalog, ClusterStatus, JobList, JobReport, JobStatus};
+use super::status::{Catalog, ClusterStatus, JobList, JobReport, JobStatus, StoreStatus};
 use crate::{Lab, Node, Shape};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -178,6 +178,22 @@ impl Client<'_> {
         }
     }
 
+    /// Waits until a data set has a cohort store in which nothing is pending.
+    pub fn await_store(self, name: &str) -> Result<StoreStatus> {
+        let began = Instant::now();
+        loop {
+            let catalog: Catalog = self.ask(self.lab.sluice()?.args(["data", "ls"]))?;
+            let datasets = catalog.datasets.into_iter().filter(|dataset| dataset.name == name);
+            if let Some(store) =
+                datasets.flat_map(|dataset| dataset.stores).find(StoreStatus::has_nothing_pending)
+            {
+                return Ok(store);
+            }
+            ensure!(began.elapsed() < self.timeout, "the cohort store never comes to rest");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
     /// The bytes of the third copies that the present leader has had made.
     pub fn third_copy_bytes(self) -> Result<u64> {
         Ok(self.cluster()?.bytes.get("third_copy").copied().unwrap_or(0))
@@ -190,8 +206,15 @@ impl Client<'_> {
     }
 
     pub fn fetch(self, job: JobId, folder: &Path) -> Result<()> {
-        self.output(self.lab.sluice()?.args(["fetch", &job.to_string(), "-o"]).arg(folder))
-            .map(drop)
+        self.fetch_piece(job, &[], folder)
+    }
+
+    /// Fetches what these flags select.
+    pub fn fetch_piece(self, job: JobId, flags: &[String], folder: &Path) -> Result<()> {
+        self.output(
+            self.lab.sluice()?.args(["fetch", &job.to_string(), "-o"]).arg(folder).args(flags),
+        )
+        .map(drop)
     }
 
     pub fn cluster(self) -> Result<ClusterStatus> {

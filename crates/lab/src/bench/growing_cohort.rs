@@ -6,19 +6,17 @@
 //! and the erasure. A program that cannot deliver changes runs the night without a delivery.
 
 use super::client::{Client, knows};
+use super::cost::Cost;
 use super::nightly::check;
 use super::trial::INPUT;
 use super::{Figures, Options, is_right};
 use crate::{Lab, Node};
 use anyhow::{Context, Result, ensure};
-use nix::sys::resource::{UsageWho, getrusage};
-use nix::sys::time::TimeValLike;
 use serde_json::{Map, json};
 use sluice_cohort::{Growth, GrowthShape, Truth};
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 const WORKERS: u32 = 16;
 const RACKS: usize = 4;
@@ -26,10 +24,6 @@ const SLOTS: u32 = 4;
 const THREADS: usize = 2;
 /// 100 Mbit/s.
 const PORT_RATE: u64 = 12_500_000;
-/// The cluster is at rest once it has used less than so many cores, and moved no byte, for this long.
-const RESTING_CORES: f64 = 0.15;
-const REST: Duration = Duration::from_secs(6);
-const POLL: Duration = Duration::from_secs(1);
 
 /// The files of both cohorts, and how many samples each has.
 pub fn generate(options: &Options, scratch: &Path) -> Result<(Growth, [usize; 2])> {
@@ -37,7 +31,7 @@ pub fn generate(options: &Options, scratch: &Path) -> Result<(Growth, [usize; 2]
     let shape = GrowthShape {
         bases: options.genome_size.unwrap_or(40_000) as usize,
         cohorts: [large / 30, large],
-        new_samples: options.new_samples,
+        new_samples: options.new_samples.unwrap_or(100),
         seed: options.seed,
     };
     let kept = std::path::absolute(options.cohorts.as_deref().unwrap_or(scratch))?;
@@ -64,35 +58,10 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
     })))
 }
 
-/// A new lab whose cluster has adopted the cohort of so many samples, and the arguments that count it.
-pub fn start(
-    options: &Options,
-    folder: &Path,
-    growth: &Growth,
-    samples: usize,
-) -> Result<(Lab, Vec<String>)> {
-    let mut shape = options.shape(WORKERS, PORT_RATE)?;
-    shape.slots = options.slots.unwrap_or(SLOTS);
-    let has_racks = knows(&shape, &["worker"], "--rack")?;
-    shape.racks = NonZeroUsize::new(RACKS.min(shape.workers.len())).filter(|_| has_racks);
-    shape.workers.iter_mut().for_each(|worker| worker.threads = THREADS);
-    let lab = Lab::start(options.dir.as_deref().unwrap_or(folder), shape)?;
-    if !options.untimed {
-        lab.calibration()?.require()?;
-    }
-    let client = Client { lab: &lab, timeout: options.timeout, loud: true };
-    lay_out(&lab, &growth.files(samples))?;
-    lab.start_cluster()?;
-    client.adopt(INPUT, INPUT, false)?;
-    lab.share(&growth.reference().with_added_extension("fai"))?;
-    let job = [options.variants(&lab.share(&growth.reference())?), vec![format!("data:{INPUT}")]];
-    Ok((lab, job.concat()))
-}
-
 /// Counts a cohort of so many samples in a new lab, and then times the night and an export.
 fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> Result<Figures> {
     let folder = tempfile::tempdir_in(scratch)?;
-    let (lab, job) = &start(options, folder.path(), growth, samples)?;
+    let (lab, job) = &start(options, folder.path(), &growth.reference(), &growth.files(samples))?;
     let client = Client { lab, timeout: options.timeout, loud: true };
     let delivers = knows(lab.shape(), &["run", "variants"], "--deliver")?;
     let [first, changes, whole] =
@@ -132,6 +101,30 @@ fn night(options: &Options, scratch: &Path, growth: &Growth, samples: usize) -> 
     })))
 }
 
+/// Starts a cluster that has a data set of these files. Returns the job that counts it, whose last word is its input.
+pub fn start(
+    options: &Options,
+    folder: &Path,
+    reference: &Path,
+    files: &[PathBuf],
+) -> Result<(Lab, Vec<String>)> {
+    let mut shape = options.shape(WORKERS, PORT_RATE)?;
+    shape.slots = options.slots.unwrap_or(SLOTS);
+    let has_racks = knows(&shape, &["worker"], "--rack")?;
+    shape.racks = NonZeroUsize::new(RACKS.min(shape.workers.len())).filter(|_| has_racks);
+    shape.workers.iter_mut().for_each(|worker| worker.threads = THREADS);
+    let lab = Lab::start(options.dir.as_deref().unwrap_or(folder), shape)?;
+    if !options.untimed {
+        lab.calibration()?.require()?;
+    }
+    lay_out(&lab, files)?;
+    lab.start_cluster()?;
+    Client { lab: &lab, timeout: options.timeout, loud: true }.adopt(INPUT, INPUT, false)?;
+    lab.share(&reference.with_added_extension("fai"))?;
+    let job = [options.variants(&lab.share(reference)?), vec![format!("data:{INPUT}")]];
+    Ok((lab, job.concat()))
+}
+
 /// Gives each file to two workers in different racks.
 pub fn lay_out(lab: &Lab, files: &[PathBuf]) -> Result<()> {
     let workers = lab.shape().workers.len();
@@ -153,84 +146,19 @@ fn check_changes(growth: &Growth, truth: &Truth, output: &Path) -> Result<()> {
         .fresh_truth()?
         .check(&output.join("new-samples.vcf.gz"))
         .context("in the new samples")?;
+    check_list_of_changes(growth.changes(), output)
+}
+
+/// Checks that a delivery lists just these samples, each with what became of her.
+pub fn check_list_of_changes(
+    changes: impl Iterator<Item = (String, &'static str)>,
+    output: &Path,
+) -> Result<()> {
     let text = fs::read_to_string(output.join("changes.tsv"))?;
     let mut lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with('#')).skip(1));
-    let mut expected = Vec::from_iter(growth.changes().map(|(name, how)| format!("{name}\t{how}")));
+    let mut expected = Vec::from_iter(changes.map(|(name, how)| format!("{name}\t{how}")));
     lines.sort_unstable();
     expected.sort_unstable();
     ensure!(lines == expected, "changes.tsv has {lines:?}");
     Ok(())
-}
-
-/// What something has cost.
-#[derive(Clone, Copy)]
-struct Cost {
-    wall_s: f64,
-    /// What the cluster uses while it rests is left out of this and the next.
-    cpu_s: f64,
-    leader_cpu_s: f64,
-    bytes: u64,
-}
-
-impl Cost {
-    fn of<T>(lab: &Lab, options: &Options, work: impl FnOnce() -> Result<T>) -> Result<(T, Cost)> {
-        Cost::of_and_after(lab, options, work, || Ok(()))
-    }
-
-    /// The time is that of `work` alone. The rest is counted until the cluster has come to rest.
-    fn of_and_after<T>(
-        lab: &Lab,
-        options: &Options,
-        work: impl FnOnce() -> Result<T>,
-        after: impl FnOnce() -> Result<()>,
-    ) -> Result<(T, Cost)> {
-        let (leader, origin) = (lab.leader()?, Instant::now());
-        let read = || Cost::so_far(lab, leader, origin);
-        let (start, began) = (read()?, Instant::now());
-        let result = work()?;
-        let wall_s = began.elapsed().as_secs_f64();
-        after()?;
-        let mut readings = vec![read()?];
-        loop {
-            std::thread::sleep(POLL);
-            let (previous, now) = (readings[readings.len() - 1], read()?);
-            let step = now.since(previous);
-            if step.cpu_s > RESTING_CORES * step.wall_s || step.bytes > 0 {
-                readings.clear();
-            }
-            readings.push(now);
-            let (rest, all) = (now.since(readings[0]), now.since(start));
-            if rest.wall_s >= REST.as_secs_f64() {
-                // The last half is the least likely to have any work in it.
-                let idle = now.since(readings[readings.len() / 2]);
-                let share = (all.wall_s - wall_s) / idle.wall_s;
-                let cpu_s = all.cpu_s - share * idle.cpu_s;
-                let leader_cpu_s = all.leader_cpu_s - share * idle.leader_cpu_s;
-                return Ok((result, Cost { wall_s, cpu_s, leader_cpu_s, bytes: all.bytes }));
-            }
-            ensure!(origin.elapsed() < options.timeout, "the cluster never comes to rest");
-        }
-    }
-
-    fn so_far(lab: &Lab, leader: Node, origin: Instant) -> Result<Cost> {
-        let nodes = lab.shape().scheduler_nodes().chain(lab.shape().worker_nodes());
-        let clients = getrusage(UsageWho::RUSAGE_CHILDREN)?;
-        let clients_s =
-            (clients.user_time() + clients.system_time()).num_microseconds() as f64 / 1e6;
-        Ok(Cost {
-            cpu_s: lab.usage(nodes)?.cpu_s + clients_s,
-            leader_cpu_s: lab.usage([leader])?.cpu_s,
-            bytes: lab.carried_bytes()?,
-            wall_s: origin.elapsed().as_secs_f64(),
-        })
-    }
-
-    fn since(self, earlier: Cost) -> Cost {
-        Cost {
-            wall_s: self.wall_s - earlier.wall_s,
-            cpu_s: self.cpu_s - earlier.cpu_s,
-            leader_cpu_s: self.leader_cpu_s - earlier.leader_cpu_s,
-            bytes: self.bytes - earlier.bytes,
-        }
-    }
 }

@@ -6,8 +6,10 @@
 //! was right, no node crashed, the bound was not beaten, and the peak stayed within the slots under
 //! a policy that promises so.
 
+mod ageing_cohort;
 mod big_machines;
 mod client;
+mod cost;
 mod cram;
 mod disturbed;
 mod exchange;
@@ -74,7 +76,7 @@ impl Figures {
         }
         ensure!(self.number("crashes")? == 0.0, "a node crashed: run again with --logs DIR");
         ensure!(
-            matches!(options.name, Name::GrowingCohort | Name::LookUps)
+            matches!(options.name, Name::GrowingCohort | Name::AgeingCohort | Name::LookUps)
                 || self.number("wall_s")? >= self.number("bound_s")?,
             "the job beat its lower bound, so the bound or the lab's limits are wrong"
         );
@@ -127,6 +129,7 @@ impl Options {
             Name::SecondNight => second_night::run(&self, scratch),
             Name::GrowingCohort => growing_cohort::run(&self, scratch),
             Name::LookUps => look_ups::run(&self, scratch),
+            Name::AgeingCohort => ageing_cohort::run(&self, scratch),
             Name::BigMachines => big_machines::run(&self, scratch),
             Name::Night => night::run(&self, scratch),
             Name::Exchange | Name::Failover => exchange::run(&self, scratch),

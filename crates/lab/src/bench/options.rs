@@ -60,6 +60,9 @@ pub enum Name {
     GrowingCohort,
     /// 50 analysts' look-ups in the large one of those cohorts, while nights run, and against bcftools.
     LookUps,
+    /// 365 nights of 10 new samples on a cohort of 1,000, with a top-up lane and a withdrawal in every fifth:
+    /// the cluster of `growing-cohort`.
+    AgeingCohort,
     /// `variants` on 4 GB of shared storage: 100 like workers of 64 threads that can read it in 20 s.
     /// --workers, --threads, --size, --split-size and --map-time set the load on the leader.
     BigMachines,
@@ -270,13 +273,19 @@ pub struct Options {
     /// How many people the cohort has.
     #[arg(long, help_heading = "Shape")]
     pub(super) samples: Option<usize>,
-    /// How many people the night of `growing-cohort` brings.
-    #[arg(long, help_heading = "Shape", default_value_t = 100)]
-    pub(super) new_samples: usize,
     /// How many look-ups the first round of `look-ups` has.
     #[arg(long, help_heading = "Shape", default_value_t = 400)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) look_ups: u32,
+    /// How many people a night of `growing-cohort` or `ageing-cohort` brings.
+    #[arg(long, help_heading = "Shape")]
+    pub(super) new_samples: Option<usize>,
+    /// How many nights `ageing-cohort` has.
+    #[arg(long, help_heading = "Shape", default_value_t = 365)]
+    pub(super) nights: usize,
+    /// What `second-night` waits for after the first.
+    #[arg(long, help_heading = "Shape", value_enum, default_value_t)]
+    pub(super) after: super::second_night::After,
     /// Read speeds are set so that mapping can end no sooner than this.
     #[arg(long, help_heading = "Shape", value_parser = parse_duration)]
     pub(super) map_time: Option<Duration>,

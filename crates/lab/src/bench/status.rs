@@ -66,6 +66,26 @@ pub struct DatasetSummary {
     pub wanted_copies: u8,
     pub unproved_copies: u64,
     pub differing_files: u64,
+    #[serde(default)]
+    pub stores: Vec<StoreStatus>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct StoreStatus {
+    pub batches: u64,
+    lacking_files: u64,
+    files_to_erase: u64,
+    summary_to_erase: bool,
+    is_merge_due: bool,
+    moving_ranges: u64,
+}
+
+impl StoreStatus {
+    pub fn has_nothing_pending(&self) -> bool {
+        self.lacking_files + self.files_to_erase + self.moving_ranges == 0
+            && !(self.summary_to_erase || self.is_merge_due)
+    }
 }
 
 #[derive(Deserialize)]
