@@ -240,6 +240,10 @@ impl MetaState {
         let Resource::Dataset(name) = dataset else { return None };
         let entry = self.datasets.get(name)?;
         let folders = Caller { user: entry.owner.clone(), is_operator: false }.folders(self)?;
+        let is_open = |folder: &String| covers(&folders, Path::new(folder));
+        if entry.totals().folders.keys().all(is_open) && entry.retired_files().next().is_none() {
+            return None;
+        }
         let mut last_open = None;
         let files = entry.files_for(job).into_iter().filter(|file| !file.by_operator);
         let copies = files.flat_map(DataFile::adopted_copies);
@@ -331,7 +335,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             vec![of(Action::List, Resource::Job(*job), "")]
         }
         Request::Cancel(job) => vec![of(Action::Cancel, Resource::Job(*job), "")],
-        Request::Dataset(name) | Request::NamedFiles((name, _)) => {
+        Request::Dataset(name) | Request::NamedFiles((name, _)) | Request::Page { name, .. } => {
             vec![of(Action::List, Resource::in_catalog(name), "")]
         }
         Request::Put { name, files, edit: Some(Edit { remove, .. }), .. } => {

@@ -59,6 +59,11 @@ enum Source {
 impl MetaState {
     /// Refuses input that is known to have a duplicate.
     pub fn check_distinct(&self, job: Option<JobId>, spec: &JobSpec) -> Result<(), Refusal> {
+        if let (None, [Input::Dataset(name)]) = (job, &spec.inputs[..])
+            && !self.entry(name)?.may_have_duplicates()
+        {
+            return Ok(());
+        }
         let files =
             Vec::from_iter(self.comparable_input(job, spec)?.into_iter().map(|file| file.1));
         compare(&files, spec.refuses_equal_inputs).map(drop)

@@ -8,13 +8,16 @@
 //! new ones only if those date from before a cold start and seem to be gone. Nobody has removed them,
 //! and a backup may know where they are, so they are then only set aside.
 
-use super::limits::{MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
+use super::file_index::take_out;
+use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+
+/// A page of a listing ends with the file that takes it past this size.
+const PAGE_BYTES: u64 = 8 << 20;
 
 /// A request to edit a data set.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,8 +84,24 @@ impl Entry {
     }
 
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
+        self.index = Default::default();
         let retired = self.history.undo.iter_mut().flat_map(|undo| &mut undo.removed);
         Arc::make_mut(&mut self.dataset).files.iter_mut().chain(retired.map(|(_, file)| file))
+    }
+
+    /// The blocks of those.
+    pub fn kept_blocks(&self) -> impl Iterator<Item = &Block> {
+        let present = if self.totals().blocks > 0 { &self.dataset.files[..] } else { &[] };
+        blocks(present.iter().chain(self.retired_files())).map(|(_, block)| block)
+    }
+
+    fn places_named<'n>(&self, names: impl IntoIterator<Item = &'n String>) -> BTreeSet<usize> {
+        let of_name = |name: &'n String| {
+            self.places()
+                .of_name(name)
+                .filter(move |place| self.dataset.files[*place].name == *name)
+        };
+        names.into_iter().flat_map(of_name).collect()
     }
 
     /// Those of its files that have these names. An edit concerns few files, so it looks at no others.
@@ -90,19 +109,40 @@ impl Entry {
         &self,
         names: impl IntoIterator<Item = &'n String>,
     ) -> BTreeMap<&String, &DataFile> {
-        let names = FxHashSet::from_iter(names);
-        let named = self.dataset.files.iter().filter(|file| names.contains(&file.name));
+        let named = self.places_named(names).into_iter().map(|place| &self.dataset.files[place]);
         named.map(|file| (&file.name, file)).collect()
     }
 
     /// The same entry with only the files of these names, and the retired ones.
     pub fn excerpt(&self, names: &[String]) -> Entry {
-        let (Dataset { name, files, copies }, names) =
-            (&*self.dataset, FxHashSet::from_iter(names));
-        let files = files.iter().filter(|file| names.contains(&file.name)).cloned().collect();
+        let Dataset { name, files, copies } = &*self.dataset;
+        let files =
+            self.places_named(names).into_iter().map(|place| files[place].clone()).collect();
         Entry {
+            index: Default::default(),
             dataset: Arc::new(Dataset { name: name.clone(), files, copies: *copies }),
             ..self.clone()
+        }
+    }
+
+    /// As many of its files as one reply takes, from this place on.
+    pub fn page(&self, from: usize) -> DatasetPage {
+        let (Dataset { name, files, copies }, mut bytes) = (&*self.dataset, 0);
+        let has_room = |file: &&DataFile| {
+            let had_room = bytes < PAGE_BYTES;
+            bytes += encoded_size(file);
+            had_room
+        };
+        let some = Vec::from_iter(files.iter().skip(from).take_while(has_room).cloned());
+        DatasetPage {
+            is_last: from + some.len() >= files.len(),
+            dataset: Dataset { name: name.clone(), files: some, copies: *copies },
+            program: if let Origin::Job { program, .. } = &self.origin {
+                Some(program.clone())
+            } else {
+                None
+            },
+            state: hash_of(&(self.id(), self.identity, self.history.made.back())),
         }
     }
 
@@ -148,6 +188,9 @@ impl Entry {
 
     /// For each edit that can be undone, the names of the files that it only uploaded again.
     fn uploaded_again(&self) -> VecDeque<BTreeSet<String>> {
+        if blocks(self.retired_files()).next().is_none() {
+            return VecDeque::new();
+        }
         let (mut files, mut all) = (Vec::from_iter(&self.dataset.files), VecDeque::new());
         for undo in self.history.undo.iter().rev() {
             let added = undo.revert(&mut files).into_iter();
@@ -298,12 +341,13 @@ impl MetaState {
             Location::Blocks(blocks) => blocks.len() as u64,
             _ => 1,
         };
-        let with_added: u64 = entry.dataset.files.iter().chain(added).map(size).sum();
+        let with_added =
+            entry.totals().blocks + entry.totals().adopted + added.iter().map(size).sum::<u64>();
         match with_added - displaced.map(size).sum::<u64>() {
             0 => Err(Refusal::invalid(format!("{name} would be empty; use `sluice data rm`"))),
-            1..=MAX_DATASET_BLOCKS => Ok(()),
+            1..=MAX_DATASET_ITEMS => Ok(()),
             _ => Err(Refusal::too_large(format!(
-                "a data set has {MAX_DATASET_BLOCKS} blocks and adopted files at most"
+                "a data set has {MAX_DATASET_ITEMS} blocks and adopted files at most"
             ))),
         }
     }
@@ -319,13 +363,11 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
+        let places = entry.places_named(displaced);
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
-        let displaced = FxHashSet::from_iter(displaced);
-        let places = files.iter().enumerate().filter(|(_, file)| displaced.contains(&file.name));
-        let places = Vec::from_iter(places.map(|(place, _)| place));
-        let leaving = files.extract_if(.., |file| displaced.contains(&file.name));
-        let removed = Vec::from_iter(places.into_iter().zip(leaving));
+        let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
+        entry.index.edit(&removed, added);
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
         entry.identity = match was_lazy || is_of_an_old_log {
             true => dataset_identity(&entry.dataset),
@@ -371,8 +413,11 @@ impl MetaState {
             files.extend(removed.filter(|file| !spared.contains(&file.name)));
         }
         let first_blob = |file: &DataFile| blocks([file]).next().map(|(_, block)| block.blob);
-        let kept = BTreeSet::from_iter(entry.kept_files().map(first_blob));
-        files.retain(|file| !kept.contains(&first_blob(file)));
+        let mut unused = BTreeSet::from_iter(files.iter().filter_map(first_blob));
+        if !unused.is_empty() {
+            entry.kept_blocks().for_each(|block| _ = unused.remove(&block.blob));
+        }
+        files.retain(|file| first_blob(file).is_some_and(|blob| unused.contains(&blob)));
         self.note_removed(&files);
     }
 }

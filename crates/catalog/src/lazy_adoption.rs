@@ -15,7 +15,6 @@ use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 /// A lazy adoption that may still hear from workers, or that has failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,7 +82,17 @@ impl Entry {
 
     /// Whether copies of its files may yet be found to differ.
     pub fn is_in_doubt(&self) -> bool {
-        self.adoption.is_some() || self.kept_files().any(|it| !it.unproved.copies.is_empty())
+        self.adoption.is_some()
+            || self.unsettled_files().any(|file| !file.unproved.copies.is_empty())
+    }
+
+    /// Those of its kept files of which a lazy adoption has left something open.
+    pub fn unsettled_files(&self) -> impl Iterator<Item = &DataFile> {
+        let present = if self.totals().unsettled > 0 { &self.dataset.files[..] } else { &[] };
+        present
+            .iter()
+            .chain(self.retired_files())
+            .filter(|file| file.unproved != Default::default())
     }
 
     /// Refuses what needs all of its files.
@@ -120,7 +129,7 @@ impl Entry {
                 }
             }
         };
-        let files = &mut Arc::make_mut(&mut self.dataset).files;
+        let files = self.files_mut();
         for file in files.iter_mut() {
             add_copies(file, found.remove(&file.name).unwrap_or_default());
         }
@@ -333,7 +342,7 @@ impl MetaState {
     /// forgets the readers of files that can no longer turn out to have any.
     pub(super) fn review_readers(&mut self, name: &str) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
-        if entry.kept_files().all(|file| file.unproved.readers.is_empty()) {
+        if entry.unsettled_files().all(|file| file.unproved.readers.is_empty()) {
             return;
         }
         let (may_gain_copies, mark) = (entry.adoption.is_some(), entry.mark_for_readers());
@@ -380,7 +389,9 @@ impl MetaState {
             if Some(name) != growing {
                 entry.check_whole()?;
             }
-            if let Some(difference) = entry.files_for(job).iter().find_map(|it| it.difference()) {
+            if entry.unsettled_files().next().is_some()
+                && let Some(difference) = entry.files_for(job).iter().find_map(|it| it.difference())
+            {
                 return Err(Refusal::conflict(format!(
                     "{difference}; mend or delete the wrong copy, and then adopt the file again \
                      with `sluice data add {name} --replace --adopt FOLDER FILE`"

@@ -16,6 +16,7 @@ mod blob_ranges;
 pub mod cohort;
 pub mod duplicates;
 mod edits;
+mod file_index;
 mod input_paths;
 mod known_workers;
 mod lazy_adoption;
@@ -29,6 +30,7 @@ mod topics;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
+pub use file_index::Totals;
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
@@ -42,6 +44,7 @@ use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
 use crate::blob_ranges::BlobRanges;
 use crate::cohort::{Fate, NewVersion, Store, StoreChange, StoreId};
+use crate::limits::InputSize;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -177,6 +180,8 @@ pub struct Entry {
     pub absences: Absences,
     /// For an output, where the input lay that a delivery could replace.
     pub input_paths: Vec<String>,
+    #[serde(skip)]
+    index: file_index::FileIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -354,6 +359,7 @@ impl Entry {
             making: None,
             absences: Absences::new(),
             input_paths: Vec::new(),
+            index: Default::default(),
         }
     }
 
@@ -578,7 +584,7 @@ impl MetaState {
         match change {
             Change::Submit { spec, .. } if self.repeated_job(spec)?.is_none() => {
                 self.check_countable(None, spec)?;
-                self.files(spec)?;
+                self.input_size(spec)?;
                 let attachments = &spec.program.attachments;
                 attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
             }
@@ -748,13 +754,26 @@ impl MetaState {
         job: Option<JobId>,
         spec: &'a JobSpec,
     ) -> Result<Vec<&'a DataFile>, Refusal> {
-        let (mut files, mut seen) = (Vec::new(), BTreeSet::new());
+        self.input_size(spec)?;
+        let mut files = Vec::new();
+        for input in &spec.inputs {
+            match input {
+                Input::File(file) => files.push(file),
+                Input::Dataset(name) => files.extend(self.entry(name)?.files_for(job)),
+            }
+        }
+        Ok(files)
+    }
+
+    /// How much a job would read if it were accepted now. Input that no job can read is refused.
+    pub fn input_size(&self, spec: &JobSpec) -> Result<InputSize, Refusal> {
+        let (mut size, mut seen) = (InputSize::default(), BTreeSet::new());
         for input in &spec.inputs {
             let (name, more) = match input {
                 Input::File(file @ DataFile { location: Location::Shared(_), .. })
                     if file.unproved == Unproved::default() =>
                 {
-                    (file.name.clone(), vec![file])
+                    (file.name.clone(), InputSize::of_file(file))
                 }
                 Input::File(file) => {
                     return Err(Refusal::invalid(format!("{} is not a shared file", file.name)));
@@ -766,19 +785,21 @@ impl MetaState {
                          give the job its files"
                     )));
                 }
-                Input::Dataset(name) => (format!("data:{name}"), self.entry(name)?.files_for(job)),
+                Input::Dataset(name) => {
+                    (format!("data:{name}"), InputSize::of_dataset(self.entry(name)?))
+                }
             };
             if let Some(name) = seen.replace(name) {
                 return Err(Refusal::invalid(format!(
                     "{name} is given twice; give each input once"
                 )));
             }
-            files.extend(more);
+            size.add(more);
         }
         let is_adopting = |name| self.datasets.get(name).is_some_and(|it| it.adoption.is_some());
-        match files.is_empty() && !dataset_names(&spec.inputs).any(is_adopting) {
+        match size.files == 0 && !dataset_names(&spec.inputs).any(is_adopting) {
             true => Err(Refusal::invalid("the job has no input")),
-            false => Ok(files),
+            false => Ok(size),
         }
     }
 
@@ -954,7 +975,7 @@ impl MetaState {
         let versions = BTreeSet::from_iter(versions.copied().map(output_name));
         for (name, entry) in &mut self.datasets {
             if versions.contains(name)
-                || !blocks(entry.kept_files()).any(|(_, block)| moves.contains_key(&block.blob))
+                || !entry.kept_blocks().any(|block| moves.contains_key(&block.blob))
             {
                 continue;
             }

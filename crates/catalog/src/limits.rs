@@ -2,7 +2,7 @@
 //!
 //! A job is checked before it enters the log, because from then on every leader has to run it.
 
-use crate::MetaState;
+use crate::{Entry, MetaState};
 use sluice_protocol::FileId;
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::{
@@ -47,17 +47,88 @@ const MAX_FILES: usize = 500_000;
 /// The planner's own splits are no larger than this.
 const PLANNED_SPLIT_BYTES: u64 = 256 << 20;
 const MAX_INPUT_BYTES: u64 = MAX_SPLITS * PLANNED_SPLIT_BYTES;
-/// A job that asks for its changes always runs on a cohort store, and plans one round of files at a time.
+/// A job on a cohort store plans one round of files at a time, so it may read any data set of up to this size.
 const MAX_COHORT_BYTES: u64 = 10_000_000_000_000_000;
+/// The most blocks and adopted files that edits may give a data set.
+pub const MAX_DATASET_ITEMS: u64 = 1 << 20;
+/// What the leader keeps for each split of a job, and for each block of a data set.
+pub const ITEM_BYTES: u64 = 48;
 
-/// The size of a plan for these files: its splits, and four more for each file, which costs the
-/// leader that much time and memory.
-pub fn plan_size(files: &[&DataFile]) -> u64 {
-    let splits = |file: &&DataFile| match &file.location {
+/// What a file adds to the size of a plan: its splits, and four more, since it costs the leader that much
+/// time and memory.
+pub fn plan_size(file: &DataFile) -> u64 {
+    4 + match &file.location {
         Location::Blocks(blocks) => blocks.len() as u64,
         _ => file.bytes.div_ceil(PLANNED_SPLIT_BYTES).max(1),
+    }
+}
+
+/// What a file counts towards its owner's metadata.
+pub fn weight(file: &DataFile) -> u64 {
+    let location_bytes = match &file.location {
+        Location::Blocks(blocks) => ITEM_BYTES * blocks.len() as u64,
+        location => size_of(location),
     };
-    files.iter().map(splits).fold(4 * files.len() as u64, u64::saturating_add)
+    ITEM_BYTES + file.name.len() as u64 + location_bytes + size_of(&file.unproved)
+}
+
+/// How much a job reads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InputSize {
+    pub files: usize,
+    pub bytes: u64,
+    /// See [`plan_size`].
+    pub plan_size: u64,
+}
+
+impl InputSize {
+    pub(crate) fn of_file(file: &DataFile) -> InputSize {
+        InputSize { files: 1, bytes: file.bytes, plan_size: plan_size(file) }
+    }
+
+    pub(crate) fn of_dataset(entry: &Entry) -> InputSize {
+        let (files, totals) = (entry.dataset.files.len(), entry.totals());
+        InputSize {
+            files,
+            bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
+            plan_size: totals.plan_size,
+        }
+    }
+
+    pub(crate) fn add(&mut self, more: InputSize) {
+        self.files += more.files;
+        self.bytes = self.bytes.saturating_add(more.bytes);
+        self.plan_size = self.plan_size.saturating_add(more.plan_size);
+    }
+
+    /// Refuses more than one plan can have.
+    pub fn check_one_plan(self) -> Result<(), Refusal> {
+        let limit = if self.bytes > MAX_INPUT_BYTES {
+            format!("{} at most", show_bytes(MAX_INPUT_BYTES))
+        } else if self.files > MAX_FILES || self.plan_size > 2 * MAX_SPLITS {
+            format!("{MAX_FILES} files at most, in about {MAX_SPLITS} blocks")
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::too_large(format!(
+            "without a cohort store, a job reads {limit}; make several jobs of this one"
+        )))
+    }
+}
+
+/// Whether a job runs on a cohort store or not at all.
+pub fn needs_store(meta: &MetaState, spec: &JobSpec) -> bool {
+    let is_too_large = || meta.input_size(spec).is_ok_and(|size| size.check_one_plan().is_err());
+    spec.changes.is_some() || meta.store_for(spec).is_some() && is_too_large()
+}
+
+/// How many items the leader may have to keep for a job. One that needs a store never plans the files in that.
+pub fn items_of(meta: &MetaState, spec: &JobSpec) -> u64 {
+    let size = meta.input_size(spec).unwrap_or_default();
+    match needs_store(meta, spec) {
+        true => meta.store_for(spec).map_or(size.files, |store| store.lacking_files()) as u64,
+        false => size.plan_size,
+    }
 }
 
 /// Checks the paths and sizes in a request, which needs no knowledge of the cluster.
@@ -210,7 +281,7 @@ fn check_grid(cohort: &CohortSpec) -> Result<(), Refusal> {
     }
 }
 
-/// Checks a job, and returns its [`plan_size`].
+/// Checks a job, and returns [its items](items_of).
 pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
     // Every field is named, so that none can be added without a decision about its check.
     let JobSpec {
@@ -264,11 +335,11 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
     if spec.reducers.is_some_and(|reducers| !(1..=MAX_REDUCERS).contains(&reducers)) {
         return Err(Refusal::invalid(format!("a job needs 1 to {MAX_REDUCERS} reducers")));
     }
-    let files = meta.files(spec)?;
-    let input_bytes = files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-    let limit = if spec.changes.is_some() { MAX_COHORT_BYTES } else { MAX_INPUT_BYTES };
-    if input_bytes > limit {
-        let limit = show_bytes(limit);
+    let size @ InputSize { bytes: input_bytes, .. } = meta.input_size(spec)?;
+    if !needs_store(meta, spec) {
+        size.check_one_plan()?;
+    } else if input_bytes > MAX_COHORT_BYTES {
+        let limit = show_bytes(MAX_COHORT_BYTES);
         return Err(Refusal::too_large(format!(
             "a job reads {limit} at most; make several jobs of this one"
         )));
@@ -278,13 +349,6 @@ pub fn check_job(meta: &MetaState, spec: &JobSpec) -> Result<u64, Refusal> {
             "a job has {MAX_SPLITS} splits at most; make them larger"
         )));
     }
-    let size = if spec.changes.is_some() { files.len() as u64 } else { plan_size(&files) };
-    if files.len() > MAX_FILES || size > 2 * MAX_SPLITS {
-        return Err(Refusal::too_large(format!(
-            "a job reads {MAX_FILES} files at most, in about {MAX_SPLITS} blocks; \
-             make several jobs of this one"
-        )));
-    }
     meta.check_distinct(None, spec)?;
-    Ok(size)
+    Ok(items_of(meta, spec))
 }

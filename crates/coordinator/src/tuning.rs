@@ -470,6 +470,8 @@ pub const LOOK_EVERY: Duration = Duration::from_secs(300);
 pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// About the largest order to do so.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
+/// One step of the leader goes over so many files for that, which takes some tens of milliseconds.
+pub const LOOK_STEP_FILES: usize = 8192;
 /// About the most that one order to prove blobs has a worker read: a few seconds of a disk's time.
 pub const MAX_PROOF_BYTES: u64 = 256 << 20;
 pub const MAX_PROOF_BLOBS: u64 = 256;

@@ -297,8 +297,8 @@ pub struct UploadFile {
     pub source: Option<FileId>,
 }
 
-/// The most blocks that a data set may have. Its listing has to fit in one message.
-pub const MAX_DATASET_BLOCKS: u64 = 600_000;
+/// The most blocks that one upload may have. Their list has to fit in one message.
+pub const MAX_UPLOAD_BLOCKS: u64 = 600_000;
 
 /// How many blocks a file is cut into. An empty file has one.
 pub fn block_count(file_bytes: u64, block_bytes: u64) -> u64 {

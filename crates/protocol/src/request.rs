@@ -27,7 +27,7 @@ pub enum Request {
     Cluster,
     /// Answered by [`Reply::Datasets`].
     Datasets,
-    /// Answered by [`Reply::Dataset`].
+    /// Answered by [`Reply::Dataset`], or by the first [`Reply::Page`] if that would be large.
     Dataset(String),
     /// The same, with only the files of these names.
     NamedFiles((String, Vec<String>)),
@@ -112,6 +112,8 @@ pub enum Request {
     /// Describe the job whose output has this name, or the job that the data set of this name stands for.
     /// Answered by [`Reply::Topic`].
     Topic(String),
+    /// A data set's files from this place on. Answered by [`Reply::Page`].
+    Page { name: String, from: u32 },
 }
 
 /// See [`Request::Examine`].
@@ -157,6 +159,7 @@ impl Request {
             | Dataset(_)
             | NamedFiles(_)
             | Topic(_)
+            | Page { .. }
             | Fetch(_)
             | Export(_)
             | RenderAhead { .. }
@@ -302,6 +305,21 @@ pub enum Reply {
     Sightings(Vec<Vec<Option<crate::Sighting>>>),
     /// The job that a look-up is about.
     Topic(Box<crate::Topic>),
+    /// Some of a data set's files.
+    Page(Box<DatasetPage>),
+}
+
+/// A piece of the list of a data set's files, which can be larger than one message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetPage {
+    /// The data set, with only those files.
+    pub dataset: Dataset,
+    /// As in [`Reply::Dataset`].
+    pub program: Option<Program>,
+    /// Whether no file follows.
+    pub is_last: bool,
+    /// Pages that differ in this do not belong together, since the data set was edited in between.
+    pub state: ContentHash,
 }
 
 /// A piece of a backup of the schedulers' metadata, which can be larger than one message.

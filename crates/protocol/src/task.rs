@@ -114,7 +114,7 @@ impl Labelling {
 
 impl Accumulators {
     /// The most that the labels of one job may [weigh](Self::weight). Every reduce is sent them.
-    pub const MAX_LABEL_BYTES: usize = 8 << 20;
+    pub const MAX_LABEL_BYTES: usize = 16 << 20;
 
     /// What a label counts towards that limit.
     pub fn weight(label: &str) -> usize {

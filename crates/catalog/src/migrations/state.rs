@@ -159,6 +159,7 @@ impl Migrate for Entry {
             making: self.making.migrate(),
             absences: self.absences.migrate(),
             input_paths: self.input_paths,
+            index: Default::default(),
         }
     }
 }

@@ -74,8 +74,26 @@ impl Client {
 
     /// One data set and, if it is a job's output, the program that made it.
     pub async fn dataset(&mut self, name: &str) -> Result<(Dataset, Option<Program>)> {
-        let reply = self.ask(Request::Dataset(name.into())).await?;
-        expect_reply!(reply, Reply::Dataset(dataset, program) => (dataset, program))
+        // It begins again if an edit comes between two pages.
+        loop {
+            let mut all = match self.ask(Request::Dataset(name.into())).await? {
+                Reply::Page(first) => first,
+                reply => {
+                    return expect_reply!(reply, Reply::Dataset(dataset, program) => (dataset, program));
+                }
+            };
+            loop {
+                let (name, from) = (name.into(), all.dataset.files.len() as u32);
+                let page = expect_reply!(self.ask(Request::Page { name, from }).await?, Reply::Page(page) => page)?;
+                if page.state != all.state {
+                    break;
+                }
+                all.dataset.files.extend(page.dataset.files);
+                if page.is_last {
+                    return Ok((all.dataset, all.program));
+                }
+            }
+        }
     }
 
     /// See [`Request::FinishedParts`].

@@ -45,9 +45,9 @@ impl Client {
             None => default_block_bytes(total_bytes, self.cluster().await?.workers.len()),
         };
         let blocks: u64 = files.iter().map(|file| block_count(file.bytes, block_bytes)).sum();
-        if blocks > MAX_DATASET_BLOCKS {
+        if blocks > MAX_UPLOAD_BLOCKS {
             return Err(Error::Local(format!(
-                "a data set has {MAX_DATASET_BLOCKS} blocks at most; make them larger"
+                "an upload has {MAX_UPLOAD_BLOCKS} blocks at most; make them larger"
             )));
         }
         let listing = self.hash_files(names, files.to_vec(), block_bytes).await?;

@@ -16,7 +16,7 @@
 use super::Cluster;
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
-use sluice_catalog::limits::{MAX_MACHINES, plan_size, size_of};
+use sluice_catalog::limits::{ITEM_BYTES, MAX_MACHINES, items_of, size_of, weight};
 use sluice_catalog::{Change, MetaState, Origin};
 use sluice_protocol::units::show_bytes;
 use sluice_protocol::*;
@@ -37,8 +37,6 @@ const MEASURE_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 const MAX_SHARES_BYTES: u64 = 512 << 10;
 /// Each job and data set counts for at least this, which keeps the listings short.
 const ENTRY_BYTES: u64 = 16 << 10;
-/// What the leader keeps for each split of a job, and for each block of a data set.
-const ITEM_BYTES: u64 = 48;
 
 /// Machines that one user may name first. Their ports are not forgotten within a term.
 const MAX_NEW_MACHINES: usize = 2048;
@@ -271,7 +269,7 @@ struct Footprint {
     job_bytes: u64,
     /// What the log holds of those jobs and of the outputs of earlier ones.
     stored_for_jobs: u64,
-    /// How many files were looked at to add it up.
+    /// How many files and data sets were looked at to add it up.
     pub files: u64,
 }
 
@@ -286,7 +284,8 @@ impl Footprint {
             footprint.stored_for_jobs += plan_bytes;
         }
         for entry in meta.datasets.values().filter(|entry| entry.owner == user) {
-            let bytes = entry.kept_files().map(weigh).sum::<u64>()
+            let bytes = entry.totals().weight
+                + entry.retired_files().map(weight).sum::<u64>()
                 + size_of(&(&entry.adoption, &entry.making, &entry.input_paths))
                 + 2 * ITEM_BYTES * entry.edits() as u64
                 + 8 * entry.dropped().len() as u64;
@@ -295,7 +294,7 @@ impl Footprint {
                 footprint.bytes += size_of(program);
                 footprint.stored_for_jobs += size_of(program) + bytes;
             }
-            footprint.files += entry.dataset.files.len() as u64;
+            footprint.files += 1 + entry.retired_files().count() as u64;
         }
         for store in meta.stores.values().filter(|store| store.owner == user) {
             // Each range has a blob in each batch and in the head, and its homes.
@@ -307,16 +306,15 @@ impl Footprint {
     }
 
     pub fn add_job(&mut self, meta: &MetaState, spec: &JobSpec) {
-        let files = meta.files(spec).unwrap_or_default();
-        let listed = |input: &Input| if let Input::File(file) = input { weigh(file) } else { 0 };
+        let listed = |input: &Input| if let Input::File(file) = input { weight(file) } else { 0 };
         let stored = size_of(&(&spec.program, &spec.bound_hints, &spec.delivered_inputs))
             + size_of(&spec.cohort)
             + spec.inputs.iter().map(listed).sum::<u64>();
-        let bytes = ENTRY_BYTES + stored + ITEM_BYTES * plan_size(&files);
+        let bytes = ENTRY_BYTES + stored + ITEM_BYTES * items_of(meta, spec);
         self.stored_for_jobs += stored;
         self.bytes += bytes;
         self.job_bytes += bytes;
-        self.files += files.len() as u64;
+        self.files += spec.inputs.len() as u64;
     }
 
     /// Refuses to let a user add more once they are over the limit.
@@ -335,13 +333,4 @@ impl Footprint {
             Refusal::conflict(format!("{problem}; remove some with `sluice data rm`"))
         })
     }
-}
-
-/// About how much memory a file's record takes.
-fn weigh(file: &DataFile) -> u64 {
-    let location_bytes = match &file.location {
-        Location::Blocks(blocks) => ITEM_BYTES * blocks.len() as u64,
-        location => size_of(location),
-    };
-    ITEM_BYTES + file.name.len() as u64 + location_bytes + size_of(&file.unproved)
 }

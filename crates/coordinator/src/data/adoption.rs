@@ -577,7 +577,9 @@ impl Adoption {
         let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));
         let stays = |name: &String| !self.found.contains_key(name) && !removed.contains(name);
         let lengths = FxHashSet::from_iter(files.iter().map(|file| file.bytes));
-        let edited = entry.filter(|_| self.dataset.edit.is_some());
+        let edited = entry.filter(|entry| {
+            self.dataset.edit.is_some() && files.iter().any(|file| entry.may_have(file))
+        });
         let staying = edited.into_iter().flat_map(|entry| &entry.dataset.files);
         let staying = staying.filter(|file| lengths.contains(&file.bytes) && stays(&file.name));
         check_distinct(staying.chain(&files).map(|it| (Some(&*self.dataset.name), it)).collect())?;

@@ -364,7 +364,7 @@ pub(crate) fn unfound_bytes(cluster: &Cluster, entry: &Entry) -> u64 {
 /// Has some workers hash all of their unproved copies, in their own time.
 fn order_hashing(cluster: &mut Cluster, workers: &BTreeSet<String>) {
     let entries = cluster.meta().datasets.values().filter(|entry| entry.failure().is_none());
-    let copies = entries.flat_map(Entry::kept_files).flat_map(|file| &file.unproved.copies);
+    let copies = entries.flat_map(Entry::unsettled_files).flat_map(|file| &file.unproved.copies);
     let mut orders = BTreeMap::<_, Vec<_>>::new();
     for (worker, file) in copies.filter(|(worker, _)| workers.contains(worker)) {
         orders.entry(cluster.workers().find(worker)).or_default().push(file.clone());

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The most blocks that all uploads together may have, which bounds the leader's memory.
-const MAX_BLOCKS_UNDER_WAY: u64 = 4 * MAX_DATASET_BLOCKS;
+const MAX_BLOCKS_UNDER_WAY: u64 = 4 * MAX_UPLOAD_BLOCKS;
 
 /// Each block goes from the client to one worker, and from there to the others.
 pub(crate) struct Upload {
@@ -58,9 +58,9 @@ impl Upload {
         }
         let count = files.iter().map(hashes).sum();
         let total = files.iter().try_fold(0u64, |total, file| total.checked_add(file.bytes));
-        if total.is_none() || !(1..=MAX_DATASET_BLOCKS).contains(&count) {
+        if total.is_none() || !(1..=MAX_UPLOAD_BLOCKS).contains(&count) {
             return Err(Refusal::invalid(format!(
-                "a data set must have between 1 and {MAX_DATASET_BLOCKS} blocks, and under 2^64 \
+                "an upload must have between 1 and {MAX_UPLOAD_BLOCKS} blocks, and under 2^64 \
                  bytes"
             )));
         }

@@ -143,14 +143,14 @@ impl Leader {
                 let Entry { dataset, .. } = meta.entry(&name)?.excerpt(&files);
                 Reply::Dataset(Arc::unwrap_or_clone(dataset), None)
             }
-            Request::Dataset(name) => {
-                let Entry { dataset, origin, .. } = meta.entry(&name)?;
-                let program = if let Origin::Job { program, .. } = origin {
-                    Some(program.clone())
-                } else {
-                    None
-                };
-                Reply::Dataset(Dataset::clone(dataset), program)
+            Request::Dataset(name) => match meta.entry(&name)?.page(0) {
+                DatasetPage { dataset, program, is_last: true, .. } => {
+                    Reply::Dataset(dataset, program)
+                }
+                page => Reply::Page(page.into()),
+            },
+            Request::Page { name, from } => {
+                Reply::Page(meta.entry(&name)?.page(from as usize).into())
             }
             Request::Put { name, token, files, block_bytes, copies, edit } => {
                 attachments::check_name(&name, &user, &files)?;
@@ -327,13 +327,15 @@ impl Leader {
             Request::Jobs | Request::Sharings | Request::Dataset(_) | Request::Topic(_) => {
                 self.cluster.meta().jobs.len()
             }
-            // An edit, or a repeat, goes over the data set's blocks and names a few times.
+            // An edit, or a repeat, may go over the data set's blocks, and shifts its files.
             Request::Put { name, .. }
             | Request::Adopt { name, edit: Some(_), .. }
             | Request::NamedFiles((name, _))
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
-                entry.map_or(0, |it| blocks(it.kept_files()).count() + 4 * it.dataset.files.len())
+                entry.map_or(0, |entry| {
+                    entry.totals().blocks as usize + entry.dataset.files.len() / 4
+                })
             }
             Request::Audit { .. } => self.cluster.meta().audit.len() as usize,
             _ => 0,
@@ -550,17 +552,27 @@ impl Leader {
             Some(_) => (&[][..], self.cluster.store_copies()),
             None => (&dataset.files[..], dataset.copies),
         };
-        let needed = own.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
-        let unproved = || dataset.files.iter().map(|file| &file.unproved);
-        let (copies, lacks_second_rack) =
-            needed.filter_map(fewest).chain(fewest_in_store).min().unwrap_or_default();
+        // Adopted files are counted by their holders, unless some copies do not count.
+        let totals = entry.totals();
+        let by_holders = totals.holders().map(|names| self.cluster.count_adopted_copies(names));
+        let by_holders = by_holders.collect::<Option<Vec<_>>>().filter(|_| totals.blocks == 0);
+        let one_by_one = if by_holders.is_some() { &[] } else { own };
+        let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
+        let unsettled = if totals.unsettled > 0 { &dataset.files[..] } else { &[] };
+        let unproved = || unsettled.iter().map(|file| &file.unproved);
+        let (copies, lacks_second_rack) = needed
+            .filter_map(fewest)
+            .chain(by_holders.into_iter().flatten())
+            .chain(fewest_in_store)
+            .min()
+            .unwrap_or_default();
         // A machine that is down is missed, and adopted files get no third copy.
         let in_service = workers.ids().filter(|id| {
             !workers[*id].draining && self.cluster.meta().workers.contains(&workers[*id].name)
         });
-        let is_adopted = |file: &DataFile| matches!(file.location, Location::Adopted(_));
+
         let machines = workers.machines(in_service);
-        let wanted_copies = match own.iter().any(is_adopted) {
+        let wanted_copies = match totals.adopted > 0 {
             true => asked.confirmed_at(),
             false => asked.kept_on(machines),
         };
@@ -575,7 +587,7 @@ impl Leader {
             name: dataset.name.clone(),
             owner: owner.clone(),
             files: dataset.files.len() as u64,
-            bytes: dataset.files.iter().map(|file| file.bytes).sum(),
+            bytes: totals.bytes.try_into().unwrap_or(u64::MAX),
             copies,
             wanted_copies,
             needed_copies: asked.confirmed_at(),

@@ -1,13 +1,14 @@
 //! Whether a user's job runs on its data set's cohort store.
 //!
-//! The same rules judge a submission, a forecast and each step of a night. A job that asks for its changes
-//! is refused or fails for the reason given here. Any other runs without the store, and reports the reason.
+//! The same rules judge a submission, a forecast and each step of a night. A job that asks for its changes, or
+//! is too large for one plan, is refused or fails for the reason given here. Any other runs without the store, and reports the reason.
 //! So no reason names a file.
 
 use crate::cluster::Cluster;
 pub(super) use sluice_catalog::cohort::may_write;
 use sluice_catalog::cohort::{Coverage, Store, StoreChange, StoreId};
-use sluice_catalog::{Entry, MetaState, dataset_names};
+use sluice_catalog::limits::needs_store;
+use sluice_catalog::{Entry, MetaState};
 use sluice_protocol::{CohortUse, DataFile, Input, JobId, JobSpec, Members, Refusal, Reuse};
 use std::sync::Arc;
 
@@ -77,7 +78,7 @@ pub(in crate::job) fn coverage<'a>(
             entry.owner
         )));
     }
-    if spec.changes.is_none() && bytes_of(&coverage.lacking) > coverage.input_bytes / 2 {
+    if !needs_store(meta, spec) && bytes_of(&coverage.lacking) > coverage.input_bytes / 2 {
         return Err(Refusal::conflict(format!(
             "the cohort store of {name} lacks most of the input"
         )));
@@ -143,19 +144,24 @@ pub(in crate::job) fn files_to_read<'a>(
     spec: &JobSpec,
 ) -> Result<Option<Coverage<'a>>, Refusal> {
     let coverage = coverage(cluster, None, spec, &Members::default());
-    if spec.changes.is_none() {
+    if !needs_store(cluster.meta(), spec) {
         return Ok(coverage.ok());
     }
-    let (meta, coverage) = (cluster.meta(), coverage.map_err(for_changes)?);
+    let (meta, coverage) = (cluster.meta(), coverage.map_err(|refusal| explain(spec, refusal))?);
     if meta.store_for(spec).is_none() {
         let opening = StoreChange::Open(Arc::new(spec.clone())).of(StoreId(u64::MAX));
-        meta.check(&opening).map_err(for_changes)?;
+        meta.check(&opening).map_err(|refusal| explain(spec, refusal))?;
     }
     meta.check_since(spec).map(|()| Some(coverage))
 }
 
-pub(super) fn for_changes(refusal: Refusal) -> Refusal {
-    Refusal { reason: format!("changes cannot be delivered: {}", refusal.reason), ..refusal }
+/// Says why a job cannot do without the store that it is refused.
+pub(super) fn explain(spec: &JobSpec, refusal: Refusal) -> Refusal {
+    let need = match spec.changes {
+        Some(_) => "changes cannot be delivered",
+        None => "the job is too large to run without a cohort store",
+    };
+    Refusal { reason: format!("{need}: {}", refusal.reason), ..refusal }
 }
 
 /// If an ordinary job that commits has read its files afresh, the store that it could have written to forgets

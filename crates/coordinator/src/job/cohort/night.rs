@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use sluice_catalog::bases::FileKeys;
 use sluice_catalog::cohort::{Coverage, NewVersion, Store, StoreChange, StoreId, Version};
 use sluice_catalog::duplicates::describe;
+use sluice_catalog::limits::needs_store;
 use sluice_catalog::{Change, Ending, JobRecord};
 use sluice_protocol::{
     BaseReport, DataFile, JobId, JobReport, JobSpec, MAX_HEADER_BYTES, Members, Refusal, Reread,
@@ -35,6 +36,7 @@ pub(super) struct Night {
     started: Time,
     queued_for: Duration,
     state: State,
+    is_optional: bool,
     /// The members that its own appends have made. With `--reuse none` it takes no others.
     appended: Members,
     /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
@@ -81,6 +83,7 @@ impl Night {
                 cluster.unix_ms().saturating_sub(record.submitted_unix_ms),
             ),
             state: if is_inherited && has_store { State::Recovering } else { State::Ready },
+            is_optional: !needs_store(cluster.meta(), &record.spec),
             appended: Members::default(),
             stale: Members::default(),
             setbacks: 0,
@@ -93,7 +96,7 @@ impl Night {
 
     /// Whether it can do without the store.
     pub fn is_optional(&self) -> bool {
-        self.spec.changes.is_none()
+        self.is_optional
     }
 
     /// What to do, now that it has no step.
@@ -102,7 +105,7 @@ impl Night {
             Ok(next) => next,
             Err(refusal) if self.is_optional() => Next::DoWithout(refusal.reason),
             Err(refusal) => {
-                self.fail(cluster, None, choice::for_changes(refusal).reason);
+                self.fail(cluster, None, choice::explain(&self.spec, refusal).reason);
                 Next::Wait
             }
         }
@@ -131,7 +134,8 @@ impl Night {
 
         let id = store.id;
         let mut step = if coverage.lacking.is_empty() {
-            if spec.refuses_equal_inputs {
+            let is_edited = entry.retired_files().next().is_some();
+            if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
                 refuse_equal_files(store, entry.files_for(Some(job)))?;
             }
             let (baseline, warning) = meta.baseline(job, spec, || file_keys(cluster, job, spec))?;

@@ -305,9 +305,7 @@ impl Upkeep {
             .map_or(Ok(()), |why| Err(Refusal::forbidden(why)))?;
         // A lazy adoption hashes its files when the workers are idle.
         if entry
-            .dataset
-            .files
-            .iter()
+            .unsettled_files()
             .any(|file| file.hash.is_none() && !file.unproved.copies.is_empty())
         {
             return Ok(());

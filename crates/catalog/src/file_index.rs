@@ -1,0 +1,240 @@
+//! What is known of a data set's files without going over them.
+//!
+//! A cohort may have a million files, and the leader has one thread. So an edit finds its files by name, and a
+//! submission is judged by sums. Both follow from the list, and neither is stored: each is made when it is first
+//! needed, follows every edit, and is dropped by any other change to the files.
+
+use crate::limits::{plan_size, weight};
+use sluice_protocol::{DataFile, Location, Unproved};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FileIndex {
+    totals: OnceLock<Arc<Totals>>,
+    places: OnceLock<Arc<Places>>,
+}
+
+/// It adds nothing to the list that it is of.
+impl PartialEq for FileIndex {
+    fn eq(&self, _: &FileIndex) -> bool {
+        true
+    }
+}
+
+impl FileIndex {
+    pub fn totals(&self, files: &[DataFile]) -> &Totals {
+        self.totals.get_or_init(|| {
+            let mut totals = Totals::default();
+            files.iter().for_each(|file| totals.count(file, 1));
+            totals.into()
+        })
+    }
+
+    pub fn places(&self, files: &[DataFile]) -> &Places {
+        self.places.get_or_init(|| Places::of(files).into())
+    }
+
+    /// Follows an edit that took files out of these ascending places, and appended others.
+    pub fn edit(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
+        if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
+            removed.iter().for_each(|(_, file)| totals.count(file, -1));
+            added.iter().for_each(|file| totals.count(file, 1));
+        }
+        if let Some(places) = self.places.get_mut().map(Arc::make_mut) {
+            places.remove(removed);
+            added.iter().for_each(|file| places.push(file));
+        }
+    }
+}
+
+/// Sums over a data set's files.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub bytes: u128,
+    /// The blocks of the uploaded files, and the number of the other files.
+    pub blocks: u64,
+    pub adopted: u64,
+    /// See [`plan_size`] and [`weight`].
+    pub plan_size: u64,
+    pub weight: u64,
+    /// The files of which a lazy adoption has left something open.
+    pub unsettled: u64,
+    /// The files that may be duplicates whatever their hashes say, since they have none or are gzipped.
+    doubtful: u64,
+    /// How many adopted copies lie in each folder, leaving out those that an operator has adopted.
+    pub(crate) folders: BTreeMap<String, u64>,
+    /// Each list of workers that have a file's copies, and for how many files, by a hash of that list.
+    holders: BTreeMap<u64, (Vec<String>, u64)>,
+}
+
+impl Totals {
+    /// The workers that have the copies of an adopted file. A list comes only once.
+    pub fn holders(&self) -> impl Iterator<Item = &[String]> {
+        self.holders.values().map(|(workers, _)| &workers[..])
+    }
+
+    /// Adds a file if the `sign` is 1, and takes it out if that is -1.
+    fn count(&mut self, file: &DataFile, sign: i64) {
+        let add = |sum: &mut u64, term: u64| {
+            *sum = sum.wrapping_add(term.wrapping_mul(sign.cast_unsigned()));
+            *sum
+        };
+        self.bytes = self.bytes.wrapping_add_signed(i128::from(sign) * i128::from(file.bytes));
+        add(&mut self.plan_size, plan_size(file));
+        add(&mut self.weight, weight(file));
+        add(&mut self.unsettled, (file.unproved != Unproved::default()).into());
+        add(&mut self.doubtful, (file.hash.is_none() || file.name.ends_with(".gz")).into());
+        if let Location::Blocks(blocks) = &file.location {
+            add(&mut self.blocks, blocks.len() as u64);
+            return;
+        }
+        add(&mut self.adopted, 1);
+        for (_, copy) in file.adopted_copies().filter(|_| !file.by_operator) {
+            let folder = copy.path.rsplit_once('/').map_or("", |(folder, _)| folder);
+            if add(self.folders.entry(folder.into()).or_default(), 1) == 0 {
+                self.folders.remove(folder);
+            }
+        }
+        let workers = file.adopted_copies().map(|(worker, _)| worker);
+        let key = workers.clone().fold(0, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key));
+        if add(&mut self.holders.entry(key).or_insert_with(|| (workers.cloned().collect(), 0)).1, 1)
+            == 0
+        {
+            self.holders.remove(&key);
+        }
+    }
+}
+
+/// Finds files by their names and by their content. Each has a serial number, which outlasts a shift of its place.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Places {
+    /// The number of the file in each place. They ascend.
+    serials: Vec<u64>,
+    /// A hash of each file's name with its number, and one of its length and content. Two may collide.
+    names: BTreeSet<(u64, u64)>,
+    contents: BTreeSet<(u64, u64)>,
+    /// How many of the files have the content of an earlier one.
+    repeats: usize,
+}
+
+fn content_key(file: &DataFile) -> u64 {
+    xxh3_64_with_seed(&file.hash.unwrap_or_default().0, file.bytes)
+}
+
+fn serials_of(set: &BTreeSet<(u64, u64)>, key: u64) -> impl Iterator<Item = u64> {
+    set.range((key, 0)..=(key, u64::MAX)).map(|(_, serial)| *serial)
+}
+
+impl Places {
+    fn of(files: &[DataFile]) -> Places {
+        let names = files.iter().map(|file| xxh3_64(file.name.as_bytes())).zip(0..).collect();
+        let contents = BTreeSet::from_iter(files.iter().map(content_key).zip(0..));
+        let repeats = contents
+            .iter()
+            .zip(contents.iter().skip(1))
+            .filter(|(one, next)| one.0 == next.0)
+            .count();
+        Places { serials: (0..files.len() as u64).collect(), names, contents, repeats }
+    }
+
+    /// The places of the files that may have this name.
+    pub fn of_name(&self, name: &str) -> impl Iterator<Item = usize> + use<'_> {
+        serials_of(&self.names, xxh3_64(name.as_bytes()))
+            .filter_map(|serial| self.serials.binary_search(&serial).ok())
+    }
+
+    fn has_content_of(&self, file: &DataFile) -> bool {
+        serials_of(&self.contents, content_key(file)).next().is_some()
+    }
+
+    fn push(&mut self, file: &DataFile) {
+        let serial = self.serials.last().map_or(0, |last| last + 1);
+        self.repeats += usize::from(self.has_content_of(file));
+        self.serials.push(serial);
+        self.names.insert((xxh3_64(file.name.as_bytes()), serial));
+        self.contents.insert((content_key(file), serial));
+    }
+
+    fn remove(&mut self, removed: &[(usize, DataFile)]) {
+        let serials = take_out(&mut self.serials, removed.iter().map(|(place, _)| *place));
+        for ((_, serial), (_, file)) in serials.into_iter().zip(removed) {
+            self.names.remove(&(xxh3_64(file.name.as_bytes()), serial));
+            self.contents.remove(&(content_key(file), serial));
+            self.repeats -= usize::from(self.has_content_of(file));
+        }
+    }
+}
+
+/// Takes the items in these ascending places out of a list, and keeps the order of the others.
+pub(crate) fn take_out<T>(
+    list: &mut Vec<T>,
+    places: impl Iterator<Item = usize> + Clone,
+) -> Vec<(usize, T)> {
+    let mut left = places.clone().peekable();
+    let mut from = left.peek().copied().unwrap_or(list.len())..;
+    let taken = list
+        .extract_if(from.clone(), |_| from.next().is_some_and(|at| left.next_if_eq(&at).is_some()));
+    places.zip(taken).collect()
+}
+
+impl crate::Entry {
+    pub fn totals(&self) -> &Totals {
+        self.index.totals(&self.dataset.files)
+    }
+
+    pub(crate) fn places(&self) -> &Places {
+        self.index.places(&self.dataset.files)
+    }
+
+    /// Its files, for any change but an edit.
+    pub(crate) fn files_mut(&mut self) -> &mut Vec<DataFile> {
+        self.index = FileIndex::default();
+        &mut Arc::make_mut(&mut self.dataset).files
+    }
+
+    /// Whether two of its files may be [duplicates](crate::duplicates).
+    pub fn may_have_duplicates(&self) -> bool {
+        self.totals().doubtful > 0 || self.places().repeats > 0
+    }
+
+    /// Whether one of its files may be this one, or have its content.
+    pub fn may_have(&self, file: &DataFile) -> bool {
+        file.hash.is_none() || self.totals().doubtful > 0 || self.places().has_content_of(file)
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn an_index_that_has_followed_edits_is_the_one_that_would_be_made_anew() {
+    use rand::{Rng, SeedableRng};
+    use sluice_protocol::{ContentHash, PlainFile};
+    let (mut random, mut files, mut index) =
+        (rand::rngs::StdRng::seed_from_u64(1), Vec::new(), FileIndex::default());
+    for night in 0..300 {
+        let leaving = Vec::from_iter((0..files.len()).filter(|_| random.random_bool(0.2)));
+        let added = Vec::from_iter((0..random.random_range(0..4)).map(|lane| {
+            let (name, content) = (format!("{night}.{lane}"), random.random_range(0..30u8));
+            let plain = PlainFile { path: format!("/{lane}/{name}"), ..PlainFile::default() };
+            let location = Location::Adopted(vec![(format!("w{}", content % 5), plain)]);
+            DataFile::new(
+                name,
+                content.into(),
+                (content > 0).then(|| ContentHash::of(&[content])),
+                location,
+            )
+        }));
+        index.edit(&take_out(&mut files, leaving.into_iter()), &added);
+        files.extend(added);
+        let (anew, places) = (FileIndex::default(), index.places(&files));
+        assert_eq!(
+            (index.totals(&files), places.repeats),
+            (anew.totals(&files), anew.places(&files).repeats)
+        );
+        assert!(
+            files.iter().enumerate().all(|(place, file)| places.of_name(&file.name).eq([place]))
+        );
+        assert_eq!([places.names.len(), places.contents.len()], [files.len(); 2]);
+    }
+}
