@@ -66,7 +66,7 @@ pub struct DataFile {
     #[serde(default)]
     pub unproved: Unproved,
     /// Which file each adopted copy is, by its worker. That of a shared file, or of the one that
-    /// an upload was read from, is under [`FileId::CLIENT`].
+    /// an upload was read from, is under [`FileId::CLIENT`]. A [standby](DataFile::is_standby) has none.
     #[serde(default)]
     pub ids: BTreeMap<String, FileId>,
     /// Whether an operator has adopted it. If not, analysts read its adopted copies only while their
@@ -148,6 +148,16 @@ impl DataFile {
     /// Those and the copies that have yet to be hashed.
     pub fn adopted_copies(&self) -> impl Iterator<Item = &(String, PlainFile)> + Clone {
         self.proved_copies().iter().chain(&self.unproved.copies)
+    }
+
+    /// Whether a worker has only seen the very file that another has hashed, on shared storage. It would have to
+    /// hash all of it first, so a job turns to it only if it must.
+    pub fn is_standby(&self, (worker, file): &(String, PlainFile)) -> bool {
+        let has_hashed_it =
+            |(other, its): &(String, PlainFile)| its == file && self.ids.contains_key(other);
+        !self.ids.is_empty()
+            && !self.ids.contains_key(worker)
+            && self.proved_copies().iter().any(has_hashed_it)
     }
 
     /// What stands for the content of one adopted copy, for as long as nothing touches it.

@@ -1,6 +1,7 @@
 //! Adoptions: files that already lie on the workers become a data set, and no byte moves.
 //!
-//! Every worker hashes its files, and files of one name must agree. A repeated request lists the
+//! Every worker hashes its files, except that those of shared storage are [shared out](super::hashing).
+//! Files of one name must agree. A repeated request lists the
 //! folder again, and succeeds only if it finds what the first one adopted.
 //!
 //! No file may be left out unnoticed. So either the request names the files, and each must be found
@@ -8,6 +9,7 @@
 //!
 //! A [lazy adoption](super::lazy_adoption) is only begun here, and has its repeats checked here.
 
+use super::hashing::{Found, Hashing};
 use super::operation::{OperationResult, Success, Target};
 use super::roll_call;
 use crate::cluster::quota::cost_of_bytes;
@@ -27,6 +29,9 @@ use std::time::Duration;
 
 /// A refusal names at most this many absent workers, or missing files.
 const MAX_NAMED: usize = 10;
+/// Up to so many workers each hash all that they find, unless the folder is said to be shared. Any of them can
+/// then map any file, which in a small cluster is worth the reading.
+const FEW_WORKERS: usize = 8;
 
 /// Every worker lists a folder, and the lists are joined by file name.
 pub(crate) struct Adoption {
@@ -39,8 +44,10 @@ pub(crate) struct Adoption {
     number: Option<u64>,
     /// Workers that have yet to answer, and when their sessions began.
     awaited: BTreeMap<NodeId, Option<Time>>,
-    found: BTreeMap<String, Vec<(NodeId, FoundFile)>>,
-    error: Option<String>,
+    found: Found,
+    /// Present if the workers list without hashing, and are then told what to hash.
+    hashing: Option<Hashing>,
+    error: Option<Refusal>,
     answered: BTreeSet<NodeId>,
     /// Those whose answers may lack files, and why.
     unmounted: BTreeMap<String, String>,
@@ -65,6 +72,7 @@ impl Adoption {
             number: None,
             awaited: BTreeMap::new(),
             found: BTreeMap::new(),
+            hashing: None,
             error: None,
             answered: BTreeSet::new(),
             unmounted: BTreeMap::new(),
@@ -101,6 +109,13 @@ impl Adoption {
         self.progress.entry(worker).and_modify(|it| it.bytes = it.total_bytes);
         let name = &cluster.workers()[worker].name;
         match files {
+            Ok(files)
+                if let Some(hashing) =
+                    self.hashing.as_mut().filter(|hashing| hashing.has_ordered(worker)) =>
+            {
+                self.error =
+                    self.error.take().or(hashing.take(&mut self.found, worker, files).err());
+            }
             // One that cannot vouch for its listing must not be the one that answers for all.
             Ok(_)
                 if self.options.roll_call == RollCall::AnyOne
@@ -113,7 +128,7 @@ impl Adoption {
                     self.found.entry(file.name.clone()).or_default().push((worker, file.clone()));
                 }
             }
-            Err(error) => self.error = Some(format!("{name}: {error}")),
+            Err(error) => self.error = Some(Refusal::failed(format!("{name}: {error}"))),
         }
     }
 
@@ -184,6 +199,7 @@ impl Adoption {
                 return Some(Err(refusal));
             }
             self.number = Some(cluster.fresh_id());
+            self.hashing = self.shares_hashing_out(cluster).then(Hashing::default);
             self.folders = cluster.caller(request_id).folders(cluster.meta());
             self.ask(cluster, request_id);
         } else if needs_all {
@@ -209,12 +225,18 @@ impl Adoption {
         if self.error.is_none() && self.list_again_for_implied_kind() {
             return None;
         }
+        if self.error.is_none() {
+            self.error = self.order_hashing(cluster, request_id).err();
+            if !self.awaited.is_empty() {
+                return None;
+            }
+        }
         if self.error.is_none() && earlier.is_none() && !self.has_read_uploads(cluster) {
             return None;
         }
         cluster.audit_listing(&cluster.caller(request_id), &self.folder, self.error.is_none());
         Some(match (&self.error, earlier) {
-            (Some(error), _) => Err(Refusal::failed(error)),
+            (Some(error), _) => Err(error.clone()),
             (None, Some(earlier)) => {
                 let verdict = self.check_repeat(cluster, &earlier);
                 if verdict.is_ok() && self.rehash_touched(cluster, &earlier) {
@@ -231,7 +253,6 @@ impl Adoption {
 
     /// Asks each worker that is up, unless it has been asked.
     fn ask(&mut self, cluster: &mut Cluster, request_id: RequestId) {
-        let Some(number) = self.number else { return };
         let excused = self.options.roll_call.excused();
         let is_new = |id: &NodeId| !self.awaited.contains_key(id) && !self.answered.contains(id);
         let up = cluster
@@ -239,17 +260,63 @@ impl Adoption {
             .iter()
             .filter(|(id, worker)| worker.up && is_new(id) && !excused.contains(&worker.name));
         let workers = Vec::from_iter(up.map(|(id, _)| id));
-        if workers.is_empty() {
-            return;
+        for worker in workers {
+            let is_lazy = self.options.is_lazy || self.hashing.is_some();
+            self.send(
+                cluster,
+                request_id,
+                worker,
+                AdoptOptions { is_lazy, ..self.options.clone() },
+            );
         }
-        for &worker in &workers {
-            self.awaited.insert(worker, cluster.workers()[worker].since);
-            let (folder, folders) = (self.folder.clone(), self.folders.clone());
-            let (options, user) = (self.options.clone(), cluster.caller(request_id).user);
-            cluster.send(worker, FromLeader::List(number, folder, options, folders, user));
+    }
+
+    fn send(
+        &mut self,
+        cluster: &mut Cluster,
+        request_id: RequestId,
+        worker: NodeId,
+        options: AdoptOptions,
+    ) {
+        let Some(number) = self.number else { return };
+        self.awaited.insert(worker, cluster.workers()[worker].since);
+        cluster.charge(request_id.0, cost_of_bytes(size_of(&options)) - COST_PER_REQUEST);
+        let (folder, folders, user) =
+            (self.folder.clone(), self.folders.clone(), cluster.caller(request_id).user);
+        cluster.send(worker, FromLeader::List(number, folder, options, folders, user));
+    }
+
+    fn shares_hashing_out(&self, cluster: &Cluster) -> bool {
+        let AdoptOptions { roll_call, trust_copies, is_lazy, .. } = &self.options;
+        let are_many =
+            cluster.workers().iter().filter(|(_, worker)| worker.up).count() > FEW_WORKERS;
+        !trust_copies && !is_lazy && (are_many || *roll_call == RollCall::AnyOne)
+    }
+
+    /// Has the files hashed that were only listed.
+    fn order_hashing(
+        &mut self,
+        cluster: &mut Cluster,
+        request_id: RequestId,
+    ) -> Result<(), Refusal> {
+        let Some(hashing) = &mut self.hashing else { return Ok(()) };
+        let entry = cluster.meta().datasets.get(&self.dataset.name);
+        let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
+        // Jobs will read all of a new data set, and each worker should have something to map.
+        let many = if self.dataset.edit.is_some() {
+            1
+        } else {
+            self.answered.len() / self.found.len().max(1)
+        };
+        for (worker, names) in hashing.order(cluster, &self.found, &present, many.max(1))?.clone() {
+            self.send(
+                cluster,
+                request_id,
+                worker,
+                AdoptOptions { only: names.into(), ..self.options.clone() },
+            );
         }
-        let names_bytes = size_of(&self.options) * workers.len() as u64;
-        cluster.charge(request_id.0, cost_of_bytes(names_bytes));
+        Ok(())
     }
 
     /// Has the copies read of the uploads that equal the files found. The edit leaves those as they
@@ -518,7 +585,13 @@ impl Adoption {
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
         let mut files = Vec::new();
+        let all_files = self.found.len() + entry.map_or(0, |entry| entry.dataset.files.len());
         for (name, replicas) in &self.found {
+            let fewer = self
+                .hashing
+                .as_ref()
+                .map(|hashing| hashing.to_record(cluster, name, replicas, all_files));
+            let replicas = fewer.as_ref().unwrap_or(replicas);
             let (first_holder, first) = &replicas[0];
             let differs = |copy: &FoundFile| (copy.bytes, copy.hash) != (first.bytes, first.hash);
             if let Some((holder, _)) = replicas.iter().find(|(_, copy)| differs(copy)) {

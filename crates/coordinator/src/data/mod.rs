@@ -3,6 +3,7 @@
 mod adoption;
 mod download;
 mod export;
+mod hashing;
 mod lazy_adoption;
 mod operation;
 mod read_back;

@@ -167,6 +167,25 @@ fn a_job_that_delivers_the_whole_vcf_outlasts_the_loss_of_its_store() {
 }
 
 #[test]
+fn one_worker_hashes_each_file_of_shared_storage_and_another_reads_it_if_that_is_lost() {
+    let sandbox = cluster_and_cohort();
+    let folder = sandbox.path("reads").display().to_string();
+    sandbox.ok("data rm reads");
+    sandbox.ok(&format!("data adopt reads {folder} --shared"));
+    write(&sandbox, "g", "g", 7000);
+    (0..2).for_each(|_| {
+        _ = sandbox.ok(&format!("data add reads --adopt {folder} --shared --token night"))
+    });
+    let hashed = |worker| sandbox.names(&format!("cluster/worker-{worker}/chunk-hashes")).len();
+    let mut counts = [1, 2, 3].map(hashed);
+    counts.sort_unstable();
+    assert_eq!(counts, [2, 2, 3]);
+    sandbox.signal("worker-2", Signal::KILL);
+    assert_eq!(changes(&sandbox, "", "").1, 7);
+    assert_eq!(hashed(1) + hashed(3), 7);
+}
+
+#[test]
 fn batches_are_merged_and_a_withdrawn_sample_is_erased_with_her_last_version() {
     let sandbox = cluster_and_cohort();
     add(&sandbox, "x", "Henrietta", 7000);

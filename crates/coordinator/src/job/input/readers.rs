@@ -300,6 +300,13 @@ impl MapStage {
         if cx.job.faults.review_bench(now) {
             self.shares.replan_soon();
         }
+        let is_fit = |id| {
+            workers[id].is_schedulable(now) && !cx.cluster.is_stalled(id) && !cx.job.seems_hung(id)
+        };
+        if self.locality.call_up_standbys(is_fit) {
+            self.checks.relist();
+            self.shares.invalidate();
+        }
         for (&(file, worker), pause) in &self.readers.pauses {
             let has_other = || self.locality.copies(file).any(|(id, _)| workers[id].can_send());
             if !pause.is_pausing(now)

@@ -1,0 +1,152 @@
+//! Has each file of shared storage hashed by one worker, and not by all that can read it.
+//!
+//! The workers first list the folder without hashing. Those that find one path with one length and stamp are
+//! taken to see one file, and the one that has least to do hashes it. Some of the others are recorded as its
+//! [standbys](sluice_protocol::DataFile::is_standby). A standby hashes the file before it reads any of it for a
+//! job, so a wrong guess here can cost time, but cannot change an answer.
+
+use crate::cluster::Cluster;
+use sluice_protocol::{DataFile, FoundFile, Refusal, SESSION_TIMEOUT};
+use sluice_slots::NodeId;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A file of shared storage is recorded on so many workers at least, and on more while its data set has fewer
+/// copies than the second figure.
+const MIN_READERS: usize = 3;
+const AMPLE_COPIES: usize = 20_000;
+
+/// What each worker has found under each name.
+pub(super) type Found = BTreeMap<String, Vec<(NodeId, FoundFile)>>;
+
+/// The names of the files that each worker is to hash.
+type Orders = BTreeMap<NodeId, BTreeSet<String>>;
+
+#[derive(Default)]
+pub(super) struct Hashing {
+    ordered: Orders,
+    /// The workers that have hashed the file of each name.
+    hashers: BTreeMap<String, Vec<NodeId>>,
+}
+
+fn are_one(one: &FoundFile, other: &FoundFile) -> bool {
+    (&one.file, one.bytes) == (&other.file, other.bytes)
+}
+
+impl Hashing {
+    /// Shares out the files that nobody has hashed, each to so `many` workers. One that is `present` in the data
+    /// set goes to the worker that had it, which may still know its hash.
+    pub fn order(
+        &mut self,
+        cluster: &Cluster,
+        found: &Found,
+        present: &BTreeMap<&String, &DataFile>,
+        many: usize,
+    ) -> Result<&Orders, Refusal> {
+        // Any that is still open is that of a worker which has left.
+        self.ordered.clear();
+        let (workers, mut largest_first) = (cluster.workers(), Vec::from_iter(found));
+        let mut loads = vec![0u64; workers.len()];
+        largest_first.sort_by_key(|(_, copies)| Reverse(copies[0].1.bytes));
+        for (name, copies) in largest_first {
+            let mut copies = Vec::from_iter(copies);
+            copies.sort_by_key(|(_, copy)| (&copy.file, copy.bytes));
+            let had_it = |worker: NodeId| {
+                present.get(name).is_some_and(|file| file.ids.contains_key(&workers[worker].name))
+            };
+            for file in copies.chunk_by(|one, other| are_one(&one.1, &other.1)) {
+                let mut finders = Vec::from_iter(file.iter().map(|(worker, _)| *worker));
+                if finders.iter().any(|worker| self.has_hashed(*worker, name)) {
+                    continue;
+                }
+                finders.retain(|worker| workers[*worker].up);
+                if finders.is_empty() {
+                    let reason =
+                        format!("{} left before it had hashed its files", workers[file[0].0].name);
+                    return Err(Refusal::unavailable(reason, SESSION_TIMEOUT));
+                }
+                finders.sort_by_cached_key(|&id| {
+                    let load = loads[id.0 as usize].saturating_add(file[0].1.bytes)
+                        / u64::from(workers[id].threads.max(1));
+                    (!workers[id].is_schedulable(cluster.now()), !had_it(id), load, id)
+                });
+                for worker in finders.into_iter().take(many) {
+                    let load = &mut loads[worker.0 as usize];
+                    *load = load.saturating_add(if had_it(worker) { 0 } else { file[0].1.bytes });
+                    self.ordered.entry(worker).or_default().insert(name.clone());
+                }
+            }
+        }
+        Ok(&self.ordered)
+    }
+
+    pub fn has_ordered(&self, worker: NodeId) -> bool {
+        self.ordered.contains_key(&worker)
+    }
+
+    fn has_hashed(&self, worker: NodeId, name: &str) -> bool {
+        self.hashers.get(name).is_some_and(|hashers| hashers.contains(&worker))
+    }
+
+    /// Takes in a worker's answer to its order. The adoption must begin again if a file has gone.
+    pub fn take(
+        &mut self,
+        found: &mut Found,
+        worker: NodeId,
+        hashed: &[FoundFile],
+    ) -> Result<(), Refusal> {
+        let mut names = self.ordered.remove(&worker).unwrap_or_default();
+        for file in hashed.iter().filter(|file| names.remove(&file.name)) {
+            let copies = found.get_mut(&file.name).expect("it was ordered");
+            let listed = copies
+                .iter()
+                .find(|(finder, _)| *finder == worker)
+                .expect("it found that")
+                .1
+                .clone();
+            for (finder, copy) in copies {
+                if *finder == worker
+                    || are_one(copy, &listed)
+                        && !self.has_hashed(*finder, &file.name)
+                        && !self.is_to_hash(*finder, &file.name)
+                {
+                    *copy = file.clone();
+                }
+            }
+            self.hashers.entry(file.name.clone()).or_default().push(worker);
+        }
+        names.first().map_or(Ok(()), |name| {
+            Err(Refusal::unavailable(
+                format!("{name} went away before it was hashed"),
+                SESSION_TIMEOUT,
+            ))
+        })
+    }
+
+    fn is_to_hash(&self, worker: NodeId, name: &str) -> bool {
+        self.ordered.get(&worker).is_some_and(|names| names.contains(name))
+    }
+
+    /// The copies of a file that a data set of so many `files` records: those that were hashed, and then the
+    /// standbys, the first of which is in another rack if it can be.
+    pub fn to_record(
+        &self,
+        cluster: &Cluster,
+        name: &str,
+        copies: &[(NodeId, FoundFile)],
+        files: usize,
+    ) -> Vec<(NodeId, FoundFile)> {
+        let (hashed, mut others): (Vec<_>, Vec<_>) =
+            copies.iter().partition(|(worker, _)| self.has_hashed(*worker, name));
+        let (first, workers) = (hashed[0].0, cluster.workers());
+        others.sort_by_key(|(id, _)| {
+            let is_apart = cluster.count_copies([first, *id].into_iter()).0 > 1;
+            (!workers[*id].is_staying(), !is_apart, id.0.wrapping_sub(first.0))
+        });
+        let wanted = (AMPLE_COPIES / files).max(MIN_READERS).saturating_sub(hashed.len());
+        let standby = |(worker, copy): &(NodeId, FoundFile)| {
+            (*worker, FoundFile { id: None, ..copy.clone() })
+        };
+        hashed.into_iter().cloned().chain(others.into_iter().take(wanted).map(standby)).collect()
+    }
+}
