@@ -43,6 +43,8 @@ pub struct CohortSpec {
     /// Stands for all that a file's records depend on, besides its content and its labels. Jobs of
     /// one kind share a data set's store if they have the same key, whatever their revisions.
     pub key: ContentHash,
+    /// The key of a store whose records include all of this job's. It may read that one, but adds nothing to it.
+    pub wider_key: Option<ContentHash>,
     /// Stands for whatever else a summary depends on. One can be brought up to date only by a job
     /// that has the same.
     pub summary_key: ContentHash,

@@ -233,11 +233,32 @@ impl Store {
         self.versions.values().fold(left, |left, version| left.difference(&version.members))
     }
 
-    fn serves(&self, spec: &JobSpec) -> bool {
-        let key = |spec| cohort_of(spec).map(|cohort| cohort.key);
+    /// Whether a job makes just the records that it has, and so could add to it.
+    pub fn is_made_by(&self, spec: &JobSpec) -> bool {
+        self.has_key(spec, cohort_of(spec).map(|cohort| cohort.key))
+    }
+
+    /// Whether it has more records than a job needs. One that tells its changes keeps to its own store, where
+    /// its earlier versions are.
+    fn is_wider_than(&self, spec: &JobSpec) -> bool {
+        spec.changes.is_none()
+            && self.has_key(spec, cohort_of(spec).and_then(|cohort| cohort.wider_key))
+    }
+
+    fn has_key(&self, spec: &JobSpec, key: Option<ContentHash>) -> bool {
         self.is_attached
             && dataset_of(spec) == Some(&self.dataset)
-            && (&spec.program.kind, key(spec)) == (&self.spec.program.kind, key(&self.spec))
+            && spec.program.kind == self.spec.program.kind
+            && key == cohort_of(&self.spec).map(|cohort| cohort.key)
+    }
+
+    fn serves(&self, spec: &JobSpec) -> bool {
+        self.is_made_by(spec) || self.is_wider_than(spec)
+    }
+
+    /// Whether a job may add files to it, and move its head.
+    pub fn is_written_by(&self, spec: &JobSpec) -> bool {
+        self.is_made_by(spec) && may_write(spec, &self.owner)
     }
 }
 
@@ -262,9 +283,10 @@ fn dataset_of(spec: &JobSpec) -> Option<&String> {
 }
 
 impl MetaState {
-    /// The store that a job could use.
+    /// The store that a job could use: its own, or else a wider one.
     pub fn store_for(&self, spec: &JobSpec) -> Option<&Store> {
-        self.stores.values().find(|store| store.serves(spec))
+        let stores = self.stores.values().filter(|store| store.serves(spec));
+        stores.max_by_key(|store| store.is_made_by(spec))
     }
 
     pub fn stores_of<'a>(&'a self, dataset: &str) -> impl Iterator<Item = &'a Store> {

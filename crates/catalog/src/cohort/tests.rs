@@ -30,6 +30,7 @@ fn spec(token: u32) -> Arc<JobSpec> {
         summary_key,
         grid: Vec::new(),
         is_worth_filling: true,
+        wider_key: None,
         remarks: Default::default(),
     };
     let spec =

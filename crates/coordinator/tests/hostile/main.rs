@@ -366,8 +366,15 @@ fn the_grid_of_a_cohort_store_is_bounded_and_ascends() {
     let mut submit = |grid| {
         let (key, summary_key, is_worth_filling) = Default::default();
         let cohort = CohortUse::Fit(
-            CohortSpec { key, summary_key, grid, is_worth_filling, remarks: Default::default() }
-                .into(),
+            CohortSpec {
+                key,
+                summary_key,
+                grid,
+                is_worth_filling,
+                wider_key: None,
+                remarks: Default::default(),
+            }
+            .into(),
         );
         scenario.submit(CLIENT, JobSpec { cohort, ..spec(1) }).err()
     };

@@ -133,24 +133,24 @@ impl<'a> Update<'a> {
         self.earlier.as_ref().map(|(summary, _)| summary.as_part())
     }
 
-    /// The records that the touched labels had in the earlier summary, to be taken out of it.
-    pub fn before(&self) -> Result<impl Records> {
+    /// The records of some groups that the touched labels had in the earlier summary, to be taken out of it.
+    pub fn before(&self, groups: &KeyRange) -> Result<impl Records + use<'a>> {
         let members = self.earlier.as_ref().map(|(_, members)| members.clone()).unwrap_or_default();
-        self.totals(&self.touched, &members)
+        self.totals(&self.touched, &members, groups)
     }
 
     /// The records that they have now, to be put in.
-    pub fn after(&self) -> Result<impl Records> {
-        self.totals(&self.touched, self.members)
+    pub fn after(&self, groups: &KeyRange) -> Result<impl Records + use<'a>> {
+        self.totals(&self.touched, self.members, groups)
     }
 
     /// The records of the labels that will be the version's [`Version::fresh`].
-    pub fn fresh(&self) -> Result<Option<impl Records>> {
-        self.fresh.map(|fresh| self.totals(fresh, self.members)).transpose()
+    pub fn fresh(&self, groups: &KeyRange) -> Result<Option<impl Records + use<'a>>> {
+        self.fresh.map(|fresh| self.totals(fresh, self.members, groups)).transpose()
     }
 
-    fn totals(&self, labels: &Subset, members: &Members) -> Result<Totals<'a>> {
-        Totals::new(self.schema, &self.batches, (labels, members), &KeyRange::ALL)
+    fn totals(&self, labels: &Subset, members: &Members, groups: &KeyRange) -> Result<Totals<'a>> {
+        Totals::new(self.schema, &self.batches, (labels, members), groups)
     }
 }
 

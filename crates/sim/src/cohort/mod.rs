@@ -31,8 +31,15 @@ pub(crate) fn fit(ranges: u32, thresholds: u8) -> CohortUse {
     let grid = (1..ranges).map(|cut| key(f64::from(cut) / f64::from(ranges))).collect();
     let (key, summary_key) = (ContentHash::default(), ContentHash::of(&[thresholds]));
     CohortUse::Fit(
-        CohortSpec { key, summary_key, grid, is_worth_filling: true, remarks: Default::default() }
-            .into(),
+        CohortSpec {
+            key,
+            summary_key,
+            grid,
+            is_worth_filling: true,
+            wider_key: None,
+            remarks: Default::default(),
+        }
+        .into(),
     )
 }
 

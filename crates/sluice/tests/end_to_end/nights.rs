@@ -186,6 +186,24 @@ fn one_worker_hashes_each_file_of_shared_storage_and_another_reads_it_if_that_is
 }
 
 #[test]
+fn a_job_over_some_regions_or_sites_reads_the_store_of_the_whole_genome_and_adds_nothing() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    sandbox.shell(
+        "zcat whole/variants.vcf.gz | grep -v '^#' | sed -n '2p;$p' | cut -f1-5 > sites.vcf",
+    );
+    let contig = sandbox.shell("head -1 sites.vcf | cut -f1");
+    let regions = format!("--regions {0}:1500-3500,{0}:8900-9100", contig.trim());
+    for options in [&regions, "--sites sites.vcf --only-sites"] {
+        let (_, report) = run(&sandbox, "", options);
+        assert!(new_files(&report) == 0 && report.counters.is_empty(), "{report:?}");
+    }
+    add(&sandbox, "g", "g", 7000);
+    assert_unused(run(&sandbox, "", &regions).1, "lacks 1 of 7");
+    assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 1));
+}
+
+#[test]
 fn batches_are_merged_and_a_withdrawn_sample_is_erased_with_her_last_version() {
     let sandbox = cluster_and_cohort();
     add(&sandbox, "x", "Henrietta", 7000);

@@ -22,6 +22,11 @@ impl Variants {
         hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
     }
 
+    /// The same for the pileups of the whole genome, if this job makes only some.
+    pub(crate) fn wider_store_key(&self) -> Option<ContentHash> {
+        self.pileup_keys().get(1).map(|key| hash(&(PILEUPS_REVISION, key)))
+    }
+
     /// Stands for all else that decides the rows and their text, except what is said of single samples,
     /// which grows with the cohort.
     pub(crate) fn summary_key(&self) -> ContentHash {
@@ -53,14 +58,24 @@ impl Variants {
             proved: _,
         } = self;
         let ploidy = genotypes.as_ref().map(Ploidy::checksum_of_rules);
-        hash(&(SUMS_REVISION, thresholds, only_sites, self.sites_key(), ploidy, terse))
+        hash(&(
+            SUMS_REVISION,
+            thresholds,
+            only_sites,
+            self.sites_key(),
+            &self.prepared.0.regions,
+            ploidy,
+            terse,
+        ))
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
     /// and that is not in the store's key.
     pub(crate) fn labelling_key(&self) -> ContentHash {
-        let Prepared { sheet, index_chunks, reference: _, regions: _, former_sites: _ } =
+        let Prepared { sheet, index_chunks, regions, reference: _, former_sites: _ } =
             &self.prepared.0;
-        hash(&(sheet, index_chunks))
+        let key = hash(&(sheet, index_chunks));
+        // A job with regions may be reading the store of the whole genome.
+        if regions.is_some() { hash(&key) } else { key }
     }
 }

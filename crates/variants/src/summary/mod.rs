@@ -88,6 +88,7 @@ impl Summarizes for Counting {
         }
         Ok(CohortSpec {
             key: self.options.store_key(),
+            wider_key: self.options.wider_store_key(),
             summary_key: self.options.summary_key(),
             grid: grid(self.reference().map_err(|failure| failure.to_string())?),
             is_worth_filling: self.options.prepared.0.regions.is_none(),

@@ -12,7 +12,7 @@ use crate::pileup::{Sign, SiteSums};
 use crate::reference::Reference;
 use crate::window::{LetterReader, WIDTH, Window, WindowLetters};
 use sluice_mapreduce::cohort::Update;
-use sluice_mapreduce::{PartitionContext, Result, disk, unwritable};
+use sluice_mapreduce::{KeyRange, PartitionContext, Result, disk, unwritable};
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufWriter, Seek, Write};
 
@@ -36,17 +36,22 @@ pub fn summarize(
         }
         None => pass.lacking_sites = with_sites()?,
     }
-    let (before, after) = (&mut update.before()?, &mut update.after()?);
-    let before = Side::new(options, workspace, Sign::Minus, before);
-    pass.run(reference, &mut [before, Side::new(options, workspace, Sign::Plus, after)])?;
+    let spans = spans(options, partition.keys);
+    for span in &spans {
+        let (before, after) = (&mut update.before(span)?, &mut update.after(span)?);
+        let before = Side::new(options, workspace, Sign::Minus, before);
+        pass.run(reference, span, &mut [before, Side::new(options, workspace, Sign::Plus, after)])?;
+    }
     let (sums, rows) = pass.finish(&mut contigs)?;
     spool.rewind().map_err(disk(&workspace.folder))?;
     io::copy(&mut spool, out).map_err(unwritable)?;
 
     let mut pass = Pass::new(options, Detail::Rows, io::sink(), &mut *out);
-    if let Some(fresh) = &mut update.fresh()? {
-        pass.lacking_sites = with_sites()?;
-        pass.run(reference, &mut [Side::new(options, workspace, Sign::Plus, fresh)])?;
+    pass.lacking_sites = with_sites()?;
+    for span in &spans {
+        if let Some(fresh) = &mut update.fresh(span)? {
+            pass.run(reference, span, &mut [Side::new(options, workspace, Sign::Plus, fresh)])?;
+        }
     }
     let (_, fresh_rows) = pass.finish(&mut contigs)?;
 
@@ -62,6 +67,21 @@ pub fn summarize(
         fresh_rows,
     };
     manifest.write(out).map_err(unwritable)
+}
+
+/// The runs of a range's windows that the job needs. With regions, the store may have many more.
+fn spans(options: &Variants, range: &KeyRange) -> Vec<KeyRange> {
+    let Some(regions) = &options.prepared.0.regions else { return vec![KeyRange::ALL] };
+    let keys = Vec::from_iter(
+        regions
+            .windows()
+            .map(|window| window.key())
+            .filter(|key| range.contains(key))
+            .map(u64::from_be_bytes),
+    );
+    let bound = |key: u64| Some(key.to_be_bytes().into());
+    let span = |run: &[u64]| KeyRange { start: bound(run[0]), end: bound(run[run.len() - 1] + 1) };
+    keys.chunk_by(|key, next| *next <= key + 1).map(span).collect()
 }
 
 fn text_of_preamble(options: &Variants, reference: &Reference) -> String {
@@ -97,24 +117,39 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
         }
     }
 
-    fn run(&mut self, reference: &Reference, sides: &mut [Side<'_>]) -> Result<()> {
+    fn run(
+        &mut self,
+        reference: &Reference,
+        span: &KeyRange,
+        sides: &mut [Side<'_>],
+    ) -> Result<()> {
         let letters = LetterReader::new(reference);
         loop {
             let mut next = self.lacking_sites.first().copied();
             for side in &mut *sides {
                 next = next.into_iter().chain(side.next_window()?).min();
             }
-            self.sums.copy(&mut self.earlier_sums, next)?;
-            self.rows.copy(&mut self.earlier_rows, next)?;
-            let Some(window) = next else { return Ok(()) };
+            let is_due =
+                |window: &Window| span.end.as_ref().is_none_or(|end| window.key()[..] < end[..]);
+            let Some(window) = next.filter(is_due) else {
+                return Ok(());
+            };
+            self.copy_earlier(next)?;
             self.lacking_sites.remove(&window);
             self.earlier_rows.skip(window);
             self.update_window(reference, &letters.read(window)?, sides)?;
         }
     }
 
+    /// Copies the windows before this one, or else all that are left.
+    fn copy_earlier(&mut self, before: Option<Window>) -> Result<()> {
+        self.sums.copy(&mut self.earlier_sums, before)?;
+        self.rows.copy(&mut self.earlier_rows, before)
+    }
+
     /// Ends the sums and the rows, and adds the numbers of their contigs to `contigs`.
-    fn finish(self, contigs: &mut BTreeSet<u32>) -> Result<(TableSize, TableSize)> {
+    fn finish(mut self, contigs: &mut BTreeSet<u32>) -> Result<(TableSize, TableSize)> {
+        self.copy_earlier(None)?;
         Ok((self.sums.finish(contigs)?, self.rows.finish(contigs)?))
     }
 

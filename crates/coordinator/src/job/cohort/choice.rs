@@ -70,6 +70,12 @@ pub(in crate::job) fn coverage<'a>(
     if lacking == 0 && spec.reuse != Reuse::None {
         return Ok(coverage);
     }
+    if store.is_some_and(|store| !store.is_made_by(spec)) {
+        return Err(Refusal::conflict(format!(
+            "the cohort store of {name} lacks {lacking} of {files} files as this job needs them, and a job that \
+             reads only a part of each cannot add them"
+        )));
+    }
     if !may_write(spec, &entry.owner) {
         let lacking = if spec.reuse == Reuse::None { files } else { lacking };
         return Err(Refusal::forbidden(format!(
@@ -168,8 +174,8 @@ pub(super) fn explain(spec: &JobSpec, refusal: Refusal) -> Refusal {
 /// what it has of them. A job that fails retires nothing, since a file may be gone.
 pub(in crate::job) fn retire_members(cluster: &mut Cluster, job: JobId, spec: &JobSpec) {
     let meta = cluster.meta();
-    let is_checked = |store: &&Store| spec.reuse == Reuse::None && may_write(spec, &store.owner);
-    if let Some(store) = meta.store_for(spec).filter(is_checked) {
+    let is_checked = |store: &&Store| spec.reuse == Reuse::None && store.is_written_by(spec);
+    if let Some(store) = meta.stores.values().find(is_checked) {
         let members = meta.coverage(store, Some(job)).members;
         cluster.propose(StoreChange::Retire(members).of(store.id), None);
     }

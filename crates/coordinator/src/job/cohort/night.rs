@@ -224,8 +224,8 @@ impl Night {
         store: StoreId,
         version: Arc<Version>,
     ) {
-        let owner = cluster.meta().stores.get(&store).map(|store| &store.owner);
-        let moves_head = owner.is_some_and(|owner| choice::may_write(&self.spec, owner));
+        let moves_head =
+            cluster.meta().stores.get(&store).is_some_and(|store| store.is_written_by(&self.spec));
         self.end(
             cluster,
             Some(step),
@@ -242,6 +242,11 @@ impl Night {
             Box::new(JobReport { remaining_s: None, ..self.progress(cluster, step).1 });
         step.inspect(|step| self.take_leave_of(cluster, step));
         report.warnings.extend(self.warnings.lines());
+        // The counters of a wider store are those of the whole files.
+        let store = step.and_then(|step| cluster.meta().stores.get(&step.core.goal.step()?.store));
+        if store.is_some_and(|store| !store.is_made_by(&self.spec)) {
+            report.counters.clear();
+        }
         let (job, unix_ms) = (self.job, cluster.unix_ms());
         cluster.propose(
             Change::End { job, ending, report, unix_ms, provenance: None, profile: None },

@@ -233,6 +233,16 @@ impl Study<'_> {
         if delivery == "all" {
             expected.check_output(format, &command);
         }
+        // Only changes give a job with regions a store of its own. Until then it may read the whole genome's.
+        let is_version = matches!(report.store, Some(StoreReport::Used { .. }));
+        let has_own_store = options.regions.is_none() && !options.only_sites
+            || delivery == "changes"
+            || earlier.iter().any(|night| night.changes.is_some() && night.filters == filters);
+        let filters = if is_version && !has_own_store {
+            format!("those of job {job} alone")
+        } else {
+            filters
+        };
         let night = Night {
             job,
             vcf: expected.texts["vcf"].clone(),
@@ -241,7 +251,7 @@ impl Study<'_> {
             sources: files.iter().map(|file| Source::of(file, contigs, &options)).collect(),
             filters,
             has_sheet: !options.sample_sheet.is_empty(),
-            is_version: matches!(report.store, Some(StoreReport::Used { .. })),
+            is_version,
             is_delivered: !delivery.is_empty(),
             is_kept: true,
         };
@@ -307,10 +317,12 @@ impl Study<'_> {
         let is_named = |other: &Night| {
             night.changes.iter().any(|[list, ..]| list.starts_with(&first_line(Some(other))))
         };
-        // A job whose output was removed may be passed over, but not in silence.
+        // A job whose output was removed, or is in another store, may be passed over, but not in silence.
         let has_warned = report.warnings.iter().any(|warning| warning.contains("no longer known"));
         let mut alike = earlier.iter().rev().filter(is_alike);
-        alike.find(|other| other.is_kept || is_named(other) || !has_warned)
+        alike.find(|other| {
+            other.is_kept && other.filters == night.filters || is_named(other) || !has_warned
+        })
     }
 
     fn read_changes(&self, folder: &str) -> [String; 3] {

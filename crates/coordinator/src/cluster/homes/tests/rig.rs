@@ -97,6 +97,7 @@ impl Rig {
                 summary_key,
                 grid,
                 is_worth_filling: true,
+                wider_key: None,
                 remarks: Default::default(),
             }
             .into(),
