@@ -45,7 +45,7 @@ impl Cohort {
 
 impl NightlyJob {
     /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`,
-    /// `customer-fast`, `customer-16`, `customer-64`, `biobank-night`, `biobank-round`,
+    /// `customer-fast`, `customer-16`, `customer-64`, `biobank-night`, `biobank-night-uncached`, `biobank-rebuild`,
     /// `thousand`, `thousand-16` or `four-thousand`
     /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
     pub fn named(name: &str) -> Option<NightlyJob> {
@@ -69,8 +69,11 @@ impl NightlyJob {
             "customer-fast" => NightlyJob { mean_speed: 1e9, threads: 8, ..customer },
             "customer-16" => customer.on_large_machines(16, 2e9, 1250e6),
             "customer-64" => customer.on_large_machines(64, 4e9, 3125e6),
-            "biobank-night" => Self::named("customer-64")?.at_a_biobank(500),
-            "biobank-round" => Self::named("customer-64")?.at_a_biobank(1019),
+            "biobank-night" => Self::named("customer-64")?.at_a_biobank(crate::Biobank::Night),
+            "biobank-night-uncached" => {
+                Self::named("customer-64")?.at_a_biobank(crate::Biobank::UncachedNight)
+            }
+            "biobank-rebuild" => Self::named("customer-64")?.at_a_biobank(crate::Biobank::Rebuild),
             "thousand" => Self::customer(1000),
             "thousand-16" => Self::customer(1000).on_large_machines(16, 2e9, 1250e6),
             "four-thousand" => Self::customer(4000),
@@ -142,7 +145,7 @@ impl NightlyJob {
             unsorted_slowdown: 1.5,
             overstated: 1.0,
             replaced_share: 0.0,
-            stored_files: 0,
+            biobank: None,
             forced_plan: (None, None),
         }
     }

@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
     /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
-    /// customer-16, customer-64, biobank-night, biobank-round (the largest night of one batch),
+    /// customer-16, customer-64, biobank-night, biobank-night-uncached, biobank-rebuild,
     /// thousand, thousand-16 or four-thousand; machines-64 or
     /// machines-192; or, to compare with `bench`, lab-congested,
     /// lab-congested-400, lab-first-night, lab-second-night, lab-one-copy, lab-nightly, lab-tight

@@ -1,6 +1,7 @@
-//! One night of a biobank, whose store already has its cohort. `journal/nights.md` has the model's costs.
+//! A night of a biobank whose store has its cohort, and the counting of that cohort from nothing.
 //!
-//! The store is laid on the workers' disks beforehand. From the submission on, all is as in any other run.
+//! A night's store is laid on the workers' disks beforehand, and its clock begins with the adoption of the new
+//! files. From there on, all is as in any other run. `journal/nights.md` says how the costs were measured.
 
 use super::tasks::{Held, MappedFile, Records, Summary, sum_of, totals};
 use super::{DATASET, fit};
@@ -11,17 +12,21 @@ use crate::stages::{MAP_SPEED, REDUCE_SPEED};
 use crate::world::{Node, OPERATOR, World, ms};
 use crate::{Cores, NightlyJob, NightlyResult};
 use sluice_coordinator::cohort::{MemberKey, NewVersion, Placement, StoreChange, StoreId, Version};
-use sluice_coordinator::{Change, DatasetEdit, Ending};
+use sluice_coordinator::{Change, Ending};
 use sluice_plan::{Load, Mapper};
 use sluice_protocol::{
-    BasePart, BlobId, ContentHash, Copies, DataFile, Dataset, Edit, Input, JobId, JobSpec, LEDGER,
-    Location, Member, Members, PlainFile, Request, Since,
+    AdoptOptions, BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset,
+    Edit, FileId, FoundFile, Input, JobId, JobSpec, LEDGER, Location, Member, Members, PlainFile,
+    Request, Since, ToLeader,
 };
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 const STORE: StoreId = StoreId(1);
 const RACKS: usize = 8;
+const COHORT: usize = 100_000;
+const NEW_GENOMES: usize = 500;
 /// As `variants` divides a human genome, and as the leader makes its batches.
 const RANGES: u32 = 1024;
 const BATCH_MEMBERS: usize = 1024;
@@ -35,71 +40,110 @@ const LEDGER_BYTES: f64 = 500.0;
 /// So many old samples get a further lane, and so many others are withdrawn.
 const TOUCHED_SAMPLES: usize = 5;
 
+/// The folder on shared storage in which new files arrive.
+const FOLDER: &str = "/biobank";
+
+// The bytes that one core of a real worker gets through in a second.
+const HASH_SPEED: f64 = 1.7e9;
+/// Pileups that are written into a batch, added to the sums, or rendered as new samples' columns.
+const APPEND_SPEED: f64 = 170e6;
+const SUM_SPEED: f64 = 54e6;
+const COLUMNS_SPEED: f64 = 85e6;
+/// Sums that are brought up to date, or rendered as sites.
+const UPDATE_SPEED: f64 = 10e6;
+const SITES_SPEED: f64 = 21e6;
+
+/// What a biobank does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Biobank {
+    /// It adds 500 genomes. A worker still has the two that it has hashed in its page cache when it maps them.
+    Night,
+    /// The same, but they are read from the storage again.
+    UncachedNight,
+    /// It counts its whole cohort, which is adopted already, and delivers only the sites.
+    Rebuild,
+}
+
 impl NightlyJob {
-    /// The same machines, 256 of them, which add so many genomes to 100,000. They share 100 GB/s of storage.
-    pub(crate) fn at_a_biobank(self, new_genomes: u32) -> NightlyJob {
-        let (genomes, core_speed) = (f64::from(new_genomes), MAP_SPEED * CRAM_BYTES / BAM_BYTES);
+    /// The same machines, 256 of them, with a cohort of 100,000. They share 100 GB/s of storage.
+    pub(crate) fn at_a_biobank(self, what: Biobank) -> NightlyJob {
+        let (genomes, columns) = match what {
+            Biobank::Rebuild => (COHORT as f64, 0.0),
+            _ => (NEW_GENOMES as f64, NEW_GENOMES as f64),
+        };
+        let core_speed = MAP_SPEED * CRAM_BYTES / BAM_BYTES;
+        let rendering_s = SUMMARY_BYTES / SITES_SPEED + columns * PILEUP_BYTES / COLUMNS_SPEED;
         let (input_bytes, shuffle_bytes) = (genomes * CRAM_BYTES, genomes * PILEUP_BYTES);
         let merge_speedup = REDUCE_SPEED / core_speed;
         NightlyJob {
             workers: 256,
-            stored_files: 100_000,
+            biobank: Some(what),
             mean_speed: 100e9 / 256.0,
             cores: Cores::Alike(core_speed),
             merge_speedup,
             load: Load { input_bytes, shuffle_bytes, output_bytes: SUMMARY_BYTES },
             staged: None,
             unsorted_every: 0,
-            // The sites are made from the sums, and the new samples' columns from their pileups.
-            rendering_work: (1.0 + shuffle_bytes / SUMMARY_BYTES) / merge_speedup,
+            rendering_work: rendering_s * core_speed / SUMMARY_BYTES,
             ..self
         }
     }
 
-    pub(crate) fn run_on_store(&self, world: &mut World) -> NightlyResult {
+    pub(crate) fn run_on_store(&self, world: &mut World, what: Biobank) -> NightlyResult {
         let workers = self.workers as usize;
         for node in 0..workers {
             let worker = world.worker(node);
             (worker.speed, worker.rack) = (self.mean_speed, Some(format!("r{}", node % RACKS)));
         }
-        // A few workers of each rack stand for all that can read a file.
-        let file = |sample: usize, lane: u32, bytes: f64, readers: usize| {
-            let name = format!("night{lane}.{sample} s{sample}");
-            let plain = PlainFile { path: format!("/adopted/{name}"), ..PlainFile::default() };
-            let copy = |reader| (format!("w{}", (sample * 37 + reader) % workers), plain.clone());
-            let (hash, copies) =
-                (ContentHash::of(name.as_bytes()), (0..readers).map(copy).collect());
-            DataFile::new(name, bytes as u64 + sample as u64, Some(hash), Location::Adopted(copies))
+        let name = |sample: usize, lane: u32| format!("night{lane}.{sample} s{sample}");
+        let file = |sample: usize| {
+            let FoundFile { name, bytes, hash, file, id } =
+                found(name(sample, 0), CRAM_BYTES as u64 + sample as u64);
+            let reader = |rank| format!("w{}", (sample + rank) % workers);
+            let copies = (0..3).map(|rank| (reader(rank), file.clone())).collect();
+            let ids = id.into_iter().map(|id| (reader(0), id)).collect();
+            DataFile { ids, ..DataFile::new(name, bytes, Some(hash), Location::Adopted(copies)) }
         };
-        let dataset = |files| Dataset { name: DATASET.into(), files, copies: Copies::Default };
-        let (stored, added) =
-            (self.stored_files as usize, (self.load.input_bytes / CRAM_BYTES) as usize);
-        let old = Vec::from_iter((0..stored).map(|sample| file(sample, 0, CRAM_BYTES, 2)));
-        world.add_public(Arc::new(dataset(old.clone())));
-        world.lay_store(&old, workers);
-
-        let touched = (0..TOUCHED_SAMPLES).map(|nth| nth * stored / TOUCHED_SAMPLES);
-        let lanes = touched.clone().map(|sample| file(sample, 1, CRAM_BYTES / 4.0, 4 * RACKS));
-        let genomes = (stored..stored + added).map(|sample| file(sample, 0, CRAM_BYTES, 4 * RACKS));
-        let added = dataset(genomes.chain(lanes).collect());
-        let unread = HeldFile {
-            bytes: added.files.iter().map(|file| file.bytes).sum(),
-            holders: (0..workers).collect(),
-        };
-        let edit = Edit {
-            remove: touched.map(|sample| old[stored - 1 - sample].name.clone()).collect(),
-            replace: false,
-        };
-        let (owner, token, request, absences) = Default::default();
-        world.commit(&Change::Edit(
-            DatasetEdit { added, owner, edit, token, request, absences }.into(),
-        ));
+        let files = Vec::from_iter((0..COHORT).map(file));
+        let dataset = Arc::new(Dataset { name: DATASET.into(), files, copies: Copies::Default });
+        world.add_public(dataset.clone());
+        let mut script = Vec::new();
+        if what != Biobank::Rebuild {
+            world.lay_store(&dataset.files, workers);
+            let touched = (0..TOUCHED_SAMPLES).map(|nth| nth * COHORT / TOUCHED_SAMPLES);
+            let lanes = touched.clone().map(|sample| (sample, 1, CRAM_BYTES / 4.0));
+            let genomes = (COHORT..COHORT + NEW_GENOMES).map(|sample| (sample, 0, CRAM_BYTES));
+            let new = |(sample, lane, bytes): (_, _, f64)| {
+                found(name(sample, lane), bytes as u64 + sample as u64)
+            };
+            world.checker.stores.arrived = genomes.chain(lanes).map(new).collect();
+            let only = Arc::new(
+                world.checker.stores.arrived.iter().map(|file| file.name.clone()).collect(),
+            );
+            let remove = touched.map(|sample| name(COHORT - 1 - sample, 0)).collect();
+            script.push(Request::Adopt {
+                name: DATASET.into(),
+                token: "tonight".into(),
+                folder: FOLDER.into(),
+                options: AdoptOptions { only, ..AdoptOptions::default() },
+                edit: Some(Edit { remove, replace: false }),
+            });
+        }
+        let job = JobId(1 + world.quorum.meta.jobs.len() as u64);
+        script.extend([Request::Submit(night("tonight")), Request::Trace(job)]);
+        world.checker.stores.storage_speed = self.mean_speed;
+        for node in (0..workers).filter(|_| what == Biobank::Night) {
+            let worker = world.worker(node);
+            worker.speed = worker.core_speed() * f64::from(worker.threads);
+        }
+        let unread =
+            HeldFile { bytes: self.load.input_bytes as u64, holders: (0..workers).collect() };
 
         world.elect();
         (0..workers).for_each(|node| world.start(node));
         world.run(ms(20_000), |_| false);
         world.leader_time.cost = self.is_charged.then(Default::default);
-        let mut client = Client::new([Request::Submit(night("tonight")), Request::Trace(JobId(2))]);
+        let mut client = Client::new(script);
         (client.fetches, client.delivery.uses_workers, client.delivery.renders) =
             (true, true, true);
         let (client, submitted) = (world.add(Node::client(OPERATOR, "client", client)), world.now);
@@ -107,6 +151,14 @@ impl NightlyJob {
         let mappers = vec![Mapper { start_s: 0.0, speed: self.mean_speed }; workers];
         self.await_result(world, client, submitted, &mappers, &[unread])
     }
+}
+
+/// A file of the shared storage, as any worker finds it.
+fn found(name: String, bytes: u64) -> FoundFile {
+    let (hash, path) = (ContentHash::of(name.as_bytes()), format!("{FOLDER}/{name}"));
+    let id =
+        FileId { machine: None, device: 0, inode: hash.id().0, born_ns: None, real_path: None };
+    FoundFile { name, bytes, hash, file: PlainFile { path, ..PlainFile::default() }, id: Some(id) }
 }
 
 fn night(token: &str) -> JobSpec {
@@ -125,6 +177,25 @@ fn begin(blobs: &[BasePart]) -> StoreChange {
 }
 
 impl World {
+    /// A worker lists some of the new files, and takes the time to hash them if it is asked to.
+    pub(crate) fn list_arrived(&mut self, node: usize, number: u64, options: &AdoptOptions) {
+        let stores = &self.checker.stores;
+        let files = Vec::from_iter(
+            stores.arrived.iter().filter(|file| options.only.contains(&file.name)).cloned(),
+        );
+        let sizes = files.iter().filter(|_| !options.is_lazy).map(|file| file.bytes as f64);
+        let reading_s = sizes.clone().fold(0.0, |sum, bytes| sum + bytes) / stores.storage_speed;
+        let took = Duration::from_secs_f64(reading_s.max(sizes.fold(0.0, f64::max) / HASH_SPEED));
+        self.on(node, took, move |world| world.report(node, ToLeader::Listed(number, Ok(files))));
+    }
+
+    /// For how long a task on the store keeps a core busy, if it reads so many bytes.
+    pub(crate) fn store_task_s(task: &CohortTask, bytes: u64) -> f64 {
+        let CohortStep::Summarize(order) = &task.step else { return bytes as f64 / APPEND_SPEED };
+        let sums = order.earlier.map_or(0, |earlier| earlier.bytes);
+        (bytes - sums) as f64 / SUM_SPEED + sums as f64 / UPDATE_SPEED
+    }
+
     /// Leaves the catalog and the disks as a first job over these files would, once it is delivered.
     fn lay_store(&mut self, files: &[DataFile], workers: usize) {
         let (job, spec) = (JobId(1), Arc::new(night("first")));

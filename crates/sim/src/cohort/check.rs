@@ -5,7 +5,7 @@
 //! - P3: every blob is confirmed on two machines, and keeps its copies.
 //! - In the end no disk and no trash has anything of a file that neither the data set nor a version has.
 
-use super::tasks::{Held, MappedFile, Records, sum_of, totals};
+use super::tasks::{Held, MadeSummary, MappedFile, Records, sum_of, totals};
 use super::{DATASET, READER};
 use crate::bases::labels_in;
 use crate::world::World;
@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use sluice_coordinator::cohort::{Store, StoreChange, Version};
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
-    BasePart, Baseline, BlobId, CohortStep, CohortUse, FromLeader, JobId, Member, MemberId,
-    Partition, ReviewOrder,
+    BasePart, Baseline, BlobId, CohortStep, CohortUse, FoundFile, FromLeader, JobId, Member,
+    MemberId, Partition, ReviewOrder,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -34,6 +34,11 @@ pub(crate) struct Stores {
     kept: BTreeSet<JobId>,
     /// The owner's jobs that she has had delivered.
     delivered: BTreeSet<JobId>,
+    /// A biobank's new files, and the bytes a second at which each worker can read them.
+    pub arrived: Vec<FoundFile>,
+    pub(super) storage_speed: f64,
+    last_batch: Rc<Records>,
+    pub(super) last_summary: Option<MadeSummary>,
 }
 
 impl Stores {
@@ -47,7 +52,7 @@ impl Stores {
     }
 
     /// The records of an append's files.
-    pub(super) fn records_of(&mut self, job: JobId, members: &[Member]) -> Records {
+    pub(super) fn records_of(&mut self, job: JobId, members: &[Member]) -> Rc<Records> {
         let record = |(file, member): (u32, &Member)| {
             let file = &self.files[&(job, file)];
             let known =
@@ -56,7 +61,12 @@ impl Stores {
             self.members.insert(member.id, record.clone());
             (member.id, record)
         };
-        (0..).zip(members).map(record).collect()
+        let records = Records::from_iter((0..).zip(members).map(record));
+        // All ranges of a batch share them.
+        if records.values().map(Rc::as_ptr).ne(self.last_batch.values().map(Rc::as_ptr)) {
+            self.last_batch = records.into();
+        }
+        self.last_batch.clone()
     }
 
     /// The files that a reader of one range of a version would find.
@@ -221,7 +231,7 @@ impl World {
                 "P1: range {range} of {job:?} has the wrong sums"
             );
             assert!(
-                range == 0 || summary.fresh == fresh,
+                range == 0 || summary.fresh.as_deref() == fresh.as_ref(),
                 "{job:?} calls {:?} fresh, not {fresh:?}",
                 summary.fresh
             );

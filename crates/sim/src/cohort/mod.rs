@@ -8,6 +8,7 @@ mod biobank;
 mod check;
 mod tasks;
 
+pub use biobank::Biobank;
 pub(crate) use check::Stores;
 
 use crate::client::{Client, put, spec};

@@ -36,7 +36,15 @@ pub(super) struct Summary {
     pub members: Members,
     pub sum: u64,
     /// The labels that were added or have changed, if its job tells them.
-    pub fresh: Option<BTreeSet<String>>,
+    pub fresh: Option<Rc<BTreeSet<String>>>,
+}
+
+/// A summary with all that it was made of. All ranges have the same records here, so it serves for the others.
+pub(super) struct MadeSummary {
+    batches: Vec<Rc<Records>>,
+    earlier: Summary,
+    order: SummaryOrder,
+    summary: Summary,
 }
 
 impl MappedFile {
@@ -72,6 +80,14 @@ pub(super) fn sum_of(totals: &BTreeMap<String, u64>) -> u64 {
         .iter()
         .map(|(label, total)| xxh3_64_with_seed(label.as_bytes(), *total))
         .fold(0, u64::wrapping_add)
+}
+
+fn joined(batches: &[Rc<Records>]) -> Records {
+    let mut records = Records::new();
+    for (id, record) in batches.iter().flat_map(|batch| batch.iter()) {
+        assert!(records.insert(*id, record.clone()).is_none(), "P1: a member is in two batches");
+    }
+    records
 }
 
 fn of<'a>(
@@ -134,7 +150,7 @@ fn summarize(records: &Records, earlier: &Summary, order: &SummaryOrder) -> Summ
     let fresh = order
         .fresh
         .as_ref()
-        .map(|fresh| totals_of(records, fresh, &order.members).into_keys().collect());
+        .map(|fresh| Rc::new(totals_of(records, fresh, &order.members).into_keys().collect()));
     Summary {
         members: order.members.clone(),
         sum: earlier.sum.wrapping_sub(old).wrapping_add(new),
@@ -168,27 +184,20 @@ impl World {
         task: &ReduceTask,
     ) -> Result<(), Failure> {
         let Some(CohortTask { step, batches }) = task.cohort.as_deref() else { return Ok(()) };
-        let mut records = Records::new();
-        for batch in batches {
-            let Held::Batch(members) = self.read_stored(node, task.partition, batch)? else {
-                panic!("P1: a summary was read as a batch")
-            };
-            for (id, record) in members.iter() {
-                assert!(
-                    records.insert(*id, record.clone()).is_none(),
-                    "P1: a member is in two batches"
-                );
-            }
-        }
+        let read = |batch| match self.read_stored(node, task.partition, batch)? {
+            Held::Batch(records) => Ok(records.clone()),
+            Held::Summary(_) => panic!("P1: a summary was read as a batch"),
+        };
+        let batches = batches.iter().map(read).collect::<Result<Vec<_>, Failure>>()?;
         let held = match step {
             CohortStep::Append(members) => {
-                Held::Batch(self.checker.stores.records_of(job, members).into())
+                Held::Batch(self.checker.stores.records_of(job, members))
             }
-            CohortStep::Merge(members) => {
-                Held::Batch(Rc::new(members.iter().zip(of(&records, members).cloned()).collect()))
-            }
+            CohortStep::Merge(members) => Held::Batch(Rc::new(
+                members.iter().zip(of(&joined(&batches), members).cloned()).collect(),
+            )),
             CohortStep::Review(order) => {
-                let review = review(&records, order, &self.checker.stores.options[&job]);
+                let review = review(&joined(&batches), order, &self.checker.stores.options[&job]);
                 let is_sound = matches!(review, Review::Sound(_));
                 self.marks.note(if is_sound {
                     "a version was sound"
@@ -204,7 +213,9 @@ impl World {
                     .earlier
                     .map(|earlier| self.read_stored(node, task.partition, &earlier).cloned());
                 match earlier.transpose()?.unwrap_or(Held::Summary(Summary::default())) {
-                    Held::Summary(earlier) => Held::Summary(summarize(&records, &earlier, order)),
+                    Held::Summary(earlier) => {
+                        Held::Summary(self.summary_of(batches, earlier, order))
+                    }
                     Held::Batch(_) => panic!("P1: a batch was read as a summary"),
                 }
             }
@@ -213,6 +224,29 @@ impl World {
         let first = self.checker.stores.blobs.entry(task.blob).or_insert_with(|| made.clone());
         assert_eq!(*first, made, "a copy of blob {} was computed from other input", task.blob);
         Ok(())
+    }
+
+    fn summary_of(
+        &mut self,
+        batches: Vec<Rc<Records>>,
+        earlier: Summary,
+        order: &SummaryOrder,
+    ) -> Summary {
+        let (order, last) = (
+            SummaryOrder { earlier: None, ..order.clone() },
+            &mut self.checker.stores.last_summary,
+        );
+        last.take_if(|last| {
+            (&last.earlier, &last.order) != (&earlier, &order)
+                || last.batches.iter().map(Rc::as_ptr).ne(batches.iter().map(Rc::as_ptr))
+        });
+        let make = || MadeSummary {
+            summary: summarize(&joined(&batches), &earlier, &order),
+            batches,
+            earlier,
+            order,
+        };
+        last.get_or_insert_with(make).summary.clone()
     }
 
     fn read_stored(
