@@ -17,7 +17,7 @@ No run had a wrong answer, a lost output, a leak to another user or an exceeded 
 1. **Downloads left their selections in the workers' trash,** with an erased sample's name and counts. That needed no fault. After a restart of all schedulers they were set aside instead. Fixed in 19ef36dd.
 2. **Blobs of a job that is under way when all schedulers restart are set aside, and outlive an erasure.** That is deliberate, since a rolled-back log may have committed them, and the manual now says
    to purge them. The store's status does not show them. The check at first demanded erasure without a purge. It now purges, but only once every remaining trace may be such a blob: a purge also empties the trash, and
-   would have hidden the first finding.
+   would have hidden the first finding. Since then the log [knows the files of each append](cohort-store.md#erasure), and the check has no purge any more.
 3. **Removing the last delivered output can lose a withdrawal.** Drop a sample, remove that output as the recipe for erasure says, and run a night. It warns, counts from `none` and calls everyone new, so no
    `changes.tsv` says that she went. Each file is true to its own `#since`, and the judge allows it.
 4. A fetch that raced the removal of its output once blamed "a malformed blob", and advised `--reuse none`.
