@@ -10,7 +10,8 @@
 use super::Cluster;
 use crate::tuning::{REPAIR_GRACE, THIRD_COPY_PATIENCE, THIRD_COPY_RESERVE_DIVISOR};
 use rustc_hash::FxHashSet;
-use sluice_protocol::{BlobId, Purpose, Time};
+use sluice_catalog::{Entry, output_name};
+use sluice_protocol::{BlobId, JobId, Purpose, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::VecDeque;
 
@@ -60,6 +61,15 @@ impl Cluster {
         });
         self.third_copies.reserves = reserves.collect();
         self.third_copies.waiting.clear();
+    }
+
+    /// Begins the third copies of a new output now, and not at the next review.
+    pub fn begin_third_copies_of(&mut self, job: JobId) {
+        let output = self.meta.plain_entry(&output_name(job));
+        for block in output.into_iter().flat_map(Entry::kept_blocks) {
+            self.third_copies.push(block.blob, self.now);
+        }
+        self.start_third_copies();
     }
 
     /// Whether some upload or output is getting a further copy.

@@ -320,6 +320,7 @@ impl Upkeep {
         let Some(store) = store.filter(|_| fill.is_opened) else {
             let store = store.unwrap_or_else(|| StoreId(cluster.fresh_id()));
             cluster.propose(StoreChange::Open(fill.spec.clone()).of(store), None);
+            cluster.begin_third_copies_of(fill.job);
             (fill.is_opened, self.look_at) = (true, Time(0));
             return Ok(());
         };
