@@ -19,11 +19,14 @@ pub struct KnownWorkers {
     pub(super) stated_size: Option<StatedSize>,
 }
 
-/// Where a worker is. A rack is the whole machine's, so it also holds for neighbours that name none.
+/// Where a worker is. What it states is the whole machine's, so it also holds for neighbours that
+/// state nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Place {
     pub machine: String,
-    pub rack: String,
+    pub rack: Option<String>,
+    /// In bytes a second.
+    pub port_rate: Option<u64>,
 }
 
 /// How many workers an operator has said that there are.

@@ -97,8 +97,9 @@ pub struct MetaState {
     pub output_ages: BTreeMap<JobId, Duration>,
     pub memos: memos::Memos,
     pub seen_draining: BTreeMap<String, SeenWorker>,
-    /// Where each worker is that has named a rack.
-    pub racks: BTreeMap<String, Place>,
+    /// Where each worker is that has stated a rack or a rate.
+    pub places: BTreeMap<String, Place>,
+    pub uplinks: Uplinks,
     pub stores: BTreeMap<StoreId, Store>,
     pub store_room: StoreRoom,
     pub store_copies: Copies,
@@ -286,8 +287,8 @@ pub enum Change {
     NumberSkipped,
     /// Notes what is known of these workers, if they are draining.
     SeenDraining(Vec<(String, SeenWorker)>),
-    /// Notes the rack that a worker has named, or that it names none.
-    Rack((String, Option<Place>)),
+    /// Notes the rack and the rate that a worker has stated, or that it states neither.
+    Place((String, Option<Place>)),
     /// Notes that a committed job's user has had it delivered.
     Delivered(JobId),
     /// Changes the roster of workers.
@@ -545,7 +546,7 @@ impl MetaState {
                 if let RosterChange::Forget(worker) = change
                     && !self.workers.contains(worker)
                 {
-                    self.racks.remove(worker);
+                    self.places.remove(worker);
                 }
             }
             Change::Delivered(job) => {
@@ -558,12 +559,15 @@ impl MetaState {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
                 self.seen_draining.extend(draining.cloned());
             }
-            Change::Rack((worker, Some(place))) => {
-                self.racks.insert(worker.clone(), place.clone());
+            Change::Place((worker, Some(place))) => {
+                self.places.insert(worker.clone(), place.clone());
             }
-            Change::Rack((worker, None)) => _ = self.racks.remove(worker),
+            Change::Place((worker, None)) => _ = self.places.remove(worker),
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
+            Change::Configure(Setting::UplinkSlots(rack, slots)) => {
+                self.uplinks.set(rack.as_deref(), *slots)
+            }
             Change::Configure(Setting::KeepOutputs(keep)) => self.keep_outputs = Some(*keep),
             Change::Configure(Setting::StoreRoom(room)) => self.store_room = *room,
             Change::Configure(Setting::StoreCopies(copies)) => self.store_copies = *copies,
@@ -626,7 +630,7 @@ impl MetaState {
                 )))
             }
             Change::Configure(Setting::StoreCopies(copies)) => limits::check_copies(*copies),
-            Change::Configure(Setting::Slots(0)) => {
+            Change::Configure(Setting::Slots(0) | Setting::UplinkSlots(_, Some(0))) => {
                 Err(Refusal::invalid("a switch needs at least one slot"))
             }
             _ => Ok(()),

@@ -7,8 +7,11 @@ use std::time::Duration;
 pub struct Settings {
     /// How many transfers the switch carries at once, until the metadata says otherwise.
     pub slots: u32,
-    /// What one port carries, in bytes a second.
+    /// What a slot carries, and a port of which nothing is stated, in bytes a second.
     pub port_rate: u64,
+    /// How many transfers a rack's uplink carries each way, until the metadata says otherwise.
+    // Off by default: see --uplink-slots in crates/server/src/config.rs, and journal/links.md.
+    pub uplink_slots: Option<u32>,
     /// How many workers there will be when all have joined.
     // Off (0) by default, as is `stagger`. Both are explained at their flags in
     // crates/server/src/config.rs. See journal/shares.md.
@@ -34,6 +37,7 @@ impl Default for Settings {
         Settings {
             slots: 48,
             port_rate: 125_000_000,
+            uplink_slots: None,
             expect_workers: 0,
             stagger: Duration::ZERO,
             max_running: 64,

@@ -7,7 +7,7 @@ use crate::ItemStore;
 use crate::channel::Channel;
 use crate::connect;
 use crate::hand_off::HandOff;
-use crate::interrupted::{Interrupted, OpenUpload};
+use crate::interrupted::{Interrupted, OpenRecord, Record};
 use crate::lease::{Grantor, lease};
 use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
 use crate::reports::Reports;
@@ -117,6 +117,11 @@ impl Exchange {
         }
     }
 
+    /// The transfers that have lately ended before their last byte, with this node's end of each.
+    pub fn unfinished(&self) -> Vec<(TransferId, End)> {
+        self.interrupted.all()
+    }
+
     /// How many transfers are prepared or under way.
     pub fn transfers(&self) -> usize {
         self.table.lock().as_ref().map_or(0, |attachment| attachment.transfers.len())
@@ -147,8 +152,12 @@ impl Exchange {
         let stream = prepare.resumes.and_then(|it| attachment.take_stream(it)).unwrap_or_default();
         let resumes_at = prepare.resumes.map(|_| Arc::default());
         let is_unfinished = Arc::new(AtomicBool::new(prepare.end == End::Sender));
-        let _upload = matches!(prepare.items[..], [Item::Upload { .. }, ..])
-            .then(|| self.interrupted.open(id, prepare.ticket, is_unfinished.clone()));
+        let upload =
+            matches!(prepare.items[..], [Item::Upload { .. }, ..]).then_some(prepare.ticket);
+        // A call without items only tries a link, and takes no slot.
+        let _record = (!prepare.items.is_empty()).then(|| {
+            self.interrupted.open(Record { id, end: prepare.end, upload }, is_unfinished.clone())
+        });
         let transfer = Transfer {
             id,
             is_unfinished,
@@ -164,7 +173,8 @@ impl Exchange {
                 End::Receiver => attachment.receiving.clone(),
             },
             reports: attachment.reports.clone(),
-            socket_limits: attachment.socket_limits,
+            socket_limits: attachment.socket_limits.at_pace(prepare.pace),
+            pace: prepare.pace,
             store: self.store.clone(),
         };
         let task = self.runtime.spawn(async move {
@@ -181,7 +191,7 @@ impl Exchange {
                 expected,
                 stream,
                 resumes_at,
-                _upload,
+                _record,
             },
         );
     }
@@ -237,7 +247,7 @@ struct Entry {
     resumes_at: Option<Arc<OnceLock<u64>>>,
     /// Until the other end has called.
     expected: Option<Expected>,
-    _upload: Option<OpenUpload>,
+    _record: Option<OpenRecord>,
 }
 
 /// A prepared transfer that waits to be called.

@@ -38,6 +38,9 @@ const GATHER_TIMEOUT: Duration = Duration::from_millis(100);
 /// This much fits one packet of an ordinary network.
 const PACKET_BYTES: u64 = 1400;
 
+/// Ethernet, IP and TCP add this to each packet.
+const HEADER_BYTES: f64 = 66.0;
+
 /// The receiver's only words: once before a chained transfer, and once after any transfer.
 const CLEAR_TO_SEND: &[u8] = b"!";
 const RECEIPT: &[u8] = b"ok";
@@ -70,6 +73,20 @@ impl DataSocket {
         // A buffer of fixed size no longer widens the window by itself.
         set_option(&socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, bytes)?;
         Ok(DataSocket(channel))
+    }
+
+    /// Has the kernel space the packets out, so that they take no more than so many bytes a second.
+    /// Unlike a pause between writes, that sends no bursts, and holds while this process is paused.
+    pub fn set_pace(&self, pace: Option<u64>) -> io::Result<()> {
+        let socket = SockRef::from(self.0.tcp());
+        let payload_rate = match pace {
+            Some(rate) => {
+                let payload_bytes = f64::from(socket.tcp_mss()?);
+                (rate as f64 * payload_bytes / (payload_bytes + HEADER_BYTES)) as libc::c_ulong
+            }
+            None => libc::c_ulong::MAX,
+        };
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, payload_rate)
     }
 
     /// Names the next transfer of a kept connection.
@@ -176,11 +193,11 @@ pub(crate) fn open_window(listener: &Socket, socket_limits: &SocketLimits) {
     let _ = listener.set_recv_buffer_size(bytes as usize);
 }
 
-fn set_option(
+fn set_option<Integer: Into<u64>>(
     socket: &SockRef,
     level: libc::c_int,
     name: libc::c_int,
-    bytes: u32,
+    bytes: Integer,
 ) -> io::Result<()> {
     let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
     // SAFETY: the socket is open, and the kernel only reads the one integer that `value` points to.

@@ -74,6 +74,8 @@ pub(crate) struct Transfer {
     pub table: Arc<Table>,
     pub reports: Reports,
     pub socket_limits: SocketLimits,
+    /// The bytes a second to which a sender is held.
+    pub pace: Option<u64>,
     pub store: Arc<dyn ItemStore>,
 }
 
@@ -125,6 +127,7 @@ impl Transfer {
             sleep(ABORT_TIMEOUT).await;
             return Ok(());
         };
+        socket.set_pace(self.pace)?;
         let mut socket = Watched::new(socket, self.id, self.table.clone(), self.socket_limits);
         let sending = socket.with(async |socket| {
             let (mut offset, lag_bytes) = (first, max_lag_bytes(&self.socket_limits));

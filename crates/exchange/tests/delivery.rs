@@ -28,6 +28,18 @@ async fn start(sender: &Node, receiver: &mut Node, caller: End, items: &[Item]) 
 }
 
 #[tokio::test]
+async fn a_sender_is_held_to_its_pace() {
+    let (mut sender, mut receiver, items) = (Node::new(), Node::new(), [blob(1, 8_000_000)]);
+    (sender.pace, receiver.pace) = (Some(8_000_000), Some(8_000_000));
+    start(&sender, &mut receiver, End::Sender, &items).await;
+    let began = std::time::Instant::now();
+    while matches!(receiver.event().await, Progress(_) | WaitingForDisk | Drained) {}
+    // The kernel lets a connection's first ten packets go at once, and on loopback those are large.
+    assert!(began.elapsed() > Duration::from_millis(850), "{:?}", began.elapsed());
+    assert!(receiver.has_exactly(&items));
+}
+
+#[tokio::test]
 async fn items_of_every_shape_arrive_whole() {
     let mut random = StdRng::seed_from_u64(1);
     let mut shapes = vec![vec![], vec![0], vec![0, 0, 1, 0], vec![15_000], vec![20 * CHUNK + 1, 7]];

@@ -81,7 +81,7 @@ impl Admission for Rounds {
         Limits { total: 2 * slots as usize, out_of_port: 1, into_port: 1, chained: 0 }
     }
 
-    fn grants(&mut self, slots: u32, counts: TransferCounts) -> usize {
+    fn ceiling(&self, slots: u32, counts: TransferCounts) -> usize {
         let assembled = counts.ready >= slots as usize || counts.connecting == 0;
         if counts.busy == 0 && assembled { slots as usize } else { 0 }
     }
@@ -97,8 +97,8 @@ impl Admission for Unslotted {
         Limits { total: usize::MAX, out_of_port: u32::MAX, into_port: self.into_port, chained: 0 }
     }
 
-    fn grants(&mut self, _slots: u32, counts: TransferCounts) -> usize {
-        counts.ready
+    fn ceiling(&self, _slots: u32, _counts: TransferCounts) -> usize {
+        usize::MAX
     }
 
     /// The short timeouts that guard a slot would abort transfers that TCP is merely backing off.
@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn a_round_begins_only_when_the_last_has_ended_and_the_next_is_there() {
         let grants =
-            |connecting, ready, busy| Rounds.grants(4, TransferCounts { connecting, ready, busy });
+            |connecting, ready, busy| Rounds.ceiling(4, TransferCounts { connecting, ready, busy });
         assert_eq!([grants(0, 4, 1), grants(2, 2, 0)], [0, 0]);
         assert_eq!([grants(2, 4, 0), grants(0, 2, 0)], [4, 4]);
     }

@@ -1,7 +1,7 @@
 //! What a lab is made of.
 
 use crate::{CONTROL_PORT, DATA_PORT, Node, WEB_PORT};
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -55,6 +55,8 @@ pub struct Shape {
     /// How many ports' worth each rack's uplink carries, each way. Without this, the racks have no
     /// switches of their own, and all of their traffic crosses the core.
     pub uplink_slots: Option<NonZeroU32>,
+    /// Whether the engine is told of the uplinks, and of the ports that have another rate.
+    pub states_links: bool,
     /// Whether they read their blobs at no cost, as a machine does that has just written them.
     pub caches_blobs: bool,
     /// How many schedulers there are.
@@ -107,6 +109,7 @@ impl Shape {
             workers: vec![Machine::default(); workers],
             racks: None,
             uplink_slots: None,
+            states_links: true,
             caches_blobs: false,
             schedulers: 3,
             clients: 8,
@@ -209,6 +212,12 @@ impl Shape {
         self.machine(node).port_rate.unwrap_or(self.port_rate)
     }
 
+    /// The rate that a worker is told, if any.
+    pub fn stated_rate(&self, node: Node) -> Option<u64> {
+        let is_told = self.engine && self.states_links;
+        Some(self.port_rate_of(node)).filter(|rate| is_told && *rate != self.port_rate)
+    }
+
     /// The rate of the slower of two nodes' ports.
     pub fn rate_between(&self, from: Node, to: Node) -> u64 {
         self.port_rate_of(from).min(self.port_rate_of(to))
@@ -239,6 +248,10 @@ impl Shape {
             self.nodes().all(|node| self.port_rate_of(node) >= 1000),
             "a port needs at least 8 kbit/s"
         );
+        for rate in self.worker_nodes().filter_map(|node| self.stated_rate(node)) {
+            sluice_protocol::check_port_rate(rate)
+                .map_err(|why| anyhow!("{why}, or give --unstated"))?;
+        }
         let smallest = self.core_buffer_bytes.min(self.port_buffer_bytes);
         ensure!(
             smallest >= crate::meter::FULL_PACKET_BYTES,

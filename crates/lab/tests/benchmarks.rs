@@ -129,6 +129,19 @@ fn a_job_whose_token_names_equal_shares_has_one_map_output_for_each_worker() {
 }
 
 #[test]
+fn slow_transfers_share_the_slots_and_their_weights_fill_them() {
+    let figures = bench("mixed-ports", "--workers 8 --slots 2 --size 3MB --undisturbed 1s");
+    assert_eq!(figures["peak_transfers"], 2, "{figures}");
+    assert!(number(&figures, "peak_unweighted") > 2.0, "{figures}");
+}
+
+#[test]
+fn a_job_in_racks_fills_the_uplinks_and_keeps_within_them() {
+    let figures = bench("racks", &format!("{SMALL_CONGESTED} --racks 3 --uplink-slots 1"));
+    assert_eq!(figures["peak_uplink_transfers"], 1, "{figures}");
+}
+
+#[test]
 fn a_small_exchange_fills_the_slots() {
     let figures = bench("exchange", SMALL_EXCHANGE);
     assert_eq!(figures["peak_transfers"], 4, "{figures}");

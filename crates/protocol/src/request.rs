@@ -268,6 +268,9 @@ pub enum Setting {
     StoreRoom(crate::StoreRoom),
     /// How many copies they keep.
     StoreCopies(crate::Copies),
+    /// How many transfers an uplink carries each way: this rack's, or else that of every rack which has no
+    /// number of its own. Without a number, the earlier one is taken back.
+    UplinkSlots(Option<String>, Option<u32>),
 }
 
 /// The answer to a [`Request`].
@@ -387,10 +390,13 @@ pub struct ClusterStatus {
     pub term: Term,
     /// How many transfers may run at once.
     pub slots: u32,
-    /// What one port carries, in bytes a second.
+    /// What a slot carries, in bytes a second.
     pub port_rate: u64,
-    /// Slots in use.
+    /// Slots in use, rounded up.
     pub busy_slots: u32,
+    /// The racks' uplinks, if any are stated.
+    #[serde(default)]
+    pub uplinks: Vec<crate::UplinkStatus>,
     /// Pairs of nodes with bytes waiting for a slot.
     pub waiting_transfers: u64,
     /// Transfers completed in this term.
@@ -439,6 +445,8 @@ pub struct WorkerStatus {
     pub machine: String,
     /// Its rack, if it has named one.
     pub rack: Option<String>,
+    /// What its port carries in a second, if it has said so.
+    pub port_rate: Option<u64>,
     /// Where it takes transfers.
     pub address: String,
     /// Whether it has a session.

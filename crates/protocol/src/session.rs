@@ -65,6 +65,10 @@ pub struct Inventory {
     pub memos: Vec<Memo>,
     /// The rack that it is in, if it was told.
     pub rack: Option<String>,
+    /// What its machine's port carries, in bytes a second, if it was told.
+    pub port_rate: Option<u64>,
+    /// The transfers that have lately ended before their last byte, with its end of each.
+    pub unfinished: Vec<(TransferId, crate::End)>,
     /// Its kernel's boot id, unless it was told its machine. Workers with the same are on one
     /// machine, whatever their host names.
     pub kernel: Option<String>,

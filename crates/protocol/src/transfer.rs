@@ -167,6 +167,8 @@ pub struct Prepare {
     /// what it has as `Progress`, before `Ready`.
     #[serde(default)]
     pub resumes: Option<TransferId>,
+    /// The bytes a second that it is granted, headers included, if anything is stated of its route.
+    pub pace: Option<u64>,
 }
 
 /// A transfer's place in a chain.
@@ -193,6 +195,23 @@ pub struct SocketLimits {
 }
 
 impl SocketLimits {
+    /// The limits for transfers of so many bytes a second.
+    pub fn new(rate: u64, user_timeout: Duration, progress_every: Duration) -> SocketLimits {
+        // The meter ends a transfer at a gap of ten full packets. This is fifteen.
+        const REUSE_DELAY_BYTES: f64 = 15.0 * 1514.0;
+        SocketLimits {
+            send_buffer_bytes: (rate / 50).clamp(32 << 10, 16 << 20) as u32,
+            user_timeout,
+            progress_every,
+            reuse_delay: Duration::from_secs_f64(REUSE_DELAY_BYTES / rate.max(1) as f64),
+        }
+    }
+
+    /// The limits for a transfer that may have a [pace](Prepare::pace) of its own.
+    pub fn at_pace(self, pace: Option<u64>) -> SocketLimits {
+        pace.map_or(self, |rate| SocketLimits::new(rate, self.user_timeout, self.progress_every))
+    }
+
     /// How long after it was prepared a chained transfer is skipped, if it has not started.
     pub fn skip_after(&self) -> Duration {
         self.progress_every * 2

@@ -88,6 +88,11 @@ pub fn show_bytes(bytes: u64) -> String {
     format!("{value:.2} PB")
 }
 
+/// Writes so many bytes a second as a network's rate, such as `9.54 Mbit/s`.
+pub fn show_rate(bytes_per_s: u64) -> String {
+    show_bytes(bytes_per_s.saturating_mul(8)).replace('B', "bit/s")
+}
+
 /// Writes a span of time as precisely as is useful.
 pub fn show_seconds(span_s: f64) -> String {
     let whole = span_s.round() as u64;

@@ -38,9 +38,16 @@ pub struct Config {
     /// How many full-rate transfers the switch carries at once
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: u32,
-    /// What one machine's port carries, such as 1Gbit
+    /// The full rate, such as 1Gbit: what a slot carries, and a port whose worker states no other
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub port_rate: u64,
+    /// How many full-rate transfers each rack's uplink carries each way. Transfers within a rack then
+    /// take none of --slots
+    // Keeps every uplink within what it carries, and takes local transfers off the core. It is off
+    // since a rack may be only a power supply, with no switch of its own. Give it if racks have
+    // switches. See journal/links.md.
+    #[arg(long, value_name = "U", value_parser = clap::value_parser!(u32).range(1..))]
+    pub uplink_slots: Option<u32>,
     /// How many workers to plan for, counting those that have yet to start
     // Lets a job start with the first worker and leave shares for those to come, and lets a lazy
     // adoption tell when it has all files. Its gain was not measured by itself. It is off since
@@ -163,6 +170,7 @@ impl Config {
         Settings {
             slots: self.slots,
             port_rate: self.port_rate,
+            uplink_slots: self.uplink_slots,
             expect_workers: self.expect_workers.unwrap_or(usual.expect_workers),
             stagger: self.stagger.unwrap_or(usual.stagger),
             max_running: self.max_running.unwrap_or(usual.max_running),

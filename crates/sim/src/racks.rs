@@ -10,6 +10,16 @@ impl World {
     /// its rack only at a restart, by when data has been stored.
     pub fn add_racks(&mut self, workers: usize) {
         let (racks, is_named_late) = (self.rng.random_range(2..4), self.rng.random_bool(0.3));
+        self.put_in_racks(workers, racks, is_named_late);
+    }
+
+    /// The same, but the workers know their racks from the start.
+    pub fn add_named_racks(&mut self, workers: usize) {
+        let racks = self.rng.random_range(2..4);
+        self.put_in_racks(workers, racks, false);
+    }
+
+    fn put_in_racks(&mut self, workers: usize, racks: usize, is_named_late: bool) {
         let first_on_machine = |node: &Node| {
             self.nodes.iter().position(|other| other.machine == node.machine).unwrap_or_default()
         };
@@ -69,9 +79,13 @@ impl World {
     pub fn check_confirmed_in_two_racks(&self, blob: BlobId) {
         let machines = self.checker.synced[&blob].iter().map(String::as_str);
         assert!(
-            !self.share_one_rack(machines, |node| Some(
-                &self.quorum.meta.racks.get(&node.name)?.rack
-            )),
+            !self.share_one_rack(machines, |node| self
+                .quorum
+                .meta
+                .places
+                .get(&node.name)?
+                .rack
+                .as_ref()),
             "P3: blob {blob} was confirmed in one rack"
         );
     }

@@ -69,7 +69,9 @@ impl World {
     /// The bytes a second that can pass between two nodes.
     pub fn rate_between(&self, ends: [usize; 2]) -> f64 {
         let slowdown = |node: &usize| self.nodes[*node].worker.as_ref()?.health.port_slowdown;
-        self.settings.port_rate as f64 / ends.iter().filter_map(slowdown).fold(1.0, f64::max)
+        let [one, other] =
+            ends.map(|node| self.port_rate(node) as f64 / slowdown(&node).unwrap_or(1.0));
+        one.min(other)
     }
 
     /// The bytes a second at which a sender's disk supplies these items, if it is slow.

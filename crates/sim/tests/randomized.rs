@@ -105,6 +105,17 @@ fn every_promise_holds_when_racks_fail() {
     check_all_seeds(Variation::Racks, &["rack killed", "rack wiped", "a rack was named late"]);
 }
 
+#[test]
+fn every_promise_holds_on_mixed_ports_and_uplinks() {
+    let rare = [
+        "transfers shared a port",
+        "transfers shared a slot",
+        "a transfer stayed in its rack",
+        "a port's rate changed",
+    ];
+    check_seeds(Variation::Links, 1500, &rare);
+}
+
 /// Only one of a machine's two workers has named its rack, and a new leader has met only the other.
 #[test]
 fn a_machine_keeps_its_rack_while_the_worker_that_named_it_is_down() {

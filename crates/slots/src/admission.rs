@@ -3,10 +3,10 @@
 
 use super::LeaseTerms;
 
-/// How many transfers may be prepared or running.
+/// How many transfers at the full rate may be prepared or running.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// In the whole cluster.
+    /// Through the core. An uplink takes as many in proportion.
     pub total: usize,
     /// Out of one port.
     pub out_of_port: u32,
@@ -24,14 +24,8 @@ pub struct TransferCounts {
     pub connecting: usize,
     /// They wait for a grant.
     pub ready: usize,
-    /// They have a slot, or may still be using one.
+    /// The core's slots that are in use, or may still be, rounded up.
     pub busy: usize,
-}
-
-impl TransferCounts {
-    pub(super) fn total(self) -> usize {
-        self.connecting + self.ready + self.busy
-    }
 }
 
 /// Decides how many transfers run at once.
@@ -39,8 +33,8 @@ pub trait Admission: Send {
     /// The limits on a switch of so many slots.
     fn limits(&self, slots: u32) -> Limits;
 
-    /// How many of the ready transfers to grant now.
-    fn grants(&mut self, slots: u32, counts: TransferCounts) -> usize;
+    /// Ready transfers are granted now until so many of the core's slots are busy.
+    fn ceiling(&self, slots: u32, counts: TransferCounts) -> usize;
 
     /// The terms of a grant, for ports of this many bytes a second.
     fn lease(&self, port_rate: u64) -> LeaseTerms {
@@ -48,8 +42,7 @@ pub trait Admission: Send {
     }
 }
 
-/// Each slot carries one transfer at a time, and each port one in each direction. A slot that
-/// becomes free is refilled at once.
+/// No link is given more than it carries. A slot that becomes free is refilled at once.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Slotted;
 
@@ -61,7 +54,7 @@ impl Admission for Slotted {
         Limits { total: slots + slots / 3 + 2, out_of_port: 1, into_port: 1, chained: 6 }
     }
 
-    fn grants(&mut self, slots: u32, counts: TransferCounts) -> usize {
-        (slots as usize).saturating_sub(counts.busy)
+    fn ceiling(&self, slots: u32, _counts: TransferCounts) -> usize {
+        slots as usize
     }
 }

@@ -15,12 +15,16 @@
 //! While slots are plentiful, a short transfer begins its chain as soon as it is prepared. It waits
 //! for a clear-to-send like the rest, so its slot is not lost if its sender never connects.
 //!
+//! All members have the same weight and cross the same trunks. They fill the port that they share, since
+//! a node hands on only one slot in each direction.
+//!
 //! The leader cannot know which member is sending. It holds the slot and the shared port until each
 //! member has drained, has been *skipped*, or has come to the end of its grace period. The shared
 //! end skips a chained transfer whose turn does not come in time, so that one stalled transfer does
 //! not keep the ports of several other nodes idle.
 
 use super::{NodeId, Route};
+use crate::claim::Claim;
 use crate::tuning::*;
 use sluice_protocol::{Behind, End, Time, TransferId};
 use std::collections::VecDeque;
@@ -31,6 +35,8 @@ pub(super) type ChainId = TransferId;
 pub(super) struct TransferChain {
     /// The first transfer's route. All members have the same flow.
     pub route: Route,
+    /// Its claim, which stands for them all.
+    pub claim: Claim,
     /// The end that all members share. The second member decides it.
     pub shared: Option<End>,
     /// Whether the first transfer was granted before it had connected, so that it too waits for a
@@ -48,10 +54,11 @@ pub(super) struct TransferChain {
 }
 
 impl TransferChain {
-    pub fn new(route: Route, first: TransferId, bytes: u64) -> TransferChain {
+    pub fn new(route: Route, claim: Claim, first: TransferId, bytes: u64) -> TransferChain {
         let members = [(first, bytes)].into();
         TransferChain {
             route,
+            claim,
             shared: None,
             began_at_once: false,
             members,
@@ -64,7 +71,7 @@ impl TransferChain {
     }
 
     /// Whether another transfer that shares this end should be chained now.
-    pub fn has_room(&self, at: End, max_chained: usize, port_rate: u64) -> bool {
+    pub fn has_room(&self, at: End, max_chained: usize) -> bool {
         let max_chained = match at {
             End::Sender => max_chained.min(MAX_CHAINED_AT_SENDER),
             End::Receiver => max_chained,
@@ -73,11 +80,11 @@ impl TransferChain {
         self.broken.is_none()
             && self.shared.is_none_or(|shared| shared == at)
             && self.members.len() <= max_chained
-            && lasts_ms(queued_bytes, port_rate) < CHAIN_QUEUED_MS
+            && lasts_ms(queued_bytes, self.claim.weight) < CHAIN_QUEUED_MS
     }
 
-    pub fn has_had_its_turn(&self, port_rate: u64) -> bool {
-        lasts_ms(self.joined_bytes, port_rate) >= CHAIN_TURN_MS
+    pub fn has_had_its_turn(&self) -> bool {
+        lasts_ms(self.joined_bytes, self.claim.weight) >= CHAIN_TURN_MS
     }
 
     /// Adds a chained transfer, and returns its place.

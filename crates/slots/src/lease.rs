@@ -27,28 +27,24 @@ pub struct LeaseTerms {
 }
 
 impl LeaseTerms {
+    /// How long a node that has joined needs to say that its port still has packets queued.
+    pub(crate) fn queue_report(&self) -> Duration {
+        2 * self.socket_limits.progress_every
+    }
+
     /// The terms for ports of this many bytes a second.
     pub fn new(port_rate: u64) -> LeaseTerms {
         const PORT_QUEUE_BYTES: u64 = 64 << 10;
-        // The meter ends a transfer at a gap of ten full packets. This is fifteen.
-        const REUSE_DELAY_BYTES: u64 = 15 * 1514;
         // Long enough for TCP to lose the same packet twice.
         let user_timeout = Duration::from_millis(750);
-        let send_buffer_bytes = (port_rate / 50).clamp(32 << 10, 16 << 20);
-        let drain = Duration::from_secs_f64(
-            (send_buffer_bytes + PORT_QUEUE_BYTES) as f64 / port_rate as f64,
-        );
-        let progress_every = Duration::from_millis(200);
+        let socket_limits = SocketLimits::new(port_rate, user_timeout, Duration::from_millis(200));
+        let queued_bytes = u64::from(socket_limits.send_buffer_bytes) + PORT_QUEUE_BYTES;
+        let drain = Duration::from_secs_f64(queued_bytes as f64 / port_rate as f64);
         LeaseTerms {
             length: Duration::from_millis(1250),
             margin: user_timeout + drain + Duration::from_millis(50),
             timeout: Duration::from_millis(1500),
-            socket_limits: SocketLimits {
-                send_buffer_bytes: send_buffer_bytes as u32,
-                user_timeout,
-                progress_every,
-                reuse_delay: Duration::from_secs_f64(REUSE_DELAY_BYTES as f64 / port_rate as f64),
-            },
+            socket_limits,
         }
     }
 }

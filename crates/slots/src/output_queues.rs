@@ -1,7 +1,9 @@
 //! Virtual output queues, as in a switch: one queue of batches for each pair of ports, so that a
 //! busy receiver never blocks the bytes for another. Senders and receivers are served round-robin.
 
+use super::chain::TransferChain;
 use super::ports::PortSet;
+use super::room::{Room, Search, pair};
 use super::{Batch, NodeId, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
@@ -37,16 +39,15 @@ impl Side {
         self.ports.set(port, waits || !partners.is_empty());
     }
 
-    /// The next of these ports that is free and has a free partner, and that partner.
+    /// The next of these ports that is among `chosen`, is free and has a free partner, with that partner.
     fn next_pair(
         &self,
+        chosen: &PortSet,
         full: &PortSet,
-        other: &Side,
-        other_full: &PortSet,
+        mut search: Search,
     ) -> Option<(Port, Port)> {
-        let has_partner = |port: &Port| self.partners[port].has_any_but(other_full);
-        let port = self.ports.after(self.last, full).find(has_partner)?;
-        Some((port, self.partners[&port].after(other.last, other_full).next()?))
+        let mut ports = chosen.after(self.last, full);
+        ports.find_map(|port| search.pair_for(port, self.partners.get(&port)?))
     }
 }
 
@@ -92,46 +93,62 @@ impl OutputQueues {
         queue.any(|batch| batch.resume.is_some_and(|resume| resume.of == id))
     }
 
-    /// The next batch whose ports are both free.
-    pub fn take(&mut self, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let ports = self.next_pair(full_out, full_in)?;
+    /// The next batch for which there is room, and whose ports are in neither set.
+    pub fn take(&mut self, room: &Room, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
+        let ports = self.next_pair(room, full_out, full_in)?;
         (self.senders.last, self.receivers.last) = ports;
         self.pop(ports)
     }
 
     /// The ports of that batch.
-    pub fn next_pair(&self, full_out: &PortSet, full_in: &PortSet) -> Option<(Port, Port)> {
+    pub fn next_pair(
+        &self,
+        room: &Room,
+        full_out: &PortSet,
+        full_in: &PortSet,
+    ) -> Option<(Port, Port)> {
         let OutputQueues { senders, receivers, .. } = self;
         if self.batches.is_empty() || !receivers.ports.has_any_but(full_in) {
             return None;
+        }
+        let by_sender = |chosen| {
+            senders.next_pair(chosen, full_out, room.search(End::Sender, receivers.last, full_in))
+        };
+        let by_receiver = |chosen| {
+            receivers.next_pair(chosen, full_in, room.search(End::Receiver, senders.last, full_out))
+        };
+        // A slow port cannot make up for the time that it has stood idle, so it goes first.
+        let census = &room.topology.census;
+        if census.has_mixed_rates()
+            && let Some(ports) = by_sender(&census.slow).or_else(|| by_receiver(&census.slow))
+        {
+            return Some(ports);
         }
         // When a thousand senders wait for a few busy receivers, only the receivers are worth
         // looking through. Otherwise the senders take turns, or one with much to send would be left
         // until last.
         if senders.ports.len_without(full_out) <= 8 * receivers.ports.len_without(full_in) {
-            senders.next_pair(full_out, receivers, full_in)
+            by_sender(&senders.ports)
         } else {
-            receivers.next_pair(full_in, senders, full_out).map(|(to, from)| (from, to))
+            by_receiver(&receivers.ports)
         }
     }
 
-    /// The next batch that has this end in common with `route`, and whose other port is free. One
+    /// The next batch that has this end in common with a chain, and can follow it. One
     /// that has failed before is passed over: its ends must show that they can connect before they
     /// get a slot. So is a download, because a client cannot be trusted to take turns.
-    pub fn take_sharing(&mut self, route: Route, at: End, other_full: &PortSet) -> Option<Batch> {
-        let shared = route.end(at);
+    pub fn take_sharing(&mut self, chain: &TransferChain, at: End, room: &Room) -> Option<Batch> {
+        let (shared, other_full) = (chain.route.end(at), &room.opposite(at).full);
         let (side, other) = match at {
             End::Sender => (&self.senders, &mut self.receivers),
             End::Receiver => (&self.receivers, &mut self.senders),
         };
-        let ports = |partner| match at {
-            End::Sender => (shared.port, partner),
-            End::Receiver => (partner, shared.port),
-        };
+        let ports = |partner| pair(at, shared.port, partner);
         let is_next = |partner: &Port| {
-            self.batches[&ports(*partner)].front().is_some_and(|it| {
-                it.route.end(at) == shared && it.is_fresh() && !it.route.to.node.is_client()
-            })
+            room.can_follow(chain.claim, at, *partner)
+                && self.batches[&ports(*partner)].front().is_some_and(|it| {
+                    it.route.end(at) == shared && it.is_fresh() && !it.route.to.node.is_client()
+                })
         };
         let partner =
             side.partners.get(&shared.port)?.after(other.last, other_full).find(is_next)?;
@@ -187,9 +204,9 @@ impl OutputQueues {
         is_under_way: impl Fn() -> bool,
         others: impl Iterator<Item = &'a OutputQueues>,
         idle_slots: usize,
-        full_out: &PortSet,
-        full_in: &PortSet,
+        room: &Room,
     ) -> Option<Batch> {
+        let (full_out, full_in) = (&room.out_of.full, &room.into.full);
         if self.batches.is_empty()
             || own.receivers.ports.len_without(full_in) >= idle_slots.max(1)
             || (idle_slots == 0 && is_under_way())
@@ -204,9 +221,9 @@ impl OutputQueues {
         let is_short = |ports| {
             is_crowded && self.batches[&ports].front().is_some_and(|it| it.bytes < short_bytes)
         };
-        match self.next_pair(&out_of, &into).is_some_and(is_short) {
-            true => self.take(&out_of, &into),
-            false => self.take(&out_of.union(&own.senders.ports), &into),
+        match self.next_pair(room, &out_of, &into).is_some_and(is_short) {
+            true => self.take(room, &out_of, &into),
+            false => self.take(room, &out_of.union(&own.senders.ports), &into),
         }
     }
 

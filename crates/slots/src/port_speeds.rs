@@ -3,7 +3,8 @@
 //! A transfer's time says little by itself: a short one is mostly latency, a busy leader hears of
 //! its end late, and either end may be the slow one. So each is compared with what transfers of its
 //! size have lately taken on other ports, and a port is called slow only if most of its transfers
-//! are late, for a while, and with several peers.
+//! are late, for a while, and with several peers. Times are measured against what the stated rates
+//! allow, so a slow port that has said so is not called slow.
 
 use super::{Port, Route};
 use crate::tuning::*;
@@ -12,7 +13,7 @@ use sluice_protocol::{End, Time};
 use std::time::Duration;
 
 pub(super) struct PortSpeeds {
-    port_rate: u64,
+    full_rate: u64,
     sending: Direction,
     receiving: Direction,
     /// The bytes a second that each slow port carried, and when that was.
@@ -22,7 +23,8 @@ pub(super) struct PortSpeeds {
 /// The measurements of all ports in one direction.
 #[derive(Default)]
 struct Direction {
-    /// By size class and group: the seconds that a byte takes, and when one last did.
+    /// By size class and group: how many times longer a transfer takes than its bytes need, and when
+    /// one last did.
     paces: FxHashMap<u32, [Option<(f64, Time)>; PACE_GROUPS]>,
     gauges: FxHashMap<Port, Gauge>,
 }
@@ -45,9 +47,9 @@ struct Window {
 }
 
 impl PortSpeeds {
-    pub fn new(port_rate: u64) -> PortSpeeds {
+    pub fn new(full_rate: u64) -> PortSpeeds {
         let (sending, receiving, slow) = Default::default();
-        PortSpeeds { port_rate, sending, receiving, slow }
+        PortSpeeds { full_rate, sending, receiving, slow }
     }
 
     /// The bytes a second that a port carries, if it is slow.
@@ -56,12 +58,14 @@ impl PortSpeeds {
         (now - seen < VERDICT_LASTS).then_some(rate)
     }
 
-    /// Notes how long some bytes had their slot to themselves.
-    pub fn observe(&mut self, now: Time, route: Route, bytes: u64, took: Duration) {
+    /// Notes how long some bytes had their slot to themselves, on a route that should carry `rate`.
+    pub fn observe(&mut self, now: Time, route: Route, rate: u64, bytes: u64, took: Duration) {
         if bytes == 0 || route.involves_client() || route.from.port == route.to.port {
             return;
         }
-        let class = bytes.min(self.port_rate / 1000 * LONG_TRANSFER_MS).max(1).ilog2() / 2;
+        let needs_s = bytes as f64 / rate as f64;
+        let at_full_rate = (needs_s * self.full_rate as f64).round() as u64;
+        let class = at_full_rate.min(self.full_rate / 1000 * LONG_TRANSFER_MS).max(1).ilog2() / 2;
         let (from, to, took_s) = (route.from.port, route.to.port, took.as_secs_f64());
         for (end, port, peer) in [(End::Sender, from, to), (End::Receiver, to, from)] {
             if self.slow_rate(now, peer).is_some() {
@@ -71,10 +75,10 @@ impl PortSpeeds {
                 End::Sender => &mut self.sending,
                 End::Receiver => &mut self.receiving,
             };
-            let Some(pace) = direction.compare(now, class, port, took_s / bytes as f64) else {
+            let Some(pace) = direction.compare(now, class, port, took_s / needs_s) else {
                 continue;
             };
-            let usual_s = bytes as f64 * pace.max(1.0 / self.port_rate as f64);
+            let usual_s = needs_s * pace.max(1.0);
             let gauge = direction.gauges.entry(port).or_default();
             if let Some(rate) = gauge.add(peer, bytes, took_s, usual_s) {
                 self.slow.insert(port, (rate, now));
@@ -136,7 +140,15 @@ mod tests {
 
     /// The slow ports after 40 workers have sent small transfers to 8 of them for 20 s. `stretch`
     /// gives each transfer's time as a multiple of what its bytes need.
-    fn slow_ports(mut stretch: impl FnMut(Time, [u32; 2], &mut StdRng) -> f64) -> Vec<u32> {
+    fn slow_ports(stretch: impl FnMut(Time, [u32; 2], &mut StdRng) -> f64) -> Vec<u32> {
+        slow_ports_among(|_| RATE, stretch)
+    }
+
+    /// The same, with a stated rate for each pair. The stretch is still that of the full rate.
+    fn slow_ports_among(
+        stated: fn([u32; 2]) -> u64,
+        mut stretch: impl FnMut(Time, [u32; 2], &mut StdRng) -> f64,
+    ) -> Vec<u32> {
         let (mut speeds, mut rng) = (PortSpeeds::new(RATE), StdRng::seed_from_u64(1));
         let mut now = Time(0);
         for _ in 0..20_000 {
@@ -146,7 +158,7 @@ mod tests {
             let route = Route { flow: Flow::Repair, purpose: Purpose::Shuffle, from, to };
             let bytes = rng.random_range(500..8000);
             let took_s = bytes as f64 / RATE as f64 * stretch(now, ends, &mut rng);
-            speeds.observe(now, route, bytes, Duration::from_secs_f64(took_s));
+            speeds.observe(now, route, stated(ends), bytes, Duration::from_secs_f64(took_s));
         }
         (0..40).filter(|port| speeds.slow_rate(now, Port(*port)).is_some()).collect()
     }
@@ -159,6 +171,14 @@ mod tests {
                 [slow]
             );
         }
+    }
+
+    #[test]
+    fn a_slow_port_that_has_said_so_is_not_called_slow() {
+        let stated = |ends: [u32; 2]| if ends.contains(&3) { RATE / 10 } else { RATE };
+        let stretch =
+            |ends: [u32; 2]| if ends.contains(&3) || ends.contains(&20) { 10.0 } else { 1.0 };
+        assert_eq!(slow_ports_among(stated, |_, ends, _| stretch(ends)), [20]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Which ports are in use.
 
-use crate::Port;
+use crate::{Port, Topology};
 
 /// A set of ports as a bitmap, so that finding a free pair takes a few word operations.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +23,24 @@ impl PortSet {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
         self
+    }
+
+    pub fn copy_from(&mut self, other: &PortSet) {
+        self.0.clone_from(&other.0);
+    }
+
+    pub fn remove_all(&mut self, other: &PortSet) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
+    }
+
+    pub fn keep_only(&mut self, other: &PortSet) {
+        self.0.truncate(other.0.len());
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= other);
+    }
+
+    /// The members, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Port> {
+        (0..64 * self.0.len() as u32).map(Port).filter(|port| self.contains(*port))
     }
 
     pub fn len(&self) -> usize {
@@ -79,26 +97,46 @@ impl PortSet {
     }
 }
 
-/// How many transfers hold each port in one direction.
-#[derive(Debug, Default)]
+/// The weights of the transfers that hold each port in one direction.
+#[derive(Debug)]
 pub(super) struct PortUse {
-    counts: Vec<u32>,
+    /// How many times its rate a port may be given.
+    limit: u32,
+    weights: Vec<u64>,
+    pub in_use: PortSet,
+    /// Those that have no room for even the lightest transfer.
     pub full: PortSet,
 }
 
 impl PortUse {
-    pub fn hold(&mut self, port: Port, limit: u32) {
-        let index = port.0 as usize;
-        if index >= self.counts.len() {
-            self.counts.resize(index + 1, 0);
-        }
-        self.counts[index] += 1;
-        self.full.set(port, self.counts[index] >= limit);
+    pub fn new(limit: u32) -> PortUse {
+        let (weights, in_use, full) = Default::default();
+        PortUse { limit, weights, in_use, full }
     }
 
-    pub fn release(&mut self, port: Port) {
-        self.counts[port.0 as usize] -= 1;
-        self.full.set(port, false);
+    pub fn weight_on(&self, port: Port) -> u64 {
+        self.weights.get(port.0 as usize).copied().unwrap_or(0)
+    }
+
+    pub fn fits(&self, topology: &Topology, port: Port, weight: u64) -> bool {
+        self.weight_on(port) + weight <= topology.port_rate(port).saturating_mul(self.limit.into())
+    }
+
+    pub fn hold(&mut self, topology: &Topology, port: Port, weight: u64) {
+        self.weights.resize(self.weights.len().max(port.0 as usize + 1), 0);
+        self.weights[port.0 as usize] += weight;
+        self.review(topology, port);
+    }
+
+    pub fn release(&mut self, topology: &Topology, port: Port, weight: u64) {
+        self.weights[port.0 as usize] -= weight;
+        self.review(topology, port);
+    }
+
+    /// Puts a port in the sets that it belongs to.
+    pub fn review(&mut self, topology: &Topology, port: Port) {
+        self.in_use.set(port, self.weight_on(port) > 0);
+        self.full.set(port, !self.fits(topology, port, 1) || topology.is_closed(port));
     }
 }
 

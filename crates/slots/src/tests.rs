@@ -1,5 +1,7 @@
 //! The slot table's guarantees, as short scenarios.
 
+mod links;
+
 use super::*;
 use sluice_protocol::{BlobId, MAX_BLOBS_PER_TRANSFER, Ticket, TransferEvent};
 use std::time::Duration;
@@ -392,7 +394,7 @@ fn nobody_but_its_sender_can_hold_a_slot_or_free_it() {
 #[test]
 fn a_new_leader_holds_two_slots_for_each_worker_until_it_has_joined_but_not_for_ever() {
     let mut scenario = Scenario::just_elected(5);
-    scenario.table.await_workers(["prompt", "late", "dead"].map(String::from));
+    scenario.table.await_workers(&["prompt", "late", "dead"].map(|name| (name.into(), None)));
     scenario.table.worker_joined(scenario.now, "prompt");
     let mut usable_after = |seconds, joins| {
         scenario.table.worker_joined(scenario.now, joins);

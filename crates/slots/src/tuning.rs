@@ -71,6 +71,11 @@ pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(5);
 /// How long the transfers that nobody waits for give way to jobs. A longer job hardly notices them.
 pub(crate) const YIELD_FOR: Duration = Duration::from_secs(10);
+/// A ready transfer keeps later ones off the trunks that lack room for it. After this long it keeps its
+/// place on the others too, or they might never all have room at once.
+pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(1);
+/// The receivers of an exchange keep the trunks full if their ports could take so many times as much.
+pub(crate) const SPARE_INTAKE: f64 = 2.0;
 /// How long a loan may keep a slot or a port that another user needs.
 pub(crate) const LOAN_TURN: Duration = Duration::from_secs(5);
 

@@ -24,6 +24,21 @@ pub enum Command {
         #[arg(value_parser = value_parser!(u32).range(1..))]
         slots: u32,
     },
+    /// Set how many transfers a rack's uplink carries each way
+    #[command(
+        after_help = "Examples:\n  sluice admin uplink-slots 10\n  sluice admin uplink-slots 4 --rack r2"
+    )]
+    UplinkSlots {
+        /// The number of slots
+        #[arg(value_parser = value_parser!(u32).range(1..), required_unless_present = "unset")]
+        slots: Option<u32>,
+        /// Take back the number that this command has set
+        #[arg(long, conflicts_with = "slots")]
+        unset: bool,
+        /// The rack [default: every rack that has no number of its own]
+        #[arg(long, value_name = "NAME")]
+        rack: Option<String>,
+    },
     /// Set how long a job's output is kept after its commit
     #[command(
         after_help = "Examples:\n  sluice admin keep-outputs 7d\n  sluice admin keep-outputs \
@@ -163,6 +178,16 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
         }
         Command::Slots { slots } => {
             (format!("the cluster has {}", show::count(slots, "slot")), Setting::Slots(slots))
+        }
+        Command::UplinkSlots { slots, rack, unset: _ } => {
+            let uplink = rack
+                .as_ref()
+                .map_or("a rack's uplink".into(), |rack| format!("the uplink of {rack}"));
+            let text = match slots {
+                Some(slots) => format!("{uplink} has {}", show::count(slots, "slot")),
+                None => format!("the number for {uplink} is taken back"),
+            };
+            (text, Setting::UplinkSlots(rack, slots))
         }
         Command::KeepOutputs { span: Keep(span) } => {
             let shown = span.map_or("ever".into(), |span| show::seconds(span.as_secs_f64()));

@@ -4,6 +4,7 @@ use crate::global::Global;
 use crate::outcome::{Outcome, say};
 use crate::show::{count, table};
 use anyhow::Result;
+use sluice_protocol::units::show_rate;
 use sluice_protocol::{ProbeResult, ProbeStep};
 
 /// Headers take a twentieth of a port. A rate that is further off than this was set wrong, or is
@@ -20,14 +21,15 @@ pub async fn run(global: &Global) -> Result<Outcome> {
 fn describe(findings: &ProbeResult) -> String {
     let &ProbeResult { port_rate, slots, configured_slots, configured_port_rate, .. } = findings;
     let row = |&ProbeStep { transfers, rate }: &ProbeStep| {
-        [transfers.to_string(), bits(rate), bits(rate / u64::from(transfers))]
+        [transfers.to_string(), show_rate(rate), show_rate(rate / u64::from(transfers))]
     };
     let heading = ["transfers", "together", "each"].map(String::from);
     let mut text = table(0, [heading].into_iter().chain(findings.steps.iter().map(row)).collect());
 
-    text += &format!("\na port carries {} of payload", bits(port_rate));
+    text += &format!("\na port carries {} of payload", show_rate(port_rate));
     if !PLAUSIBLE.contains(&(port_rate as f64 / configured_port_rate as f64)) {
-        text += &format!(", but the schedulers' --port-rate is {}", bits(configured_port_rate));
+        text +=
+            &format!(", but the schedulers' --port-rate is {}", show_rate(configured_port_rate));
     }
     let transfers = count(slots, "full-rate transfer");
     text + &if findings.filled {
@@ -47,8 +49,4 @@ fn describe(findings: &ProbeResult) -> String {
             slots.saturating_mul(2)
         )
     }
-}
-
-fn bits(bytes_per_s: u64) -> String {
-    sluice_protocol::units::show_bytes(bytes_per_s.saturating_mul(8)).replace('B', "bit/s")
 }

@@ -1,8 +1,8 @@
 //! The cluster's answers as text for people.
 
 use crate::outcome::on_one_line;
-use sluice_protocol::units::show_bytes;
 pub use sluice_protocol::units::show_seconds as seconds;
+use sluice_protocol::units::{show_bytes, show_rate};
 use sluice_protocol::*;
 use sluice_web::TimeRow;
 use std::collections::BTreeSet;
@@ -332,6 +332,8 @@ pub fn files(files: &[DataFile]) -> String {
 }
 
 pub fn nodes(cluster: &ClusterStatus) -> String {
+    let has_racks = cluster.workers.iter().any(|worker| worker.rack.is_some());
+    let has_rates = cluster.workers.iter().any(|worker| worker.port_rate.is_some());
     let rows = by_name(&cluster.workers, |worker| &worker.name).map(|worker| {
         let state = match worker {
             WorkerStatus { drained: true, .. } => "drained",
@@ -344,15 +346,21 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
             (worker.name.clone(), worker.machine.clone(), worker.address.clone());
         let (stored, free) = (show_bytes(worker.stored_bytes), show_bytes(worker.free_bytes));
         let mapping = format!("{}/{}", worker.mapping, worker.threads);
-        let rack = worker.rack.clone().unwrap_or("-".into());
-        [name, machine, rack, address, state.into(), mapping, speed(worker.speed), stored, free]
+        let rack = if has_racks { worker.rack.as_deref().unwrap_or("-") } else { "" };
+        let port = has_rates.then(|| show_rate(worker.port_rate.unwrap_or(cluster.port_rate)));
+        let (port, speed) = (port.unwrap_or_default(), speed(worker.speed));
+        [name, machine, rack.into(), port, address, state.into(), mapping, speed, stored, free]
     });
+    let (rack, port) = (if has_racks { "RACK" } else { "" }, if has_rates { "PORT" } else { "" });
     let heads =
-        ["WORKER", "MACHINE", "RACK", "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"];
-    let workers = match cluster.workers.iter().any(|worker| worker.rack.is_some()) {
-        true => headed(heads, rows),
-        false => headed(without_rack(heads), rows.map(without_rack)),
-    };
+        ["WORKER", "MACHINE", rack, port, "ADDRESS", "STATE", "MAPPING", "SPEED", "STORED", "FREE"];
+    let workers = headed(heads, rows);
+    let uplinks = cluster.uplinks.iter().map(|UplinkStatus { rack, slots, busy_out, busy_in }| {
+        format!(
+            "\nthe uplink of {rack} has {}: {busy_out} in use outwards, {busy_in} inwards",
+            count(*slots, "slot")
+        )
+    });
     let schedulers = cluster.schedulers.iter().map(|SchedulerStatus { id, address, leads, up }| {
         let state = if *leads {
             "leader"
@@ -383,14 +391,10 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         count(cluster.slots, "slot"),
         speed(cluster.port_rate as f64),
         count(cluster.waiting_transfers, "transfer"),
-        String::from_iter(sick.chain(set_aside).chain(rack_warnings(&cluster.workers))),
+        String::from_iter(
+            uplinks.chain(sick).chain(set_aside).chain(rack_warnings(&cluster.workers))
+        ),
     )
-}
-
-fn without_rack<T>(
-    [name, machine, _, address, state, mapping, speed, stored, free]: [T; 9],
-) -> [T; 8] {
-    [name, machine, address, state, mapping, speed, stored, free]
 }
 
 /// What keeps copies from being in two racks.
@@ -468,6 +472,7 @@ pub fn headed<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [Stri
     table(0, std::iter::once(heads.map(String::from)).chain(rows).collect())
 }
 
+/// A column that is empty throughout is left out.
 pub fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
     let rows = Vec::from_iter(rows.into_iter().map(|row| row.map(|cell| on_one_line(&cell))));
     let widths: [usize; N] = std::array::from_fn(|column| {
@@ -477,6 +482,7 @@ pub fn table<const N: usize>(indent: usize, rows: Vec<[String; N]>) -> String {
         let cells: Vec<_> = row
             .iter()
             .zip(widths)
+            .filter(|(_, width)| *width > 0)
             .map(|(cell, width)| format!("{cell}{}", " ".repeat(width - cell.chars().count())))
             .collect();
         format!("{:indent$}{}\n", "", cells.join("  ").trim_end())

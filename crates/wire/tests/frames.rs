@@ -261,6 +261,8 @@ fn mutants_of_an_opening_never_panic_or_balloon() {
     let blobs = vec![BlobId(1), BlobId(300)];
     let worker = Some(Inventory {
         rack: None,
+        port_rate: None,
+        unfinished: Vec::new(),
         kernel: None,
         damaged: Vec::new(),
         memos: Vec::new(),
@@ -316,6 +318,7 @@ fn mutants_of_a_down_never_panic_or_balloon() {
         items,
         behind: None,
         resumes: None,
+        pace: None,
     };
     let socket_limits = SocketLimits {
         send_buffer_bytes: 1,

@@ -1,6 +1,6 @@
 //! A worker's settings, and the defaults that depend on its machine.
 
-use sluice_protocol::units::parse_bytes;
+use sluice_protocol::units::{parse_bytes, parse_rate};
 use sluice_wire::{Role, Security, SecurityArgs};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -40,6 +40,13 @@ pub struct Config {
     #[arg(long, env = "SLUICE_RACK", value_name = "NAME")]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub rack: Option<String>,
+    /// What this machine's port carries, such as 10Gbit [default: the schedulers' --port-rate]
+    // Lets slow transfers share a slot, and keeps reducers off slow ports. There is none by default,
+    // since a port's own speed says nothing of the path behind it, and a rate that is too low would
+    // throttle the machine. Give it wherever ports differ. See journal/links.md.
+    #[arg(long, value_name = "RATE")]
+    #[arg(value_parser = |text: &str| parse_rate(text).and_then(sluice_protocol::check_port_rate))]
+    pub port_rate: Option<u64>,
     /// Where to take transfers [default: 0.0.0.0:7401, or 127.0.0.1:7401 without --credential or
     /// --plaintext]
     #[arg(long, value_name = "IP:PORT")]

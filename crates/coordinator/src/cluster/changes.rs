@@ -181,7 +181,8 @@ impl Cluster {
                 tracing::info!(worker, ?storage, "a worker's storage is on the roster");
                 self.send_storage(worker)
             }
-            Change::Roster(sluice_catalog::RosterChange::Forget(name)) => self.forget_rack(name),
+            Change::Roster(sluice_catalog::RosterChange::Forget(name)) => self.forget_place(name),
+            Change::Place((name, _)) => self.place_logged(name),
             Change::Configure(setting) => self.configure(setting),
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())
@@ -241,7 +242,7 @@ impl Cluster {
     }
 
     fn configure(&mut self, setting: &Setting) {
-        self.table.topology_mut().set_slots(self.meta.slots.unwrap_or(self.settings.slots));
+        self.follow_slots();
         self.homes.review_all();
         if let Setting::Drain(name, draining) = setting {
             let worker = self.workers.named(name);

@@ -72,8 +72,7 @@ impl Cluster {
 
     /// The port through which shared storage serves a worker's machine.
     pub fn storage_port(&mut self, worker: NodeId) -> Port {
-        let storage = format!("shared storage of {}", self.workers[worker].machine);
-        self.table.topology_mut().connect(&storage)
+        self.table.connect_storage(self.workers[worker].port)
     }
 
     /// Withdraws the flow's waiting items from or to a node that are no longer `wanted`.
@@ -121,9 +120,9 @@ impl Cluster {
                     id, route: Route { flow: Flow::Loans(node), .. }, items, ..
                 } => self.tell_borrower(node, &items, Loan::Prepared(id)),
                 Action::Prepare { id, route, items, behind, resumes } => {
-                    let may_reuse = route.purpose != Purpose::Probe;
+                    let is_test = route.purpose == Purpose::Probe;
                     let ends = [route.from.node, route.to.node];
-                    self.prepare(id, ends, items, behind, resumes, may_reuse)
+                    self.prepare(id, ends, items, behind, resumes, is_test)
                 }
                 Action::Grant(id, route, until) => self.grant(id, route, until),
                 Action::Abort(id, route) => self.stop(route, TransferOrder::Abort(id)),
@@ -144,7 +143,7 @@ impl Cluster {
         }
     }
 
-    /// Tells both ends to connect. Two workers `may_reuse` a connection that they have kept.
+    /// Tells both ends to connect. A test of the network uses no kept connection, and is not paced.
     pub(super) fn prepare(
         &mut self,
         transfer: TransferId,
@@ -152,10 +151,12 @@ impl Cluster {
         items: Vec<Item>,
         behind: Option<Behind>,
         resumes: Option<TransferId>,
-        may_reuse: bool,
+        is_test: bool,
     ) {
         let ticket = Ticket(self.rng.random());
-        let peer = |node| self.sessions.get(node)?.peer.filter(|_| may_reuse);
+        let peer = |node| self.sessions.get(node)?.peer.filter(|_| !is_test);
+        let port = |node| Some(self.sessions.get(node).filter(|_| !is_test)?.port);
+        let pace = port(from).zip(port(to)).and_then(|(from, to)| self.topology().pace(from, to));
         let (sender, receiver) = peer(from).zip(peer(to)).unzip();
         // Clients do not listen, so a download is called for by its receiver.
         let receiver_calls = !self.workers.is_worker(to);
@@ -164,7 +165,8 @@ impl Cluster {
             [(to, End::Receiver, sender, items.clone()), (from, End::Sender, receiver, items)]
         {
             let dial = (receiver_calls == (end == End::Receiver)).then(|| address.clone());
-            let prepare = Prepare { transfer, end, dial, ticket, peer, items, behind, resumes };
+            let prepare =
+                Prepare { transfer, end, dial, ticket, peer, items, behind, resumes, pace };
             self.send(node, FromLeader::Transfer(TransferOrder::Prepare(prepare)));
         }
     }

@@ -314,7 +314,7 @@ impl Cluster {
 
     /// Adds to what is known of a worker's reads, and judges them once they say enough.
     pub(super) fn note_reads(&mut self, worker: NodeId, more: Reads) {
-        let fast_bytes = self.slow_read_rate() * READ_WINDOW.as_secs_f64();
+        let fast_bytes = self.slow_read_rate(worker) * READ_WINDOW.as_secs_f64();
         let WorkerHealth { reads, read_rate, .. } = &mut self.workers[worker].health;
         reads.bytes = reads.bytes.saturating_add(more.bytes);
         reads.waited = reads.waited.saturating_add(more.waited);
@@ -324,8 +324,8 @@ impl Cluster {
     }
 
     /// A disk that is read faster than this does not hold a transfer up for long.
-    fn slow_read_rate(&self) -> f64 {
-        self.topology().full_rate() as f64 / SLOW_PORT_FACTOR
+    fn slow_read_rate(&self, worker: NodeId) -> f64 {
+        self.topology().port_rate(self.workers[worker].port) as f64 / SLOW_PORT_FACTOR
     }
 
     /// What to tell users of a worker. A job goes round a disk on which a transfer has stalled, and can
@@ -354,11 +354,11 @@ impl Cluster {
         let usual_sync = lower_median(up().map(sync_time).collect()).unwrap_or_default();
         let usual_rate = lower_median(up().filter_map(read_rate).map(|it| it as u64).collect());
         let slow_sync = SLOW_SYNC.max(usual_sync.saturating_mul(SLOW_DISK_FACTOR));
-        let slow_rate = (usual_rate.unwrap_or(0) as f64 / f64::from(SLOW_DISK_FACTOR))
-            .min(self.slow_read_rate());
+        let slow_rate = usual_rate.unwrap_or(0) as f64 / f64::from(SLOW_DISK_FACTOR);
 
         let mut changed = Vec::new();
         for id in self.workers.ids() {
+            let slow_rate = slow_rate.min(self.slow_read_rate(id));
             let WorkerInfo { up: true, name, port, health, .. } = &mut self.workers[id] else {
                 continue;
             };

@@ -12,7 +12,7 @@
 //! | `proposals`, `changes` | what is proposed to the log, and what it does when it is committed |
 //! | `flows` | what is asked of the slot table, and what comes of it |
 //! | [`workers`] | which workers are up, and how fast they are |
-//! | `places` | which machine and rack each is in |
+//! | `places` | which machine and rack each is in, and what its port carries |
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | `lapses` | when the leader itself was held up, for which no worker is blamed |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
@@ -185,7 +185,6 @@ impl Cluster {
         let topology = Topology::new(meta.slots.unwrap_or(settings.slots), settings.port_rate);
         let mut table = SlotTable::new((policies.admission)(), topology, term.first_id(), now);
         table.open(Flow::Repair, "", 0);
-        table.await_workers(meta.workers.not_gone().cloned());
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
         let mut kept = KeptFiles::default();
         for entry in meta.datasets.keys().filter_map(|name| meta.plain_entry(name)) {
@@ -233,7 +232,7 @@ impl Cluster {
             effort: Effort::default(),
             commands: VecDeque::new(),
         };
-        cluster.recall_racks();
+        cluster.recall_places();
         cluster.follow_stores();
         cluster.expect_workers();
         cluster.repair.review_soon(now);

@@ -1,22 +1,29 @@
-//! Which machine and rack each worker is in.
+//! Which machine and rack each worker is in, and what its port carries.
 //!
 //! Workers say so when they join. The log remembers their racks, so a leader that has met only one
 //! rack still knows that there are others, and waits for them. A rack ceases to count when all of its
 //! workers are drained or off the roster.
+//!
+//! A new leader holds slots by what the log says of each worker. So a machine gets no transfer while the
+//! log may say something else than its workers have.
 
 use super::Cluster;
+use rustc_hash::FxHashSet;
 use sluice_catalog::{Change, Place};
-use sluice_protocol::{Hello, Inventory};
-use sluice_slots::NodeId;
-use std::collections::{BTreeMap, BTreeSet};
+use sluice_protocol::units::show_rate;
+use sluice_protocol::{Hello, Inventory, Uplinks, check_port_rate};
+use sluice_slots::{Link, NodeId, Statement};
+use std::collections::BTreeMap;
 
-/// What the latest survey has found, besides the racks, which it tells the topology.
+/// What the latest survey has found, besides what it tells the topology.
 #[derive(Default)]
 pub(super) struct Places {
     staying_machines: u32,
     workers_up: u32,
     /// What the log has, or will have once this leader's proposals are committed.
     noted: BTreeMap<NodeId, Option<Place>>,
+    /// The worker of each of those proposals.
+    unlogged: Vec<NodeId>,
 }
 
 impl Places {
@@ -45,77 +52,135 @@ impl Cluster {
         }
     }
 
-    /// Why a worker's rack, or its lack of one, makes no sense.
-    pub(super) fn check_rack(&self, hello: &Hello, rack: Option<&String>) -> Result<(), String> {
-        let Hello { name, machine, .. } = hello;
-        let Some(rack) = rack else {
-            // One that has never had a rack is let in, so that racks can be named one worker at a time.
-            let is_yet_to_be_told =
-                self.meta.workers.contains(name) && !self.meta.racks.contains_key(name);
-            return match self.topology().has_several_racks() && !is_yet_to_be_told {
-                true => Err(format!("the cluster has several racks; give {name} its --rack")),
-                false => Ok(()),
+    /// Why what a worker states, or its lack of a rack, makes no sense.
+    pub(super) fn check_place(&self, hello: &Hello, inventory: &Inventory) -> Result<(), String> {
+        let (Hello { name, machine, .. }, Inventory { rack, port_rate, .. }) = (hello, inventory);
+        let logged = self.meta.places.get(name);
+        // One that has never had a rack is let in, so that racks can be named one worker at a time.
+        let is_yet_to_be_told =
+            self.meta.workers.contains(name) && logged.is_none_or(|place| place.rack.is_none());
+        if rack.is_none() && self.topology().has_several_racks() && !is_yet_to_be_told {
+            return Err(format!("the cluster has several racks; give {name} its --rack"));
+        }
+        // Fewer slots must not shut out a worker that was let in before.
+        let core = self.topology().capacity(Link::Core);
+        if let Some(rate) =
+            port_rate.filter(|_| logged.is_none_or(|place| place.port_rate != *port_rate))
+            && check_port_rate(rate)? > core
+        {
+            return Err(format!(
+                "a port of {} would be faster than the whole switch, which carries {}; check the \
+                 --port-rate of {name}, and the schedulers' --port-rate and --slots",
+                show_rate(rate),
+                show_rate(core)
+            ));
+        }
+        let others = self.workers.iter().map(|(_, other)| other);
+        for other in
+            others.filter(|other| other.up && other.machine == *machine && other.name != *name)
+        {
+            let (difference, flag) = match (&other.rack, rack, other.stated_rate.zip(*port_rate)) {
+                (Some(theirs), Some(rack), _) if theirs != rack => {
+                    (format!("is in the rack {theirs} and not in {rack}"), "--rack")
+                }
+                (.., Some((theirs, rate))) if theirs != rate => {
+                    let [theirs, rate] = [theirs, rate].map(show_rate);
+                    (format!("has a port of {theirs} and not of {rate}"), "--port-rate")
+                }
+                _ => continue,
             };
-        };
-        for (_, other) in self.workers.iter() {
-            if let Some(theirs) = other.rack.as_ref().filter(|theirs| *theirs != rack)
-                && other.up
-                && other.machine == *machine
-                && other.name != *name
-            {
-                return Err(format!(
-                    "{} on the same machine, {machine}, is in the rack {theirs} and not in {rack}; \
-                     give both the same --rack, or each its own --machine",
-                    other.name
-                ));
-            }
+            return Err(format!(
+                "{} on the same machine, {machine}, {difference}; give both the same {flag}, or each \
+                 its own --machine",
+                other.name
+            ));
         }
         Ok(())
     }
 
-    /// Takes the racks from the log, at the start of a term.
-    pub(super) fn recall_racks(&mut self) {
-        for (name, place) in &self.meta.racks {
+    /// Takes the places from the log at the start of a term, and has slots held for the workers there.
+    pub(super) fn recall_places(&mut self) {
+        for (name, place) in &self.meta.places {
             let worker = self.workers.named(name);
-            self.workers[worker].rack = Some(place.rack.clone());
-            self.workers[worker].port = self.table.topology_mut().connect(&place.machine);
+            self.workers[worker].rack.clone_from(&place.rack);
+            self.workers[worker].stated_rate = place.port_rate;
+            self.workers[worker].port = self.table.connect(&place.machine);
             self.places.noted.insert(worker, Some(place.clone()));
+        }
+        self.follow_slots();
+        self.survey_places();
+        let port = |name| self.topology().port_of(&self.meta.places.get(name)?.machine);
+        let awaited =
+            Vec::from_iter(self.meta.workers.not_gone().map(|name| (name.clone(), port(name))));
+        self.table.await_workers(&awaited);
+    }
+
+    /// Tells the topology the slots of the core and the uplinks. The log's numbers win over the settings.
+    pub(super) fn follow_slots(&mut self) {
+        let Cluster { meta, settings, table, now, .. } = self;
+        let uplinks =
+            Uplinks { usual: meta.uplinks.usual.or(settings.uplink_slots), ..meta.uplinks.clone() };
+        table.reshape(*now, |topology| {
+            topology.set_slots(meta.slots.unwrap_or(settings.slots), uplinks)
+        });
+    }
+
+    /// Notes what a worker that has joined states.
+    pub(super) fn note_place(&mut self, worker: NodeId, inventory: &Inventory) {
+        let (rack, port_rate) = (inventory.rack.clone(), inventory.port_rate);
+        (self.workers[worker].rack, self.workers[worker].stated_rate) = (rack.clone(), port_rate);
+        let machine = self.workers[worker].machine.clone();
+        let place =
+            (rack.is_some() || port_rate.is_some()).then_some(Place { machine, rack, port_rate });
+        if self.places.noted.insert(worker, place.clone()).flatten() != place {
+            self.places.unlogged.push(worker);
+            self.propose(Change::Place((self.workers[worker].name.clone(), place)), None);
         }
         self.survey_places();
     }
 
-    /// Notes the rack of a worker that has joined.
-    pub(super) fn note_rack(&mut self, worker: NodeId, rack: &Option<String>) {
-        self.workers[worker].rack.clone_from(rack);
-        let machine = self.workers[worker].machine.clone();
-        let place = rack.clone().map(|rack| Place { machine, rack });
-        if self.places.noted.insert(worker, place.clone()).flatten() != place {
-            self.propose(Change::Rack((self.workers[worker].name.clone(), place)), None);
+    /// Follows the log, which now has a worker's place.
+    pub(super) fn place_logged(&mut self, name: &str) {
+        let unlogged = &mut self.places.unlogged;
+        if let Some(index) = unlogged.iter().position(|worker| self.workers[*worker].name == name) {
+            unlogged.remove(index);
+            self.tell_topology();
         }
-        self.survey_places();
     }
 
     /// Follows the log, if that has taken a worker off the roster.
-    pub(super) fn forget_rack(&mut self, name: &str) {
+    pub(super) fn forget_place(&mut self, name: &str) {
         if let Some(worker) = self.workers.find(name).filter(|_| !self.meta.workers.contains(name))
         {
-            self.workers[worker].rack = None;
+            (self.workers[worker].rack, self.workers[worker].stated_rate) = (None, None);
             self.places.noted.remove(&worker);
             self.survey_places();
             self.repair.review_soon(self.now);
         }
     }
 
+    fn tell_topology(&mut self) {
+        let Cluster { workers, places, table, now, .. } = self;
+        let unlogged = FxHashSet::from_iter(&places.unlogged);
+        let statements = |up: bool| {
+            let (workers, unlogged) = (&*workers, &unlogged);
+            places.noted.keys().filter(move |id| workers[**id].up == up).map(move |id| Statement {
+                port: workers[*id].port,
+                rack: workers[*id].rack.as_deref(),
+                rate: workers[*id].stated_rate,
+                is_in_service: !workers[*id].draining,
+                is_logged: !unlogged.contains(id),
+            })
+        };
+        // The word of a worker that is up comes last, and so holds.
+        table.reshape(*now, |topology| {
+            topology.set_machines(statements(false).chain(statements(true)))
+        });
+    }
+
     /// Brings the topology up to date, after a worker has come, gone or been told to drain.
     pub(super) fn survey_places(&mut self) {
-        let workers = || self.workers.iter().map(|(_, worker)| worker);
-        let undrained = workers().filter(|worker| !worker.draining);
-        let in_service = BTreeSet::from_iter(undrained.filter_map(|worker| worker.rack.as_ref()));
-        // The word of a worker that is up comes last, and so holds.
-        let told =
-            workers().filter(|worker| !worker.up).chain(workers().filter(|worker| worker.up));
-        let racks = told.filter_map(|worker| Some((worker.port, worker.rack.as_deref()?)));
-        self.table.topology_mut().set_racks(racks, in_service.len());
+        self.tell_topology();
         let staying = self.workers.ids().filter(|id| self.workers[*id].is_staying());
         self.places.staying_machines = self.workers.machines(staying);
         self.places.workers_up = self.workers.iter().filter(|(_, worker)| worker.up).count() as u32;

@@ -215,10 +215,10 @@ impl Cluster {
 
     /// The port of a machine that a client has named, unless too many new ones have been named.
     pub fn port_named_by(&mut self, user: &str, machine: &str) -> Option<Port> {
-        let topology = self.table.topology_mut();
-        topology.port_of(machine).or_else(|| {
-            let may_add = self.quotas.take_new_machine(user) && topology.machines() < MAX_MACHINES;
-            may_add.then(|| topology.connect(machine))
+        self.topology().port_of(machine).or_else(|| {
+            let may_add =
+                self.quotas.take_new_machine(user) && self.topology().machines() < MAX_MACHINES;
+            may_add.then(|| self.table.connect(machine))
         })
     }
 }

@@ -108,7 +108,7 @@ impl Cluster {
     pub(super) fn begin_call(&mut self, ends: [NodeId; 2]) -> TransferId {
         let call = TransferId(self.fresh_id() + CALL_IDS);
         // The call has to show that a new connection can be made.
-        self.prepare(call, ends, Vec::new(), None, None, false);
+        self.prepare(call, ends, Vec::new(), None, None, true);
         call
     }
 

@@ -29,7 +29,7 @@ impl Cluster {
                 for name in inventory.rack.iter().chain(&inventory.kernel) {
                     check_name("a name", name).map_err(|refusal| refusal.reason)?;
                 }
-                self.check_rack(hello, inventory.rack.as_ref())?;
+                self.check_place(hello, inventory)?;
                 // Two workers of one name would replace each other for ever. A worker that has only
                 // moved gets in when its old session ends.
                 let place = (hello.machine.clone(), inventory.address.clone());
@@ -175,13 +175,12 @@ impl Cluster {
     /// Welcomes a node that has no other session.
     pub fn open_session(&mut self, node: NodeId, session: SessionId, hello: &Hello, role: Role) {
         let port = if hello.worker.is_some() {
-            self.table.topology_mut().connect(&hello.machine)
+            self.table.connect(&hello.machine)
         } else {
             // A user who names too many machines gets one port for all further ones.
             let named = self.port_named_by(&hello.name, &hello.machine);
-            named.unwrap_or_else(|| {
-                self.table.topology_mut().connect(&format!("other machines of {}", hello.name))
-            })
+            named
+                .unwrap_or_else(|| self.table.connect(&format!("other machines of {}", hello.name)))
         };
         let peer = hello.worker.is_some().then(|| PeerId(self.fresh_id()));
         self.sessions.open(node, SessionState::new(session, peer, role, port, hello, self.now));
@@ -205,6 +204,7 @@ impl Cluster {
         let name = &self.workers[node].name;
         tracing::info!(worker = name, node = node.0, "worker joined");
         self.table.worker_joined(self.now, name);
+        self.table.note_unfinished(self.now, self.workers[node].port, &inventory.unfinished);
         let to_note = (!self.meta.memos.has(&Fact::OnRoster(name.clone()))).then(|| name.clone());
         if !self.meta.workers.contains(name) {
             self.propose(Change::RegisterWorker(name.clone()), None);
@@ -212,7 +212,7 @@ impl Cluster {
         if let Some(name) = to_note {
             self.propose(Change::NoteOnRoster(name), None);
         }
-        self.note_rack(node, &inventory.rack);
+        self.note_place(node, inventory);
         let memos = self.meta.memos.missing_from(&inventory.memos);
         if !memos.is_empty() {
             self.send(node, FromLeader::Memos(memos));

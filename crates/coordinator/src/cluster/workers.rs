@@ -24,6 +24,8 @@ pub(crate) struct WorkerInfo {
     pub machine: String,
     pub port: Port,
     pub rack: Option<String>,
+    /// What it has said that its port carries. Ask the topology what that is taken to carry.
+    pub stated_rate: Option<u64>,
     /// Its kernel's boot id, unless it was told its machine.
     pub(super) kernel: Option<String>,
     pub address: String,
@@ -155,6 +157,7 @@ impl WorkerRegistry {
             // Until it is seen, it is taken to be a machine of its own.
             port: Port(u32::MAX - id.0),
             rack: None,
+            stated_rate: None,
             kernel: None,
             address: String::new(),
             up: false,

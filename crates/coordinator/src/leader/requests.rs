@@ -16,7 +16,7 @@ use sluice_catalog::{
     Change, Ending, Entry, MetaState, Origin, blocks, hash_of, identity, output_name,
 };
 use sluice_protocol::*;
-use sluice_slots::{Flow, NodeId};
+use sluice_slots::{Flow, Link, NodeId};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -304,6 +304,14 @@ impl Leader {
             {
                 return Err(Refusal::not_found(format!(
                     "there is no worker {name}; `sluice nodes` lists them"
+                )));
+            }
+            Request::Configure(Setting::UplinkSlots(Some(rack), slots))
+                if !meta.places.values().any(|place| place.rack.as_ref() == Some(&rack))
+                    && (slots.is_some() || !meta.uplinks.by_rack.contains_key(&rack)) =>
+            {
+                return Err(Refusal::not_found(format!(
+                    "there is no rack {rack}; `sluice nodes` lists them"
                 )));
             }
             Request::EditRoster(edit) => {
@@ -623,6 +631,7 @@ impl Leader {
             name: worker.name.clone(),
             machine: worker.machine.clone(),
             rack: worker.rack.clone(),
+            port_rate: worker.stated_rate,
             address: worker.address.clone(),
             up: worker.up,
             draining: worker.draining,
@@ -639,7 +648,16 @@ impl Leader {
         });
         let mut workers: Vec<_> = workers.collect();
         workers.sort_by(|a, b| a.name.cmp(&b.name));
+        let (table, topology) = (cluster.table(), cluster.topology());
+        let mut uplinks = Vec::from_iter(topology.uplinks().map(|rack| UplinkStatus {
+            rack: topology.rack_name(rack).into(),
+            slots: (topology.capacity(Link::Up(rack)) / topology.full_rate()) as u32,
+            busy_out: table.busy_slots(Link::Up(rack)),
+            busy_in: table.busy_slots(Link::Down(rack)),
+        }));
+        uplinks.sort_by(|a, b| a.rack.cmp(&b.rack));
         ClusterStatus {
+            uplinks,
             term: cluster.term(),
             slots: cluster.topology().slots(),
             port_rate: cluster.topology().full_rate(),

@@ -139,6 +139,7 @@ pub struct Node {
     pub chains_at: End,
     /// The transfer that its next ones go on with.
     pub resumes: Option<TransferId>,
+    pub pace: Option<u64>,
 }
 
 impl Node {
@@ -151,7 +152,16 @@ impl Node {
             Exchange::new(security, Arc::new(SharedStore(store.clone())), Some(listener));
         let (uplink, ups) = Uplink::channel();
         exchange.attach(uplink, SOCKET_LIMITS);
-        Node { exchange, store, address, ups, peer: None, chains_at: End::Receiver, resumes: None }
+        Node {
+            exchange,
+            store,
+            address,
+            ups,
+            peer: None,
+            chains_at: End::Receiver,
+            resumes: None,
+            pace: None,
+        }
     }
 
     /// A node whose session has other limits.
@@ -208,6 +218,7 @@ impl Node {
             items: items.to_vec(),
             behind: place.map(|ahead| Behind { ahead, at: self.chains_at }),
             resumes: self.resumes,
+            pace: self.pace,
         };
         self.exchange.order(TransferOrder::Prepare(prepare));
     }

@@ -68,7 +68,11 @@ impl Figures {
         ensure!(self.0.get("correct") == Some(&Value::Bool(true)), "an answer was wrong");
         let is_local = matches!(options.name, Name::Kernel | Name::Cram | Name::Human);
         if !is_local && options.policy.keeps_to_slots() {
-            self.require_slots()?;
+            self.require_slots("peak_transfers", "slots")?;
+            if self.0.contains_key("uplink_slots") && !options.unstated {
+                self.require_slots("peak_uplink_transfers", "uplink_slots")
+                    .context("on an uplink")?;
+            }
         }
         if is_local || matches!(options.name, Name::Slots | Name::SparkPlugin) {
             // These run no job on a cluster.
@@ -83,8 +87,8 @@ impl Figures {
         Ok(())
     }
 
-    fn require_slots(&self) -> Result<()> {
-        let (peak, slots) = (self.number("peak_transfers")?, self.number("slots")?);
+    fn require_slots(&self, peak: &str, slots: &str) -> Result<()> {
+        let (peak, slots) = (self.number(peak)?, self.number(slots)?);
         ensure!(peak <= slots, "the meter saw {peak} transfers at once, with {slots} slots");
         Ok(())
     }

@@ -188,6 +188,11 @@ pub struct Options {
     // journal/control-traffic.md and journal/lab-switch.md.
     #[arg(long)]
     pub(super) control_through_switch: bool,
+    /// Tell the engine nothing of the uplinks and of the ports' rates.
+    // Shows what stating them gains, and lets an older build run. It is off since an operator is told to
+    // state them. Give it for such a comparison, or to try `sluice probe`. See journal/links.md.
+    #[arg(long)]
+    pub(super) unstated: bool,
     /// Encrypt control and data [default].
     #[arg(long, conflicts_with = "plaintext")]
     pub(super) tls: bool,
@@ -364,6 +369,7 @@ impl Options {
         let mut shape = Shape::new(workers as usize, slots, self.port_rate.unwrap_or(port_rate));
         (shape.tls, shape.shapes_control) = (!self.plaintext, self.control_through_switch);
         (shape.racks, shape.uplink_slots) = (self.racks, self.uplink_slots);
+        shape.states_links = !self.unstated;
         if self.name.has_uplinks() {
             shape.racks = self.racks.or(NonZeroUsize::new(RACKS.min(workers as usize)));
             shape.uplink_slots =

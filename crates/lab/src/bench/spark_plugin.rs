@@ -39,7 +39,10 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 
     let narrow = compare(options, scratch, "narrow", narrow)?;
     let wide = compare(options, scratch, "wide", wide)?;
-    Figures::default().with(wide.clone()).require_slots().context("on the wide switch")?;
+    Figures::default()
+        .with(wide.clone())
+        .require_slots("peak_transfers", "slots")
+        .context("on the wide switch")?;
     let correct = narrow["correct"] == true && wide["correct"] == true;
     let renamed = wide
         .as_object()

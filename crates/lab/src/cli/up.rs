@@ -128,6 +128,11 @@ pub struct Up {
     // journal/cost-of-tls.md.
     #[arg(long, help_heading = "Engine")]
     plaintext: bool,
+    /// Tell the engine nothing of the uplinks and of the ports' rates
+    // Shows what stating them gains, and lets an older build run. It is off since an operator is told to
+    // state them. Give it for such a comparison, or to try `sluice probe`. See journal/links.md.
+    #[arg(long, help_heading = "Engine")]
+    unstated: bool,
     /// Start no engine: bare nodes, for `exec --node`
     // Frees the switch for another system; there is no measured gain. It is off since the lab is
     // for Sluice. Turn it on to run Spark or plain TCP there. No journal entry treats the flag.
@@ -244,6 +249,7 @@ impl Up {
             workers: (0..self.workers).map(machine).collect(),
             racks: self.racks,
             uplink_slots: self.uplink_slots,
+            states_links: !self.unstated,
             caches_blobs: self.cache_blobs,
             schedulers: self.schedulers,
             clients: self.clients,

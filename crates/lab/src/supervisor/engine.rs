@@ -67,6 +67,8 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
                 ("--slots", shape.slots.to_string()),
                 ("--port-rate", format!("{}B/s", shape.port_rate)),
             ]);
+            let uplink_slots = shape.uplink_slots.filter(|_| shape.states_links);
+            flags.extend(uplink_slots.map(|slots| ("--uplink-slots", slots.to_string())));
             flags.push(("--expect-workers", shape.workers.len().to_string()));
             if !shape.stagger.is_zero() {
                 flags.push(("--stagger", format!("{}s", shape.stagger.as_secs_f64())));
@@ -77,6 +79,7 @@ pub fn command(layout: &Layout, shape: &Shape, node: Node) -> Result<Command> {
             let machine = shape.machine(node);
             flags.extend([("--name", node.to_string()), ("--machine", node.to_string())]);
             flags.extend(shape.rack_of(node).map(|rack| ("--rack", rack)));
+            flags.extend(shape.stated_rate(node).map(|rate| ("--port-rate", format!("{rate}B/s"))));
             flags.extend([("--listen", at(DATA_PORT)), ("--advertise", at(DATA_PORT))]);
             flags.extend([
                 ("--cluster", shape.scheduler_addresses().join(",")),

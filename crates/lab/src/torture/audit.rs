@@ -3,7 +3,7 @@
 
 use super::client::Client;
 use super::harm::Harm;
-use super::history::{Answer, Ask, Remains};
+use super::history::{Answer, Ask, Remains, UplinkPeak};
 use crate::Node;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -95,11 +95,14 @@ pub fn audit(client: Client) -> Result<Remains> {
     })?;
 
     let (reading, crashes) = (arena.lab.meter()?, crashes(client)?);
-    let peak_s = reading.peak_unix_s - arena.recorder.history().began_unix_s;
+    let began_s = arena.recorder.history().began_unix_s;
+    let (transfers, at_s) = (reading.peak_uplink_transfers, reading.peak_uplink_unix_s - began_s);
     Ok(Remains {
         peak_transfers: reading.peak_transfers,
         hand_offs: reading.hand_offs,
-        peak_s,
+        peak_s: reading.peak_unix_s - began_s,
+        peak_unweighted: reading.peak_unweighted,
+        busiest_uplink: reading.uplink_slots.map(|slots| UplinkPeak { slots, transfers, at_s }),
         lone_blobs,
         restless_stores,
         leftovers: leftovers(),

@@ -7,7 +7,7 @@
 //! silence.
 
 use super::corpus::Work;
-use super::history::{Answer, Ask, Call, History, output_of};
+use super::history::{Answer, Ask, Call, History, UplinkPeak, output_of};
 use sluice_protocol::{JobId, JobState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -328,6 +328,12 @@ impl<'a> Checker<'a> {
             peak > slots,
             format!("P4: {peak} transfers at once in {slots} slots, at {peak_s:.2} s"),
         );
+        if let Some(UplinkPeak { slots, transfers, at_s }) = remains.busiest_uplink {
+            blame(
+                transfers > slots,
+                format!("P4: {transfers} transfers on an uplink of {slots} slots, at {at_s:.2} s"),
+            );
+        }
         let some = |list: &[String]| format!("{}, such as {:?}", list.len(), list.first());
         blame(
             !remains.lone_blobs.is_empty(),

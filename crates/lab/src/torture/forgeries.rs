@@ -115,6 +115,10 @@ fn every_lie_is_caught() {
     caught("P3: job-1 cannot be read", |it| it.calls[5].answer = Answer::Unknown("killed".into()));
     caught("P3: blobs have one copy", |it| it.remains.lone_blobs.push("9".into()));
     caught("P4: 3 transfers", |it| it.remains.peak_transfers = 3);
+    caught("P4: 2 transfers on an uplink", |history| {
+        history.remains.busiest_uplink =
+            Some(super::history::UplinkPeak { slots: 1, transfers: 2, at_s: 0.0 })
+    });
     caught("P5: it had only to wait", |it| it.calls[2].answer = Answer::Job(job(1, Failed)));
     caught("P5: nobody was told", |it| {
         it.calls[3].answer = Answer::Jobs(vec![job(1, Committed), job(2, Running)])

@@ -205,11 +205,21 @@ pub struct Silence {
     pub promise: &'static str,
 }
 
+/// The most transfers that the meter saw on one uplink, and when.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct UplinkPeak {
+    pub slots: u32,
+    pub transfers: u32,
+    pub at_s: f64,
+}
+
 /// What was found once all was mended and the cluster had had its time.
 #[derive(Debug, Default, Serialize)]
 pub struct Remains {
     pub peak_transfers: u32,
     pub peak_s: f64,
+    pub peak_unweighted: u32,
+    pub busiest_uplink: Option<UplinkPeak>,
     #[serde(rename = "cues")]
     pub hand_offs: u64,
     /// Blobs that are on only one worker's disk.

@@ -89,6 +89,12 @@ pub struct Options {
     // journal/bugs/crawling-port-outlasts-the-margin.md.
     #[arg(long)]
     slowness: bool,
+    /// Put the workers in three racks whose uplinks have one slot less than the core, and give every
+    /// other one a port of two fifths of the rate
+    // Checks the weighted promise on every link under faults. It is off so that the other runs keep
+    // their shape. Turn it on after a change to the slot table. See journal/links.md.
+    #[arg(long)]
+    links: bool,
     /// The room that each worker has for the pileups of earlier jobs
     #[arg(long, default_value = "1GB", value_parser = parse_bytes, value_name = "SIZE")]
     keep_limit: u64,
@@ -259,6 +265,13 @@ impl Options {
             usize::from(self.analysts + self.curators + self.nightly + self.biobanks) + 2,
         );
         shape.tls = !self.plaintext;
+        if self.links {
+            shape.racks = 3.try_into().ok();
+            shape.uplink_slots = (self.slots.max(2) - 1).try_into().ok();
+            for worker in shape.workers.iter_mut().step_by(2) {
+                worker.port_rate = Some(PORT_RATE * 2 / 5);
+            }
+        }
         if self.nightly == 0 {
             // The analysts' jobs mix Sluice's strategy with its rivals, which the shipped scheduler
             // lacks. Runs with nights test that one.
@@ -362,6 +375,8 @@ impl Options {
             "broken": violations[..violations.len().min(20)],
             "wall_s": history.calls.last().map(|call| call.span.end.round()),
             "slots": self.slots, "peak_transfers": history.remains.peak_transfers,
+            "peak_unweighted": history.remains.peak_unweighted,
+            "busiest_uplink": history.remains.busiest_uplink,
             "cues": history.remains.hand_offs,
             "faults_by_kind": count_each(hit.iter().map(|blow| blow.harm)),
             "faults_missed": missed.len(),

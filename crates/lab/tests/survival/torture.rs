@@ -59,6 +59,16 @@ fn a_short_torture_breaks_no_promise_while_disks_stall_and_links_crawl() {
     }
 }
 
+#[test]
+fn a_short_torture_overfills_no_link_of_a_mixed_network() {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_sluice-lab"));
+    lab.args(["torture", "--json", "--links", "--analysts=4", "--faults=6", "--size=500kB"]);
+    let figures: Value = serde_json::from_str(&sluice_testing::printed_by(&mut lab)).unwrap();
+    assert_eq!(figures["violations"], 0);
+    assert!(figures["peak_unweighted"].as_u64() > figures["slots"].as_u64(), "{figures}");
+    assert_eq!(figures["busiest_uplink"]["transfers"], 2, "no uplink was ever full: {figures}");
+}
+
 /// `scripts/mutation-tests.sh` takes too long to run here, but its patches must not go out of date.
 #[test]
 fn every_mutation_still_applies() {

@@ -115,10 +115,10 @@ fn the_rack_of_a_forgotten_worker_is_recorded_again_when_it_returns() {
     world.run(ms(10_000), |_| false);
     let operator = world.add_client(OPERATOR, Request::EditRoster(RosterEdit::Forget("w0".into())));
     assert_eq!(world.refusal(operator), None);
-    assert!(!world.quorum.meta.racks.contains_key("w0"));
+    assert!(!world.quorum.meta.places.contains_key("w0"));
 
     world.start(0);
-    assert!(world.run(ms(10_000), |world| world.quorum.meta.racks.contains_key("w0")));
+    assert!(world.run(ms(10_000), |world| world.quorum.meta.places.contains_key("w0")));
 }
 
 #[test]

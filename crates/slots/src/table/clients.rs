@@ -1,6 +1,7 @@
 //! What the table does about transfers with a client at one end, whose reports cannot be trusted.
 
 use super::*;
+use crate::claim::Loads;
 use crate::tuning::*;
 
 impl SlotTable {
@@ -17,25 +18,29 @@ impl SlotTable {
     /// charged for. Otherwise a transfer of one byte could hold a slot for seconds, for nothing.
     pub(super) fn charge_overtime(&mut self, now: Time) {
         let since_last_tick = now - std::mem::replace(&mut self.ticked, now);
-        let bytes_in =
-            |span: Duration| (span.as_secs_f64() * self.topology.full_rate() as f64) as u64;
-        for Transfer { batch, user, phase, since, .. } in self.transfers.values() {
+        let bytes_in = |span: Duration, weight: u64| (span.as_secs_f64() * weight as f64) as u64;
+        for Transfer { batch, claim: Claim { weight, .. }, user, phase, since, .. } in
+            self.transfers.values()
+        {
             if batch.route.involves_client()
                 && matches!(phase, Phase::Connecting | Phase::Granted { .. })
             {
-                let overtime_bytes = bytes_in(now - *since)
+                let overtime_bytes = bytes_in(now - *since, *weight)
                     .saturating_sub(batch.cost_bytes(self.topology.full_rate()));
-                self.queue.charge_user(*user, overtime_bytes.min(bytes_in(since_last_tick)));
+                self.queue
+                    .charge_user(*user, overtime_bytes.min(bytes_in(since_last_tick, *weight)));
             }
         }
         let of_clients = self.grace_periods.iter().filter(|it| it.route.involves_client());
-        for user in of_clients.map(|grace| grace.user).chain(self.holds.payers()) {
-            self.queue.charge_user(user, bytes_in(since_last_tick));
+        for (user, weight) in
+            of_clients.map(|grace| (grace.user, grace.claim.weight)).chain(self.holds.payers())
+        {
+            self.queue.charge_user(user, bytes_in(since_last_tick, weight));
         }
     }
 
     /// The loans that have had their turn, and hold what another user needs: one of its ports, or
-    /// more than an equal share of a full switch.
+    /// more than an equal share of a full trunk.
     pub(super) fn loans_to_preempt(&self, now: Time) -> Vec<TransferId> {
         let is_granted = |it: &Transfer| matches!(it.phase, Phase::Granted { .. });
         let overdue = self.select(|it| {
@@ -44,17 +49,24 @@ impl SlotTable {
         if overdue.is_empty() {
             return overdue;
         }
-        // Slots by user, for every user who holds or wants one.
-        let mut held: FxHashMap<_, _> = self.queue.waiting_users().map(|user| (user, 0)).collect();
+        // For every user who holds or wants a slot.
+        let mut held: FxHashMap<_, _> =
+            self.queue.waiting_users().map(|user| (user, Loads::default())).collect();
         for it in self.transfers.values().filter(|it| !matches!(it.phase, Phase::Drained)) {
-            *held.entry(it.user).or_default() += usize::from(is_granted(it));
+            let loads = held.entry(it.user).or_default();
+            if is_granted(it) {
+                loads.add(it.claim);
+            }
         }
-        let equal_share = self.topology.slots() as usize / held.len();
-        let is_full = self.wanted_slots() >= self.topology.slots() as usize;
         let is_in_the_way = |id: &TransferId| {
-            let Transfer { batch, user, .. } = &self.transfers[id];
-            self.queue.is_wanted_by_others(*user, batch.route)
-                || (is_full && held[user] > equal_share)
+            let (Transfer { batch, claim, user, .. }, slot) =
+                (&self.transfers[id], self.topology.full_rate());
+            let has_too_much = |link| {
+                let slots = self.topology.capacity(link) / slot;
+                u64::from(self.busy_slots(link)) >= slots
+                    && held[user].on(link) > slots / held.len() as u64 * slot
+            };
+            self.queue.is_wanted_by_others(*user, batch.route) || claim.trunks().any(has_too_much)
         };
         overdue.into_iter().filter(is_in_the_way).collect()
     }

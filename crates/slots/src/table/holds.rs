@@ -12,9 +12,12 @@
 //! - by a new leader, for each upload that a worker says was interrupted, until its client is heard.
 //!
 //! Each of these has a limit, since a machine that is dead is silent for ever. A hold keeps no
-//! ports.
+//! ports. It has the weight and the trunks of its transfer or, where that is not known, of any that
+//! it could be.
 
 use super::*;
+use crate::claim::{Loads, all_trunks};
+use rustc_hash::FxHashSet;
 use sluice_protocol::Ticket;
 
 #[derive(Default)]
@@ -22,12 +25,29 @@ pub(super) struct Holds {
     held: Vec<Hold>,
     /// By when the queue of each port that is known to crawl will be empty.
     empty_by: FxHashMap<NodeId, Time>,
-    /// The workers that may be in an earlier leader's transfers, and until when.
-    awaited: FxHashMap<String, Time>,
+    /// The workers that may be in an earlier leader's transfers.
+    awaited: FxHashMap<String, Awaited>,
+    /// The transfers that those who have joined say were cut short, while any worker is awaited.
+    unfinished: FxHashMap<TransferId, Unfinished>,
     /// An earlier leader's uploads of which only the receiver has spoken.
     interrupted: FxHashMap<Ticket, Upload>,
     /// The clients that have spoken of such uploads. Nobody but the two ends knows a ticket.
     returned: FxHashMap<Ticket, NodeId>,
+}
+
+/// A worker that a new leader has yet to hear from, as the log knew it.
+struct Awaited {
+    until: Time,
+    port_rate: u64,
+    uplink: Option<Rack>,
+}
+
+#[derive(Default)]
+struct Unfinished {
+    /// Its receiver's port, once that has spoken of it.
+    to: Option<Port>,
+    /// By when its sender will have spoken of its queue, once that has joined.
+    until: Option<Time>,
 }
 
 /// An upload that ended early. Its receiver tells each new leader of it, until it may forget it.
@@ -56,6 +76,7 @@ struct Hold {
     sender: NodeId,
     /// The sender's port, unless the transfer was an earlier leader's.
     port: Option<Port>,
+    loads: Loads,
     /// Who pays for it, if a client is the sender.
     payer: Option<UserId>,
     /// The latest of the uploads that it is for.
@@ -69,20 +90,60 @@ struct Hold {
 }
 
 impl Holds {
-    /// The slots that are held. A worker can be in two transfers: one out and one in.
-    pub fn slots(&self) -> usize {
-        self.held.len() + 2 * self.awaited.len() + self.interrupted.len()
+    /// All that is held.
+    fn loads(&self, topology: &Topology) -> Loads {
+        let (mut sum, unknown) = (self.of_awaited(topology), Loads::of_unknown_route(topology));
+        for link in all_trunks(topology) {
+            *sum.on_mut(link) += self.held.iter().map(|hold| hold.loads.on(link)).sum::<u64>()
+                + self.interrupted.len() as u64 * unknown.on(link);
+        }
+        sum
     }
 
-    pub fn payers(&self) -> impl Iterator<Item = UserId> {
-        self.held.iter().filter_map(|hold| hold.payer)
+    /// A worker may be filling its port both ways, but those of one rack were given no more than its
+    /// uplink carries. What they send can enter another rack only if its receiver is awaited too, or
+    /// has said that it was cut short.
+    fn of_awaited(&self, topology: &Topology) -> Loads {
+        let (mut loads, mut by_uplink) = (Loads::default(), FxHashMap::<_, u64>::default());
+        for worker in self.awaited.values() {
+            *by_uplink.entry(worker.uplink).or_default() += worker.port_rate;
+        }
+        for (uplink, mut weight) in by_uplink {
+            if let Some(rack) = uplink {
+                weight = weight.min(topology.capacity(Link::Up(rack)));
+                *loads.on_mut(Link::Up(rack)) += weight;
+                *loads.on_mut(Link::Down(rack)) += weight;
+            }
+            *loads.on_mut(Link::Core) += 2 * weight;
+        }
+        for port in
+            FxHashSet::from_iter(self.unfinished.values().filter_map(|transfer| transfer.to))
+        {
+            if let Some(rack) = topology.uplink_of(port) {
+                *loads.on_mut(Link::Down(rack)) += topology.port_rate(port);
+            }
+        }
+        loads
     }
 
-    /// A port sends one packet at a time, so one slot is enough for all that it has queued.
+    /// Who pays for each hold, and for what weight.
+    pub fn payers(&self) -> impl Iterator<Item = (UserId, u64)> {
+        self.held.iter().filter_map(|hold| Some((hold.payer?, hold.loads.on(Link::Core))))
+    }
+
+    /// A port sends one packet at a time, so its rate is enough for all that it has queued.
     /// Returns an upload for which this hold's own now stands.
-    fn add(&mut self, mut hold: Hold) -> Option<Upload> {
+    fn add(&mut self, topology: &Topology, mut hold: Hold) -> Option<Upload> {
         let same = self.held.extract_if(.., |it| (it.sender, it.port) == (hold.sender, hold.port));
-        let earlier = same.filter_map(|it| it.upload).last();
+        let same = same.last();
+        if let Some(Hold { loads, .. }) = &same {
+            let port_rate = hold.port.map_or(0, |port| topology.port_rate(port));
+            for link in all_trunks(topology) {
+                let (old, new) = (loads.on(link), hold.loads.on_mut(link));
+                *new = (old + *new).min(port_rate.max(old).max(*new));
+            }
+        }
+        let earlier = same.and_then(|earlier| earlier.upload);
         hold.upload = hold.upload.or(earlier);
         let replaced = earlier.filter(|_| earlier != hold.upload);
         self.held.push(hold);
@@ -102,10 +163,53 @@ fn longest_hold(sender: NodeId) -> Duration {
 }
 
 impl SlotTable {
-    /// Tells a new leader's table which workers its predecessors knew.
-    pub fn await_workers(&mut self, names: impl IntoIterator<Item = String>) {
+    /// Tells a new leader's table which workers its predecessors knew, with the port of each that has
+    /// stated anything. The slowest decides how long their grants are outwaited.
+    pub fn await_workers(&mut self, workers: &[(String, Option<Port>)]) {
+        let margin = |rate| LeaseTerms::new(rate).margin;
+        let (topology, full_rate) = (&self.topology, self.topology.full_rate());
+        let rate_of = |port: Option<Port>| port.map_or(full_rate, |port| topology.port_rate(port));
+        let slowest = workers.iter().map(|(_, port)| rate_of(*port)).fold(full_rate, u64::min);
+        self.opens = self.opens + margin(slowest).saturating_sub(margin(full_rate));
         let until = self.opens + SILENT_SENDER_HOLD;
-        self.holds.awaited.extend(names.into_iter().map(|name| (name, until)));
+        for (name, port) in workers {
+            let uplink = port.and_then(|port| topology.uplink_of(port));
+            self.holds
+                .awaited
+                .insert(name.clone(), Awaited { until, port_rate: rate_of(*port), uplink });
+        }
+        self.count_holds();
+    }
+
+    /// Brings the sum of the holds up to date. It includes whatever a granted transfer would now claim
+    /// beyond what it did, because something else has been stated since.
+    pub(super) fn count_holds(&mut self) {
+        let mut held = self.holds.loads(&self.topology);
+        let is_granted = |transfer: &&Transfer| matches!(transfer.phase, Phase::Granted { .. });
+        let granted = self.transfers.values().filter(is_granted).map(|transfer| transfer.claim);
+        let in_grace = self.grace_periods.iter().filter(|grace| grace.chain.is_some());
+        for old in granted.chain(in_grace.map(|grace| grace.claim)) {
+            let new = self.topology.claim([old.from, old.to]);
+            for link in new.trunks().filter(|_| new != old) {
+                *held.on_mut(link) += new.weight.saturating_sub(Loads::of(old).on(link));
+            }
+        }
+        self.trunks.held = held;
+    }
+
+    /// A worker on this port has joined, and says which transfers it has lately left unfinished.
+    pub fn note_unfinished(&mut self, now: Time, port: Port, transfers: &[(TransferId, End)]) {
+        if transfers.is_empty() || self.holds.awaited.is_empty() || !self.topology.has_uplinks() {
+            return;
+        }
+        for &(id, end) in transfers {
+            let transfer = self.holds.unfinished.entry(id).or_default();
+            match end {
+                End::Sender => transfer.until = Some(now + self.lease.queue_report()),
+                End::Receiver => transfer.to = Some(port),
+            }
+        }
+        self.count_holds();
     }
 
     /// Whether this worker may still be in an earlier leader's transfers.
@@ -146,7 +250,10 @@ impl SlotTable {
                 self.holds.returned.insert(ticket, node);
             }
             (true, _) => self.sender_returned(now, node, name, id),
-            (false, true) => _ = self.holds.interrupted.insert(ticket, upload),
+            (false, true) => {
+                self.holds.interrupted.insert(ticket, upload);
+                self.count_holds();
+            }
             (false, false) if self.unsettled_uploads().any(|it| it == upload) => {}
             (false, false) => self.actions.push_back(upload.forget()),
         }
@@ -168,8 +275,8 @@ impl SlotTable {
     /// A worker has opened a session. It has reset its earlier connections, and is about to say so
     /// if their packets are still queued.
     pub fn worker_joined(&mut self, now: Time, name: &str) {
-        if let Some(until) = self.holds.awaited.get_mut(name) {
-            *until = (*until).min(now + 2 * self.lease.socket_limits.progress_every);
+        if let Some(Awaited { until, .. }) = self.holds.awaited.get_mut(name) {
+            *until = (*until).min(now + self.lease.queue_report());
         }
     }
 
@@ -192,15 +299,20 @@ impl SlotTable {
         self.holds.empty_by.insert(sender, now + needs + self.lease.margin);
         let (since, believed_until) = (self.opens, self.opens + longest_hold(sender));
         if self.is_inherited(id) && now < believed_until {
-            self.holds.add(Hold {
-                sender,
-                port: None,
-                payer: None,
-                upload: None,
-                since,
-                until: now,
-                believed_until,
-            });
+            self.holds.add(
+                &self.topology,
+                Hold {
+                    sender,
+                    port: None,
+                    loads: Loads::of_unknown_route(&self.topology),
+                    payer: None,
+                    upload: None,
+                    since,
+                    until: now,
+                    believed_until,
+                },
+            );
+            self.count_holds();
         }
     }
 
@@ -215,19 +327,27 @@ impl SlotTable {
             let Endpoint { node: sender, port } = grace.route.from;
             // A borrower does not watch the sender's port, so its word could only be a lie.
             let belief = if grace.route.is_loan() { Duration::ZERO } else { longest_hold(sender) };
-            settled.extend(self.holds.add(Hold {
-                sender,
-                port: Some(port),
-                upload: grace.upload(),
-                payer: sender.is_client().then_some(grace.user),
-                since: grace.until,
-                until: if grace.is_sender_silent { now + self.lease.margin } else { now },
-                believed_until: grace.until + belief,
-            }));
+            settled.extend(self.holds.add(
+                &self.topology,
+                Hold {
+                    sender,
+                    port: Some(port),
+                    loads: Loads::of(grace.claim),
+                    upload: grace.upload(),
+                    payer: sender.is_client().then_some(grace.user),
+                    since: grace.until,
+                    until: if grace.is_sender_silent { now + self.lease.margin } else { now },
+                    believed_until: grace.until + belief,
+                },
+            ));
         }
-        let Holds { held, empty_by, awaited, .. } = &mut self.holds;
+        let Holds { held, empty_by, awaited, unfinished, .. } = &mut self.holds;
         empty_by.retain(|_, time| now < *time);
-        awaited.retain(|_, until| now < *until);
+        awaited.retain(|_, worker| now < worker.until);
+        unfinished.retain(|_, Unfinished { to, until }| {
+            to.take_if(|_| until.is_some_and(|until| until <= now));
+            !awaited.is_empty()
+        });
         let lasts = |it: &Hold| {
             now < it.until || (now < it.believed_until && empty_by.contains_key(&it.sender))
         };
@@ -243,15 +363,19 @@ impl SlotTable {
         for (ticket, upload) in std::mem::take(&mut holds.interrupted) {
             if let Some(&sender) = holds.returned.get(&ticket) {
                 holds.suppose_busy(sender, now + self.lease.margin);
-                settled.extend(holds.add(Hold {
-                    sender,
-                    port: None,
-                    payer: None,
-                    upload: Some(upload),
-                    since: now,
-                    until: now,
-                    believed_until: self.opens + longest_hold(sender),
-                }));
+                settled.extend(holds.add(
+                    &self.topology,
+                    Hold {
+                        sender,
+                        port: None,
+                        loads: Loads::of_unknown_route(&self.topology),
+                        payer: None,
+                        upload: Some(upload),
+                        since: now,
+                        until: now,
+                        believed_until: self.opens + longest_hold(sender),
+                    },
+                ));
             } else if is_late {
                 settled.push(upload);
             } else {

@@ -27,7 +27,7 @@ impl SlotTable {
         let resume = resume.filter(|_| self.can_resume(route));
         let has_advanced = resume.is_some() && transfer.has_advanced();
         // A receiver whose disk is too slow breaks each try before it could be judged.
-        let is_short = transfer.moved_bytes() < self.crawl_bytes(DISK_PATIENCE);
+        let is_short = transfer.moved_bytes() < transfer.crawl_bytes(DISK_PATIENCE);
         if slow_disk == Some(route.to.node) && transfer.batch.resume.is_some() && is_short {
             self.note_stall(now, route.to.node, id);
         }
@@ -85,17 +85,12 @@ impl SlotTable {
         self.actions.extend(unwanted.map(|(id, route)| Action::Abort(id, route)));
     }
 
-    /// What a disk that crawls gives or takes at most in this time.
-    fn crawl_bytes(&self, span: Duration) -> u64 {
-        (span.as_secs_f64() * self.topology.full_rate() as f64 / CRAWL_FACTOR) as u64
-    }
-
     /// Finds the transfers that a disk holds up. They give way if anything waits for them.
     pub(super) fn review_disks(&mut self, now: Time) {
         self.stalled.retain(|_, stall| now - stall.seen < VERDICT_LASTS);
         let mut held_up = Vec::new();
         for (&id, transfer) in &mut self.transfers {
-            transfer.review_disk(now, &self.lease, self.topology.full_rate() as f64);
+            transfer.review_disk(now, &self.lease);
             held_up.extend(transfer.held_up_by.map(|worker| (id, worker)));
         }
         for (id, worker) in held_up {
@@ -144,8 +139,10 @@ impl SlotTable {
         self.stalled.insert(worker, Stall { since, seen: now, route, symptom });
     }
 
-    fn is_in_the_way(&self, Transfer { batch, phase, .. }: &Transfer) -> bool {
-        let is_full = self.counts().total() >= self.admission.limits(self.topology.slots()).total;
+    fn is_in_the_way(&self, Transfer { batch, claim, phase, .. }: &Transfer) -> bool {
+        let total = self.admission.limits(self.topology.slots()).total;
+        let is_full =
+            claim.trunks().any(|link| self.trunks.is_booked_up(&self.topology, link, total));
         let is_wanted = match phase {
             Phase::Drained => return false,
             Phase::Granted { .. } => !self.ready.is_empty(),
@@ -198,6 +195,11 @@ pub(super) fn hung_disk() -> Failure {
 }
 
 impl Transfer {
+    /// What a disk that crawls gives or takes at most in this time.
+    fn crawl_bytes(&self, span: Duration) -> u64 {
+        (span.as_secs_f64() * self.claim.weight as f64 / CRAWL_FACTOR) as u64
+    }
+
     /// The bytes that this try has moved.
     fn moved_bytes(&self) -> u64 {
         if let Phase::Granted { received_bytes, .. } = self.phase { received_bytes } else { 0 }
@@ -245,7 +247,8 @@ impl Transfer {
     }
 
     /// Judges whether a worker's disk has let the transfer do no more than crawl for a while.
-    fn review_disk(&mut self, now: Time, lease: &LeaseTerms, port_rate: f64) {
+    fn review_disk(&mut self, now: Time, lease: &LeaseTerms) {
+        let port_rate = self.claim.weight as f64;
         let (route, crawl_rate) = (self.batch.route, port_rate / CRAWL_FACTOR);
         let worker = self.slow_disk(now, lease).filter(|it| !route.is_loan() && !it.is_client());
         let moved_bytes = self.moved_bytes();

@@ -253,6 +253,8 @@ impl Node {
                 worker: Some(Inventory {
                     address,
                     rack: self.config.rack.clone(),
+                    port_rate: self.config.port_rate,
+                    unfinished: self.exchange.unfinished(),
                     kernel: self.config.kernel(),
                     threads,
                     speed,

@@ -380,6 +380,7 @@ impl Leader {
                 items: items.to_vec(),
                 behind: None,
                 resumes: None,
+                pace: None,
             };
             leader.send(FromLeader::Transfer(TransferOrder::Prepare(stage)));
             leader.send(FromLeader::Transfer(TransferOrder::Grant(

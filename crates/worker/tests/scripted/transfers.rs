@@ -170,6 +170,7 @@ async fn the_scrub_leaves_the_disk_to_a_transfer_and_then_finds_the_damage() {
         items,
         behind: None,
         resumes: None,
+        pace: None,
     };
     leader.send(FromLeader::Transfer(TransferOrder::Prepare(never_called)));
     leader.settle().await;

@@ -57,6 +57,8 @@ impl Fixture {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             rack: None,
+            port_rate: None,
+            unfinished: Vec::new(),
             kernel: None,
             damaged: Vec::new(),
             memos: Vec::new(),
