@@ -498,6 +498,14 @@ pub const PROBE_WARM_UP: Duration = Duration::from_millis(400);
 /// A step in which all transfers ran side by side for less is repeated, with more bytes.
 pub const MIN_PROBE_WINDOW: Duration = Duration::from_secs(2);
 pub const MAX_PROBE_REPEATS: u32 = 8;
+/// How long a transfer should last to show a port's rate. Connecting takes a hundredth of that.
+pub const PORT_TRIAL: Duration = Duration::from_millis(600);
+/// The first between two ports is this many times shorter, since one of them may be that much slower.
+pub const PORT_TRIAL_GROWTH: f64 = 16.0;
+/// One runs at a time for so many machines, which is far less than any switch is built for.
+pub const MACHINES_PER_PORT_TRIAL: usize = 32;
+/// A port is among the fastest if it has this share of the best rate. 25 Gbit/s is 0.63 of 40.
+pub const FAST_PORT_SHARE: f64 = 0.7;
 /// Transfers that get less than this share of a port each have surely filled the switch. More would
 /// only lose packets.
 pub const FULL_SWITCH_SHARE: f64 = 0.8;

@@ -53,6 +53,18 @@ fn a_probe_finds_the_switchs_count_and_keeps_within_the_configured_one() {
 }
 
 #[test]
+fn a_probe_finds_slow_ports_that_nobody_has_stated_and_measures_the_core_without_them() {
+    let mut shape = Shape { states_links: false, ..Shape::new(4, 1, 4 * MBIT) };
+    shape.workers[1].port_rate = Some(MBIT);
+    let (_host, site, _) = begin(shape, &[]);
+    let found = site.ok("probe");
+    let ports = found["ports"].as_array().unwrap().iter();
+    let slow = ports.filter(|port| port["rate"].as_u64() <= Some(MBIT));
+    assert!(slow.map(|port| &port["machine"]).eq(["worker-1"]), "{found}");
+    assert!(found["port_rate"].as_u64() > Some(MBIT) && found["slots"] == 1, "{found}");
+}
+
+#[test]
 fn a_probe_needs_an_operator_two_machines_and_an_idle_cluster() {
     let (_host, site, _) = begin(Shape::new(2, 2, 2 * MBIT), &[]);
     let issued =

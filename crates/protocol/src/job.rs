@@ -515,6 +515,8 @@ pub struct Forecast {
     pub without_reuse_s: f64,
     /// The plan that the times are for, if it has several stages.
     pub staged: Option<StagedForecast>,
+    /// Where uplinks are stated: the one that its transfers would fill first, or else the core.
+    pub narrowest_link: Option<crate::LinkName>,
 }
 
 /// A plan of several stages in a [`Forecast`]. The job chooses its own, from its first maps.

@@ -513,7 +513,9 @@ impl std::fmt::Display for Symptom {
 /// What a probe found. Rates are of payload, in bytes a second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProbeResult {
-    /// The measurements, in order.
+    /// What each machine's port carried.
+    pub ports: Vec<ProbedPort>,
+    /// The measurements of the core, in order. There are none if no two fast ports are joined by it.
     pub steps: Vec<ProbeStep>,
     /// The best rate of a single transfer.
     pub port_rate: u64,
@@ -525,6 +527,17 @@ pub struct ProbeResult {
     pub configured_slots: u32,
     /// The port rate that the schedulers were given.
     pub configured_port_rate: u64,
+}
+
+/// One machine's port, as a probe found it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProbedPort {
+    /// The machine.
+    pub machine: String,
+    /// The best rate of any of its transfers.
+    pub rate: u64,
+    /// The rate that its workers state, headers included.
+    pub stated_rate: Option<u64>,
 }
 
 /// One measurement of a probe.

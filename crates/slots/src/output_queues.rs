@@ -118,9 +118,9 @@ impl OutputQueues {
             receivers.next_pair(chosen, full_in, room.search(End::Receiver, senders.last, full_out))
         };
         // A slow port cannot make up for the time that it has stood idle, so it goes first.
-        let census = &room.topology.census;
-        if census.has_mixed_rates()
-            && let Some(ports) = by_sender(&census.slow).or_else(|| by_receiver(&census.slow))
+        let slow = &room.topology.census.slow;
+        if room.topology.has_mixed_rates()
+            && let Some(ports) = by_sender(slow).or_else(|| by_receiver(slow))
         {
             return Some(ports);
         }

@@ -98,7 +98,7 @@ impl Search<'_> {
         let fits = |partner: &Port| {
             partners.contains(*partner) && room.obstacle(pair(at, port, *partner)).is_none()
         };
-        let is_slow = room.topology.census.slow.contains(port);
+        let is_slow = room.topology.is_slow(port);
         is_slow.then(|| room.opposite(at).in_use.after(last, full).find(fits))?
     }
 

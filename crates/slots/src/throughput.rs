@@ -37,10 +37,6 @@ impl Census {
         self.ports
     }
 
-    pub fn has_mixed_rates(&self) -> bool {
-        self.rates.len() > 1
-    }
-
     fn part_in(&self, rack: Rack) -> f64 {
         self.behind.get(&rack).map_or(0.0, |count| f64::from(*count) / self.ports.len() as f64)
     }
@@ -53,6 +49,16 @@ fn tally<T: Ord>(things: impl Iterator<Item = T>) -> BTreeMap<T, u32> {
 }
 
 impl Topology {
+    /// Whether the ports of the machines in service differ.
+    pub fn has_mixed_rates(&self) -> bool {
+        self.census.rates.len() > 1
+    }
+
+    /// Whether a port is slower than the fastest of those.
+    pub fn is_slow(&self, port: Port) -> bool {
+        self.census.slow.contains(port)
+    }
+
     /// The most that any transfer weighs.
     pub(crate) fn highest_rate(&self) -> u64 {
         self.census.rates.keys().copied().fold(self.full_rate(), u64::max)
@@ -86,13 +92,10 @@ impl Topology {
         Switch { slots: ((self.throughput() / port_rate).round() as u32).clamp(1, most), port_rate }
     }
 
-    /// If up to `wanted` of these ports are to receive equal shares: the rate below which a port would
+    /// If up to `wanted` ports of these rates are to receive equal shares: the rate below which a port would
     /// hold the exchange up, so that it is better left out.
-    pub fn least_useful_rate(&self, ports: impl Iterator<Item = Port>, wanted: u32) -> u64 {
-        match self.census.has_mixed_rates() {
-            true => self.least_useful_of(&tally(ports.map(|port| self.port_rate(port))), wanted),
-            false => 0,
-        }
+    pub fn least_useful_rate(&self, rates: &[u64], wanted: u32) -> u64 {
+        self.least_useful_of(&tally(rates.iter().copied()), wanted)
     }
 
     fn least_useful_of(&self, rates: &BTreeMap<u64, u32>, wanted: u32) -> u64 {
@@ -117,7 +120,7 @@ impl Topology {
     /// The same for one machine, if its neighbours receive as much. Nothing limits it unless something
     /// is stated.
     pub fn intake_of_port(&self, port: Port) -> f64 {
-        let by_port = match self.census.slow.contains(port) {
+        let by_port = match self.is_slow(port) {
             true => self.port_rate(port) as f64 / (SPARE_INTAKE * self.throughput()),
             false => 1.0,
         };

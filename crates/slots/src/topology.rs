@@ -37,7 +37,7 @@ pub struct Port(pub u32);
 
 /// A rack. It keeps its number for as long as the topology lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Rack(pub(crate) u32);
+pub struct Rack(pub u32);
 
 /// One end of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

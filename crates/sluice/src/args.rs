@@ -141,7 +141,7 @@ pub enum Command {
     /// Change a running cluster (operators only)
     #[command(subcommand)]
     Admin(admin::Command),
-    /// Measure how many transfers the switch carries at once (operators only)
+    /// Measure the ports, and how many transfers the switch carries (operators only)
     ///
     /// The cluster must be idle. The probe keeps within the configured slots, so set them to about
     /// twice what you expect first. It changes nothing, and prints the command that would.

@@ -1,5 +1,5 @@
 //! `racks.toml` in a cluster's folder: the rack of each machine. It is kept there so that an
-//! installer which is run again gives a machine the same rack.
+//! installer which is run again gives a machine the same rack. `ports.toml` does that for its port's rate.
 
 use anyhow::{Context, Result, bail};
 use sluice_wire::write_durably;
@@ -35,33 +35,57 @@ impl Racks {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        let text = format!("# MACHINE = \"RACK\"\n{}", toml::to_string(&self.0)?);
-        Ok(write_durably(&dir.join(FILE), text)?)
+        save(&dir.join(FILE), "RACK", &self.0)
     }
 
     /// The rack in which to install a worker: the one that is `given`, which is remembered, or else
     /// the one that was.
     pub fn settle(dir: &Path, machine: &str, given: Option<String>) -> Result<Option<String>> {
-        // Installers are often run for many machines at once.
-        let lock = std::fs::File::open(dir)?;
-        lock.lock()?;
         let path = dir.join(FILE);
-        let text = match std::fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let mut racks = Racks(toml::from_str(&text).with_context(|| path.display().to_string())?);
-        if let Some(rack) = given {
-            racks.0.insert(machine.into(), rack);
-            racks.save(dir)?;
-        }
-        match racks.0.get(machine) {
-            None if !racks.0.is_empty() => {
+        let racks = remember(&path, "RACK", machine, given)?;
+        match racks.get(machine) {
+            None if !racks.is_empty() => {
                 bail!("{} has racks for other machines; give {machine} its --rack", path.display())
             }
             rack => Ok(rack.cloned()),
         }
     }
+}
+
+/// The rate with which to install a worker, if it has one. It is remembered as a rack is.
+pub fn settle_port_rate(
+    dir: &Path,
+    machine: &str,
+    given: Option<String>,
+) -> Result<Option<String>> {
+    Ok(remember(&dir.join("ports.toml"), "RATE", machine, given)?.remove(machine))
+}
+
+fn save(path: &Path, what: &str, values: &BTreeMap<String, String>) -> Result<()> {
+    Ok(write_durably(path, format!("# MACHINE = \"{what}\"\n{}", toml::to_string(values)?))?)
+}
+
+/// Adds what is `given` for a machine to a file, and returns all that is in it.
+fn remember(
+    path: &Path,
+    what: &str,
+    machine: &str,
+    given: Option<String>,
+) -> Result<BTreeMap<String, String>> {
+    // Installers are often run for many machines at once.
+    let lock = std::fs::File::open(path.with_file_name("."))?;
+    lock.lock()?;
+    let text = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let mut values: BTreeMap<_, _> =
+        toml::from_str(&text).with_context(|| path.display().to_string())?;
+    if let Some(value) = given {
+        values.insert(machine.into(), value);
+        save(path, what, &values)?;
+    }
+    Ok(values)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Sets up a cluster of real machines: a folder that describes it, and a script for each machine.
 
 use crate::outcome::Outcome;
-use crate::racks_file::Racks;
+use crate::racks_file::{Racks, settle_port_rate};
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::{Compression, write::GzEncoder};
@@ -67,6 +67,10 @@ pub struct Installer {
     /// The machine's rack, which the folder remembers [default: the one that it was given before]
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     rack: Option<String>,
+    /// What its port carries, if not the schedulers' rate. The folder remembers this too
+    #[arg(long, value_name = "RATE")]
+    #[arg(value_parser = |text: &str| parse_rate(text).and_then(sluice_protocol::check_port_rate).map(|_| text.to_owned()))]
+    port_rate: Option<String>,
     /// Make it only a scheduler
     // Keeps jobs and their data off a scheduler's machine; the gain was not measured. It is off
     // since schedulers carry no bulk data, and may share a machine with a worker. Give it for a
@@ -139,7 +143,9 @@ Then say how many workers there are, so that no adoption misses one, and look at
     Ok(Outcome::new(json!({ "dir": dir }), text))
 }
 
-pub fn installer(Installer { dir, machine, rack, no_worker }: Installer) -> Result<Outcome> {
+pub fn installer(
+    Installer { dir, machine, rack, port_rate, no_worker }: Installer,
+) -> Result<Outcome> {
     ensure!(
         !std::io::stdout().is_terminal(),
         "the script holds the whole program; add `| ssh root@{machine} sh`, or save it in a file"
@@ -159,6 +165,9 @@ pub fn installer(Installer { dir, machine, rack, no_worker }: Installer) -> Resu
     if !no_worker {
         if let Some(rack) = Racks::settle(&dir, &machine, rack)? {
             worker = format!("{}{worker}", toml! { rack = rack });
+        }
+        if let Some(rate) = settle_port_rate(&dir, &machine, port_rate)? {
+            worker = format!("{}{worker}", toml! { port-rate = rate });
         }
         nodes.push((Role::Worker, "worker", worker));
     }

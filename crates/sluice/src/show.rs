@@ -238,6 +238,8 @@ pub fn forecast(forecast: &Forecast) -> String {
         ),
         None => "one shuffle".into(),
     };
+    let link = forecast.narrowest_link.iter().map(|link| format!("\nnarrowest    {link}"));
+    let plan = plan + &String::from_iter(link);
     let kept = match forecast.kept_bytes {
         0 => String::new(),
         bytes => format!(

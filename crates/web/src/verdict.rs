@@ -107,6 +107,8 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
     sentences
 }
 
+const SWITCH: &str = "the switch";
+
 /// Names the causes that took most of the time.
 fn limits(account: &Account, elapsed_s: f64) -> String {
     let causes = account.by_cause().into_iter().enumerate();
@@ -119,10 +121,19 @@ fn limits(account: &Account, elapsed_s: f64) -> String {
             Cause::Finishing => "the steps after the maps ran with slots to spare".into(),
             _ => why(largest),
         };
-        (name(largest), format!("for {}, {why}", show_seconds(seconds)))
+        let name = match cause {
+            Cause::Switch => limiting_link(account.bounds.as_ref()),
+            _ => name(largest).into(),
+        };
+        (name, format!("for {}, {why}", show_seconds(seconds)))
     };
     let (names, reasons): (Vec<_>, Vec<_>) = telling.map(describe).unzip();
     format!("Limited by {}: {}.", names.join(" and "), reasons.join("; "))
+}
+
+fn limiting_link(bounds: Option<&Bounds>) -> String {
+    let link = bounds.and_then(|bounds| bounds.busiest_link.as_ref());
+    link.map_or(SWITCH.into(), ToString::to_string)
 }
 
 fn name(part: &TimePart) -> &'static str {
@@ -141,7 +152,7 @@ fn name(part: &TimePart) -> &'static str {
         Cause::SickWorker => "a sick worker",
         Cause::LostWork => "lost work",
         Cause::Stall => "a stall",
-        Cause::Switch => "the switch",
+        Cause::Switch => SWITCH,
         Cause::LargePartition => "a large partition",
         Cause::Finishing => match part.step {
             Step::Broadcast => "the broadcast",
@@ -228,9 +239,10 @@ fn against_bound(whole_s: f64, bound_s: f64, bounds: &Bounds, is_over: bool) -> 
     let [bound, mapping, crossing] =
         [bound_s, bounds.mapping_s, bounds.crossing_s].map(show_seconds);
     let mut sentences = vec![format!(
-        "{time}, {:.2} times the lower bound of {bound}. Mapping alone needs {mapping}, and the \
-         switch alone {crossing}.",
-        whole_s / bound_s
+        "{time}, {:.2} times the lower bound of {bound}. Mapping alone needs {mapping}, and {} \
+         alone {crossing}.",
+        whole_s / bound_s,
+        limiting_link(Some(bounds))
     )];
     sentences.extend(bounds.unsplittable_file.as_ref().map(|file| {
         format!(

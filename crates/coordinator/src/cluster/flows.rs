@@ -6,6 +6,7 @@ use rand::Rng;
 use sluice_catalog::Change;
 use sluice_protocol::*;
 use sluice_slots::{Action, Endpoint, Flow, NodeId, Outcome, Port, Route};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -80,7 +81,8 @@ impl Cluster {
         self.table.withdraw(flow, end, wanted);
     }
 
-    /// Of these holders, one that is up to send to `to`; one that can reach it, if possible.
+    /// Of these holders, one that is up to send to `to`; one that can reach it, if possible, and
+    /// then one whose route is fast and takes no trunk.
     pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {
         self.choose_sender_besides(holders, to, None)
     }
@@ -94,7 +96,10 @@ impl Cluster {
     ) -> Option<NodeId> {
         let (workers, now, stalled) = (&self.workers, self.now, self.table.stalled());
         let up = holders.iter().copied().filter(|holder| workers[*holder].up);
+        let (topology, receiver) =
+            (self.table.topology(), self.sessions.get(to).map(|state| state.port));
         up.min_by_key(|&from| {
+            let port = workers[from].port;
             (
                 workers.cannot_call(from, to),
                 workers.are_cut_off(now, from, to),
@@ -102,6 +107,7 @@ impl Cluster {
                 stalled.contains_key(&from),
                 workers[from].sends_slowly(),
                 Some(from) == suspect,
+                Reverse(receiver.map(|to| (topology.rate(port, to), topology.is_local(port, to)))),
                 self.rng.random::<u32>(),
             )
         })

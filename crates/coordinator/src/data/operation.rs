@@ -100,7 +100,9 @@ impl Operation {
                 (Operation::Export(export), Item::Blob { blob, .. }) => {
                     export.moved(*blob, outcome)
                 }
-                (Operation::Probe(probe), Item::Filler { .. }) => probe.moved(outcome)?,
+                (Operation::Probe(probe), Item::Filler { .. }) => {
+                    probe.moved(route.from.node, outcome)?
+                }
                 _ => {}
             }
         }

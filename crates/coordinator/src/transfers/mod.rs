@@ -4,4 +4,5 @@
 pub(crate) mod attachments;
 pub(crate) mod broadcast;
 pub(crate) mod loans;
+mod port_probe;
 pub(crate) mod switch_probe;

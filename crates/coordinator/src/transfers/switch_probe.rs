@@ -1,10 +1,12 @@
 //! Finds how many transfers the switch carries, by filling it.
 //!
+//! The ports are [measured](super::port_probe) first, and the fastest take part.
 //! One transfer, then two, four and so on, carry filler from worker to worker until they slow each
 //! other down. The switch's count is the most that they carried together, over what one port
 //! carries. They wait for slots like any others, so a probe never exceeds the configured count, and
 //! cannot see beyond it.
 
+use super::port_probe::PortProbe;
 use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
 use sluice_protocol::*;
@@ -15,7 +17,11 @@ use std::time::Duration;
 pub(crate) struct Probe {
     /// One worker of each machine.
     workers: Vec<NodeId>,
-    max_transfers: u32,
+    ports: PortProbe,
+    /// The senders whose transfers have arrived, until `ports` is told.
+    arrived: Vec<NodeId>,
+    /// Once the ports are measured: the senders and receivers that can all cross the core at once.
+    pairs: Option<Vec<[NodeId; 2]>>,
     transfer_bytes: u64,
     repeats: u32,
     /// The present step's transfers, by sender.
@@ -40,9 +46,13 @@ impl Probe {
                 Refusal::conflict(reason)
             });
         }
+        let mut workers = Vec::from_iter(by_port.into_values());
+        workers.sort_by_key(|worker| &cluster.workers()[*worker].rack);
         Ok(Probe {
-            max_transfers: cluster.topology().slots().min(by_port.len() as u32),
-            workers: by_port.into_values().collect(),
+            ports: PortProbe::new(&workers),
+            arrived: Vec::new(),
+            pairs: None,
+            workers,
             transfer_bytes: cluster.topology().full_rate().saturating_mul(PROBE_STEP.as_secs()),
             repeats: 0,
             traces: BTreeMap::new(),
@@ -51,8 +61,11 @@ impl Probe {
         })
     }
 
-    pub fn moved(&mut self, outcome: &Outcome) -> Result<(), Refusal> {
-        self.under_way -= 1;
+    pub fn moved(&mut self, sender: NodeId, outcome: &Outcome) -> Result<(), Refusal> {
+        match self.pairs {
+            Some(_) => self.under_way -= 1,
+            None => self.arrived.push(sender),
+        }
         if *outcome == Outcome::Stored {
             Ok(())
         } else {
@@ -70,6 +83,16 @@ impl Probe {
         {
             return Err(disturbed("there are jobs or transfers under way"));
         }
+        if self.workers.iter().any(|worker| !cluster.workers()[*worker].up) {
+            return Err(disturbed("a worker was lost"));
+        }
+        if self.pairs.is_none() {
+            self.arrived.drain(..).for_each(|sender| self.ports.arrived(cluster.now(), sender));
+            if self.ports.advance(cluster, request_id.flow()) {
+                self.pairs = Some(self.crossing_pairs(cluster));
+            }
+        }
+        let Some(pairs) = self.pairs.clone() else { return Ok(None) };
         for (sender, time, bytes) in cluster.table().progress(request_id.flow()) {
             self.traces.entry(sender).or_default().note(time, bytes);
         }
@@ -80,43 +103,47 @@ impl Probe {
             self.measure()?;
         }
         let transfers = match self.steps.last() {
+            None if pairs.is_empty() => return Ok(Some(self.findings(cluster))),
             None => 1,
             Some(last) => {
                 let findings = self.findings(cluster);
                 let share =
                     last.rate as f64 / findings.port_rate as f64 / f64::from(last.transfers);
-                if share < FULL_SWITCH_SHARE || last.transfers == self.max_transfers {
+                if share < FULL_SWITCH_SHARE || last.transfers as usize == pairs.len() {
                     return Ok(Some(findings));
                 }
-                self.max_transfers.min(last.transfers * 2)
+                pairs.len().min(last.transfers as usize * 2)
             }
         };
-        self.start(cluster, request_id, transfers as usize).map(|()| None)
-    }
-
-    /// No machine both sends and receives until there are too few for that.
-    fn start(
-        &mut self,
-        cluster: &mut Cluster,
-        request_id: RequestId,
-        transfers: usize,
-    ) -> Result<(), Refusal> {
-        if self.workers.iter().any(|worker| !cluster.workers()[*worker].up) {
-            return Err(disturbed("a worker was lost"));
-        }
-        let receivers = self.workers.iter().cycle().skip(self.workers.len() / 2);
-        for (&from, &to) in self.workers.iter().zip(receivers).take(transfers) {
-            cluster.want(
-                request_id.flow(),
-                Purpose::Probe,
-                from,
-                to,
-                Item::Filler { bytes: self.transfer_bytes },
-            );
+        for &[from, to] in &pairs[..transfers] {
+            let filler = Item::Filler { bytes: self.transfer_bytes };
+            cluster.want(request_id.flow(), Purpose::Probe, from, to, filler);
             self.traces.insert(from, Trace::default());
         }
         self.under_way = transfers;
-        Ok(())
+        Ok(None)
+    }
+
+    /// As many pairs of the fastest ports as the links have room for, each of which crosses the core. No
+    /// machine both sends and receives until there are too few for that.
+    fn crossing_pairs(&self, cluster: &Cluster) -> Vec<[NodeId; 2]> {
+        let (topology, fastest) = (cluster.topology(), self.ports.fastest());
+        let workers =
+            Vec::from_iter(self.workers.iter().copied().filter(|id| fastest.contains(id)));
+        let (mut loads, port) = (BTreeMap::new(), |worker: NodeId| cluster.workers()[worker].port);
+        let mut book = |from, to| {
+            let (rate, links) = (topology.rate(from, to), || topology.route(from, to));
+            let has_room = |link| loads.get(&link).unwrap_or(&0) + rate <= topology.capacity(link);
+            let suits = from != to && !topology.is_local(from, to) && links().all(has_room);
+            links().filter(|_| suits).for_each(|link| *loads.entry(link).or_default() += rate);
+            suits
+        };
+        let pair = |(place, &from): (usize, &NodeId)| {
+            let mut others =
+                workers.iter().cycle().skip(place + workers.len() / 2).take(workers.len());
+            Some([from, *others.find(|to| book(port(from), port(**to)))?])
+        };
+        workers.iter().enumerate().filter_map(pair).collect()
     }
 
     fn measure(&mut self) -> Result<(), Refusal> {
@@ -140,13 +167,23 @@ impl Probe {
 
     fn findings(&self, cluster: &Cluster) -> ProbeResult {
         let best = |of: fn(&ProbeStep) -> u64| self.steps.iter().map(of).max().unwrap_or(0).max(1);
-        let port_rate = best(|step| step.rate / u64::from(step.transfers));
+        let ports = self.ports.findings(cluster);
+        let port_rate = match self.steps.is_empty() {
+            true => ports.iter().map(|port| port.rate).fold(1, u64::max),
+            false => best(|step| step.rate / u64::from(step.transfers)),
+        };
         let carried = (best(|step| step.rate) as f64 / port_rate as f64).round() as u32;
         let filled = self.steps.iter().any(|step| step.transfers > carried);
+        // Between ports whose rates are stated, a transfer is not one slot.
+        let (topology, first) = (cluster.topology(), self.pairs.iter().flatten().next());
+        let ends = first.map(|pair| pair.map(|worker| cluster.workers()[worker].port));
+        let weight = ends.map_or(0, |[from, to]| topology.rate(from, to)) as f64
+            / topology.full_rate() as f64;
         ProbeResult {
+            ports,
             steps: self.steps.clone(),
             port_rate,
-            slots: carried,
+            slots: ((f64::from(carried) * weight) as u32).max(first.is_some().into()),
             filled,
             configured_slots: cluster.topology().slots(),
             configured_port_rate: cluster.topology().full_rate(),

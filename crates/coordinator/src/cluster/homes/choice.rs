@@ -6,7 +6,7 @@
 //! from its most loaded home to another worker, if that evens the loads out by a clear margin.
 //!
 //! A worker's *load* is the number of the store's ranges that it has, over its *weight*: its share of all
-//! threads or of all room, whichever is less.
+//! threads or of all room, or the share of a shuffle that its port and its uplink can take, whichever is least.
 
 use super::Move;
 use crate::cluster::Cluster;
@@ -37,6 +37,7 @@ impl Cluster {
         let room = staying().map(|(id, _)| self.room_on(id) as f64).sum::<f64>();
         let scales = self.workers.iter().map(|(id, worker)| {
             let share = (f64::from(worker.threads) / threads).min(self.room_on(id) as f64 / room);
+            let share = share.min(self.topology().intake_of_port(worker.port));
             let must_shed = worker.refuses(program) || self.is_overfull(id);
             Scale {
                 weight: if must_shed { 0.0 } else { share }.max(f64::EPSILON),

@@ -26,6 +26,7 @@ pub mod division;
 pub mod fair_share;
 pub mod fetching;
 pub mod flush;
+mod intake;
 pub mod partitioning;
 pub mod placement;
 pub mod sites;

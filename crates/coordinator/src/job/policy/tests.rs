@@ -54,10 +54,14 @@ impl Fixture {
     }
 
     fn add_worker(&mut self, speed: u64) {
+        self.add_worker_at(speed, None, None);
+    }
+
+    fn add_worker_at(&mut self, speed: u64, rack: Option<&str>, port_rate: Option<u64>) {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
-            rack: None,
-            port_rate: None,
+            rack: rack.map(String::from),
+            port_rate,
             unfinished: Vec::new(),
             kernel: None,
             damaged: Vec::new(),
@@ -137,7 +141,12 @@ fn idle_cluster() -> Cluster {
     Cluster::new(LeaderInit {
         term: 1,
         meta: Default::default(),
-        settings: Settings { slots: 1, port_rate: 2 * MB, ..Settings::default() },
+        settings: Settings {
+            slots: 1,
+            port_rate: 2 * MB,
+            uplink_slots: Some(1),
+            ..Settings::default()
+        },
         policies: Default::default(),
         seed: [0; 32],
         now: Time(0),
@@ -253,6 +262,29 @@ fn the_fastest_workers_get_equal_runs_of_neighbouring_partitions() {
 fn a_faster_reducer_gets_more_partitions_when_ports_have_time_to_spare() {
     let mut fixture = Fixture::new(MB, &[1, 3, 2]);
     assert_eq!(fixture.first_reducers(plan(6, 3)), [1, 1, 1, 2, 2, 0]);
+}
+
+#[test]
+fn slow_ports_reduce_only_if_the_fast_ones_could_not_take_as_much() {
+    let reducers = |slow_ports: usize| {
+        let mut fixture = Fixture::new(MB, &[1]);
+        (0..slow_ports).for_each(|_| fixture.add_worker_at(9 * MB, None, Some(MB / 5)));
+        let partitions = 1 + slow_ports as u32;
+        std::collections::BTreeSet::from_iter(fixture.first_reducers(plan(partitions, partitions)))
+    };
+    assert!(reducers(3).into_iter().eq([0]));
+    assert_eq!(reducers(15).len(), 16);
+}
+
+#[test]
+fn no_rack_gets_more_reducers_than_its_uplink_can_feed() {
+    let mut fixture = Fixture::new(MB, &[1]);
+    for (speed, rack) in [(9, "a"), (9, "a"), (9, "a"), (2, "b"), (2, "b"), (2, "b")] {
+        fixture.add_worker_at(speed * MB, Some(rack), None);
+    }
+    let slots = sluice_catalog::Change::Configure(Setting::Slots(9));
+    fixture.cluster.apply(&slots).1.unwrap();
+    assert_eq!(fixture.first_reducers(plan(4, 4)), [1, 2, 4, 5]);
 }
 
 #[test]

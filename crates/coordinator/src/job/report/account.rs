@@ -7,7 +7,7 @@ use crate::job::input::locality::Holders;
 use crate::job::policy::MapView;
 use sluice_plan::{Blame, Charge, Slots};
 use sluice_protocol::*;
-use sluice_slots::NodeId;
+use sluice_slots::{Link, NodeId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -57,8 +57,15 @@ fn slots(job: &RunningJob, cluster: &Cluster) -> Slots {
     if own == 0 && table.waiting_bytes(flow) == 0 {
         return Slots::default();
     }
+    // A fast port that is full is one reducer's backlog, for which there are other causes.
+    let topology = cluster.topology();
+    let busiest = job.core.trace.links.busiest(topology, 0.0).map(|(link, _)| link);
+    let narrow = busiest.filter(
+        |link| !matches!(link, Link::Out(port) | Link::In(port) if !topology.is_slow(*port)),
+    );
+    let busy = |link| table.load(link) as f64 / topology.capacity(link) as f64;
     Slots {
-        busy: table.counts().busy as f64 / f64::from(cluster.topology().slots()),
+        busy: busy(Link::Core).max(narrow.map_or(0.0, busy)),
         own: 1.0 - (table.crossing().count() - own) as f64 / table.crossing().count().max(1) as f64,
     }
 }

@@ -70,7 +70,9 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
     let staged = spec.staged.zip(prediction.staged).map(|(staging, (waves, shuffle_bytes))| {
         StagedForecast { stages: staging.stages, waves, shuffle_bytes: shuffle_bytes as u64 }
     });
+    let topology = cluster.topology();
     Ok(Forecast {
+        narrowest_link: topology.has_uplinks().then(|| topology.name(topology.narrowest_trunk().0)),
         staged,
         input_bytes: view.input.bytes() + stored_bytes,
         selectivity: prediction.selectivity.shuffle,

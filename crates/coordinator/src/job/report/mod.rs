@@ -18,7 +18,7 @@ use crate::cluster::Cluster;
 use crate::job::input::locality::Holders;
 use sluice_plan::{Load, Mapper, Switch, lower_bound, map_time, unsplittable_time};
 use sluice_protocol::*;
-use sluice_slots::{NodeId, Route};
+use sluice_slots::{Link, NodeId, Route};
 
 /// The points of the first plan's curve of mapped bytes.
 const PLAN_STEPS: u32 = 48;
@@ -212,7 +212,11 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
 
 /// The lower bound, and what it rests on.
 fn bounds(view: &MapView, load: Load) -> Option<(f64, Bounds)> {
-    let (mappers, switch) = (mappers_so_far(view), view.cluster.topology().switch());
+    let (topology, links) = (view.cluster.topology(), &view.job.trace.links);
+    let (mappers, switch) = (mappers_so_far(view), links.core(topology));
+    let crossing_bytes = load.shuffle_bytes + load.output_bytes;
+    let (busiest, link_s) = links.busiest(topology, crossing_bytes).unzip();
+    let link_s = link_s.unwrap_or(0.0);
     let workers = view.cluster.workers();
     let threads =
         workers.iter().map(|(_, it)| it.threads as usize).sum::<usize>().max(mappers.len());
@@ -226,16 +230,23 @@ fn bounds(view: &MapView, load: Load) -> Option<(f64, Bounds)> {
     let whole_s = |copies: usize| unsplittable_time(&sizes, copies * threads, speed);
     let bound =
         |copies, switch| lower_bound(&mappers.repeat(copies), load, switch).max(whole_s(copies));
-    let bound_s = Some(bound(1, switch)).filter(|bound_s| bound_s.is_finite())?;
+    let bound_s = Some(bound(1, switch).max(link_s)).filter(|bound_s| bound_s.is_finite())?;
     let divided_s = map_time(&mappers, load.input_bytes);
     let largest = whole.max_by_key(bytes).filter(|_| whole_s(1) > divided_s);
     let wider = Switch { slots: switch.slots.saturating_mul(2), ..switch };
+    // More slots help only the core, and more workers only a port.
+    let [by_wider_s, by_more_s] = match busiest {
+        Some(Link::Core) => [link_s / 2.0, link_s],
+        Some(Link::Out(_) | Link::In(_)) => [link_s, link_s / 2.0],
+        Some(Link::Up(_) | Link::Down(_)) | None => [link_s; 2],
+    };
     let bounds = Bounds {
         mapping_s: divided_s.max(whole_s(1)),
         unsplittable_file: largest.map(|file| account::file_name(view, file)),
-        crossing_s: (load.shuffle_bytes + load.output_bytes) / switch.capacity(),
-        twice_the_slots_saves_s: bound_s - bound(1, wider),
-        twice_the_workers_saves_s: bound_s - bound(2, switch),
+        crossing_s: link_s.max(crossing_bytes / switch.capacity()),
+        busiest_link: busiest.map(|link| topology.name(link)),
+        twice_the_slots_saves_s: bound_s - bound(1, wider).max(by_wider_s),
+        twice_the_workers_saves_s: bound_s - bound(2, switch).max(by_more_s),
     };
     Some((bound_s, bounds))
 }
@@ -346,12 +357,15 @@ fn mappers_so_far(view: &MapView) -> Vec<Mapper> {
     schedule.mappers.iter().enumerate().map(mapper).collect()
 }
 
-/// Adds a completed transfer to the trace, as if it had run at the full rate of a port.
+/// Adds a completed transfer to the trace, as if it had run at the rate of its route.
 pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
     let (bytes, now_s) = (items.iter().map(Item::bytes).sum::<u64>(), cx.elapsed_s());
-    let began_s =
-        now_s - bytes as f64 / cx.cluster.topology().rate(route.from.port, route.to.port) as f64;
-    cx.job.trace.transferred(route, bytes, began_s.max(cx.job.queued_for.as_secs_f64())..now_s);
+    let (topology, from, to) = (cx.cluster.topology(), route.from.port, route.to.port);
+    let rate = topology.rate(from, to) as f64;
+    let began_s = (now_s - bytes as f64 / rate).max(cx.job.queued_for.as_secs_f64());
+    let slots = if topology.is_local(from, to) { 0.0 } else { rate / topology.full_rate() as f64 };
+    cx.job.trace.transferred(route, bytes, began_s..now_s, slots);
+    cx.job.trace.links.add(topology, route, bytes);
 }
 
 /// Brings a running job's trace and account up to date, if that is due.

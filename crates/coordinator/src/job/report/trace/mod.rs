@@ -4,6 +4,7 @@
 //! workers takes 3 MB, and under 1 MB once it has ended.
 
 mod archive;
+mod links;
 mod series;
 
 pub(in crate::job) use archive::Archive;
@@ -40,6 +41,7 @@ pub(in crate::job) struct Trace {
     /// Completed transfers and their bytes, by purpose.
     pub transfers: BTreeMap<Purpose, u64>,
     pub bytes: BTreeMap<Purpose, u64>,
+    pub links: links::LinkBytes,
     pub ledger: Ledger,
     /// The most bytes a second at which a thread has mapped a file that cannot be split.
     pub whole_file_speed: Option<f64>,
@@ -134,7 +136,8 @@ impl Trace {
         busy.map(|mean| f64::from(mean.min(1.0))).sum::<f64>() * bucket_s(now_s)
     }
 
-    pub fn transferred(&mut self, route: Route, bytes: u64, span: Range<f64>) {
+    /// `slots` is what it took of the core.
+    pub fn transferred(&mut self, route: Route, bytes: u64, span: Range<f64>, slots: f64) {
         *self.transfers.entry(route.purpose).or_default() += 1;
         *self.bytes.entry(route.purpose).or_default() += bytes;
         let (from, to) = (route.from.node, route.to.node);
@@ -143,11 +146,11 @@ impl Trace {
         let [shuffle, remote_reads, copies] = &mut self.carried;
         match route.purpose {
             Purpose::Shuffle => {
-                shuffle.add(span, 1.0);
+                shuffle.add(span, slots);
                 self.grid.add(from, to, bytes);
             }
-            Purpose::RemoteRead => remote_reads.add(span, 1.0),
-            _ => copies.add(span, 1.0),
+            Purpose::RemoteRead => remote_reads.add(span, slots),
+            _ => copies.add(span, slots),
         }
     }
 

@@ -4,13 +4,16 @@
 //! doubles in each round until the slots are full. If no worker has them all, they are first
 //! gathered: holders pair up and one of each pair sends what it has to the other, so the number of
 //! partial holders halves in each round. Either way a worker is in one transfer at a time, and gets
-//! all that its sender has and it lacks.
+//! all that its sender has and it lacks. Where racks have uplinks or ports differ, `routes` picks the pairs.
 //!
 //! The owner says who holds what and who wants it, passes on the outcome of each transfer, and
 //! calls [`Broadcast::advance`] after each success and on every tick. A failure is therefore
 //! retried at the next tick at the latest, by the sender that has failed least.
 
+mod routes;
+
 use crate::cluster::Cluster;
+use routes::{Position, PositionOf};
 use sluice_protocol::{Failure, Item, Purpose};
 use sluice_slots::{Flow, NodeId, Outcome};
 use std::cmp::Reverse;
@@ -207,7 +210,13 @@ impl Broadcast {
         let should_send = |from, to| {
             can_send(from, to) && !(is_slow(from) && sources.iter().any(|it| can_send(*it, to)))
         };
-        for (from, to, items) in self.plan(&should_send) {
+        let topology = cluster.topology();
+        let position = |id: NodeId| Position {
+            uplink: topology.uplink_of(workers[id].port),
+            rate: topology.port_rate(workers[id].port),
+        };
+        let position = (!topology.is_uniform()).then_some::<PositionOf>(&position);
+        for (from, to, items) in self.plan(&should_send, position) {
             for item in items {
                 cluster.want(flow, Purpose::Broadcast, from, to, item);
             }
@@ -215,10 +224,15 @@ impl Broadcast {
     }
 
     /// Chooses the next transfers, as sender, receiver and items, and notes them as under way.
-    fn plan(&mut self, can_send: CanSend<'_>) -> Vec<(NodeId, NodeId, Vec<Item>)> {
-        let mut pairs = match self.complete.is_empty() {
-            true => self.gather(can_send),
-            false => self.spread(can_send),
+    fn plan(
+        &mut self,
+        can_send: CanSend<'_>,
+        position: Option<PositionOf<'_>>,
+    ) -> Vec<(NodeId, NodeId, Vec<Item>)> {
+        let mut pairs = match position {
+            _ if self.complete.is_empty() => self.gather(can_send, position),
+            None => self.spread(can_send),
+            Some(position) => self.spread_by_racks(can_send, position),
         };
         if pairs.is_empty() && self.incoming.is_empty() {
             pairs.extend(self.detour(can_send));
@@ -246,8 +260,13 @@ impl Broadcast {
         pairs
     }
 
-    /// Pairs the idle carriers, each with the next larger one that wants the items.
-    fn gather(&self, can_send: CanSend<'_>) -> Vec<(NodeId, NodeId)> {
+    /// Pairs the idle carriers, each with the next larger one that wants the items, and in its own rack if
+    /// it can be.
+    fn gather(
+        &self,
+        can_send: CanSend<'_>,
+        position: Option<PositionOf<'_>>,
+    ) -> Vec<(NodeId, NodeId)> {
         let all_carriers = self.carriers();
         let is_idle = |id: &NodeId| !self.incoming.contains_key(id) && !self.sending.contains(id);
         let (mut wanting, others): (Vec<_>, Vec<_>) =
@@ -255,8 +274,13 @@ impl Broadcast {
         let carrying = BTreeSet::from_iter(all_carriers);
         let mut spare = Vec::from_iter(self.idle_receivers.difference(&carrying).copied());
         let take = |receivers: &mut Vec<NodeId>, from: NodeId| {
-            let at =
-                receivers.iter().rposition(|to| can_send(from, *to) && self.adds(from, *to))?;
+            let suits = |to: &NodeId| can_send(from, *to) && self.adds(from, *to);
+            let near = position.and_then(|position| {
+                receivers
+                    .iter()
+                    .rposition(|to| position(*to).uplink == position(from).uplink && suits(to))
+            });
+            let at = near.or_else(|| receivers.iter().rposition(suits))?;
             Some((from, receivers.remove(at)))
         };
         let mut pairs = Vec::new();
@@ -366,7 +390,7 @@ mod tests {
     }
 
     /// Item `i` is on worker `holders[i]`.
-    fn broadcast(holders: &[u32], wanting: std::ops::Range<u32>) -> Broadcast {
+    pub(super) fn broadcast(holders: &[u32], wanting: std::ops::Range<u32>) -> Broadcast {
         let mut broadcast = Broadcast::new((0..holders.len() as u64).map(blob).collect());
         for (item, holder) in holders.iter().enumerate() {
             broadcast.set_holds(NodeId(*holder), item, true);
@@ -378,8 +402,8 @@ mod tests {
     /// Lets every transfer succeed, and returns how many there were in each round.
     fn rounds(broadcast: &mut Broadcast, can_send: CanSend<'_>) -> Vec<usize> {
         let round = || {
-            let transfers = broadcast.plan(can_send);
-            assert!(transfers.is_empty() || broadcast.plan(can_send).is_empty());
+            let transfers = broadcast.plan(can_send, None);
+            assert!(transfers.is_empty() || broadcast.plan(can_send, None).is_empty());
             for (from, to, items) in &transfers {
                 assert!(can_send(*from, *to) && broadcast.peers[to].wants);
                 broadcast.moved(*from, *to, items, &Outcome::Stored);
@@ -420,20 +444,20 @@ mod tests {
     fn a_receiver_waits_for_all_of_a_transfer_that_the_slot_table_divided() {
         let mut broadcast = broadcast(&[0, 0], 1..2);
         (0..2).for_each(|item| broadcast.set_holds(NodeId(2), item, true));
-        let (from, to, items) = broadcast.plan(ANY_PAIR).remove(0);
+        let (from, to, items) = broadcast.plan(ANY_PAIR, None).remove(0);
         broadcast.moved(from, to, &[blob(0), blob(99)], &Outcome::Unreachable);
-        assert_eq!(broadcast.plan(ANY_PAIR), []);
+        assert_eq!(broadcast.plan(ANY_PAIR, None), []);
         broadcast.moved(from, to, &items[1..], &Outcome::Stored);
-        assert_eq!(broadcast.plan(ANY_PAIR), [(NodeId(2), to, vec![blob(0)])]);
+        assert_eq!(broadcast.plan(ANY_PAIR, None), [(NodeId(2), to, vec![blob(0)])]);
     }
 
     #[test]
     fn nothing_is_spread_while_an_item_has_no_holder() {
         let mut broadcast = broadcast(&[0, 0], 0..3);
-        let (from, to, items) = broadcast.plan(ANY_PAIR).remove(0);
+        let (from, to, items) = broadcast.plan(ANY_PAIR, None).remove(0);
         broadcast.moved(from, to, &items, &Outcome::Failed(from, Failure::LostBlob(BlobId(1))));
         assert_eq!(Vec::from_iter(broadcast.unavailable(|_| true)), [1]);
-        assert_eq!(broadcast.plan(ANY_PAIR), []);
+        assert_eq!(broadcast.plan(ANY_PAIR, None), []);
         broadcast.set_holds(NodeId(2), 1, true);
         assert_eq!(rounds(&mut broadcast, ANY_PAIR), [1, 1, 1]);
     }
@@ -446,7 +470,7 @@ mod tests {
             let mut broadcast = broadcast(&holders, 3..20);
             let mut under_way = Vec::new();
             for _ in 0..40 {
-                for (from, to, items) in broadcast.plan(ANY_PAIR) {
+                for (from, to, items) in broadcast.plan(ANY_PAIR, None) {
                     assert!(!items.is_empty() && under_way.iter().all(|(_, it, _)| *it != to));
                     under_way.push((from, to, items));
                 }
