@@ -30,6 +30,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A thousand workers, and what the leader can follow](a-thousand-workers.md)
 - [The leader under load](leader-under-load.md): charging its time in the simulator, lapses, and what it still cannot follow
 - [Hot sites, and cuts inside a window](hot-sites.md)
+- [Mixed ports and uplinks](links.md): admitting transfers by weight, and planning by the links
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
 - [Kept connections](kept-connections.md): a handshake of 108 bytes, and why a connection must rest
 - [What a small transfer costs](control-traffic.md): compressed sessions, their own threads, and no gain in time
