@@ -71,8 +71,8 @@ pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(5);
 /// How long the transfers that nobody waits for give way to jobs. A longer job hardly notices them.
 pub(crate) const YIELD_FOR: Duration = Duration::from_secs(10);
-/// A ready transfer keeps later ones off the trunks that lack room for it. After this long it keeps its
-/// place on the others too, or they might never all have room at once.
+/// For this long, later transfers may take room that is too little for one that is ready. Keeping its
+/// place at once left slow ports idle for a fifth of the time (`journal/links.md`).
 pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(1);
 /// The receivers of an exchange keep the trunks full if their ports could take so many times as much.
 pub(crate) const SPARE_INTAKE: f64 = 2.0;

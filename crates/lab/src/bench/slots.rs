@@ -3,15 +3,19 @@
 //!
 //! It is driven as the leader drives it, with a `fill` after every report. The time includes
 //! queueing the items and this driver. Finding a pair of free ports is hardest when one side has
-//! too few to fill the slots, so there are several shapes, and the slowest is the result.
+//! too few to fill the slots, so there are several shapes, and the slowest is the result. With
+//! `--racks` and `--uplink-slots` every route is weighed, and every fourth port is slow too.
 
 use super::{Figures, Options};
+use crate::{Node, Shape};
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
-use sluice_protocol::{Item, JobId, MapOutputId, Purpose, Time, TransferEvent, TransferId};
+use sluice_protocol::{
+    Item, JobId, MapOutputId, Purpose, Time, TransferEvent, TransferId, Uplinks,
+};
 use sluice_slots::{
-    Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted, Topology,
+    Action, Endpoint, Flow, NodeId, Outcome, Port, Route, SlotTable, Slotted, Statement, Topology,
 };
 use std::time::{Duration, Instant};
 
@@ -48,7 +52,7 @@ pub fn run(options: &Options) -> Result<Figures> {
         (Figures::default(), f64::INFINITY, 0, true);
     for (name, shuffle) in shuffles {
         let began = Instant::now();
-        let count = shuffle.carry_out(all, shape.slots, options.seed);
+        let count = shuffle.carry_out(&shape, options.seed);
         let rate = (count.grants as f64 / began.elapsed().as_secs_f64()).round();
         correct &= count.stored == count.wanted && count.grants == count.wanted;
         (slowest, peak) = (slowest.min(rate), peak.max(count.peak));
@@ -60,10 +64,27 @@ pub fn run(options: &Options) -> Result<Figures> {
     })))
 }
 
+fn topology(shape: &Shape) -> Topology {
+    let mut topology = Topology::new(shape.slots, PORT_RATE);
+    if let Some(slots) = shape.uplink_slots {
+        topology.set_slots(shape.slots, Uplinks { usual: Some(slots.get()), ..Uplinks::default() });
+        let place = |node: Node| (topology.connect(&node.to_string()), shape.rack_of(node));
+        let places = Vec::from_iter(shape.worker_nodes().map(place));
+        topology.set_machines(places.iter().map(|(port, rack)| Statement {
+            port: *port,
+            rack: rack.as_deref(),
+            rate: (port.0 % 4 == 0).then_some(PORT_RATE / 10),
+            is_in_service: true,
+            is_logged: true,
+        }));
+    }
+    topology
+}
+
 impl Shuffle {
-    fn carry_out(&self, workers: u32, slots: u32, seed: u64) -> Count {
-        let mut table =
-            SlotTable::new(Box::new(Slotted), Topology::new(slots, PORT_RATE), 0, Time(0));
+    fn carry_out(&self, shape: &Shape, seed: u64) -> Count {
+        let mut table = SlotTable::new(Box::new(Slotted), topology(shape), 0, Time(0));
+        let (workers, is_uniform) = (shape.workers.len() as u32, table.topology().is_uniform());
         let mut count = Count { wanted: self.queue(&mut table, workers), ..Count::default() };
         let (mut now, mut rng) = (Time(0) + Duration::from_secs(60), StdRng::seed_from_u64(seed));
         let (mut reports, mut running) = (Vec::<(TransferId, NodeId, TransferEvent)>::new(), 0);
@@ -82,7 +103,8 @@ impl Shuffle {
                     Action::Grant(id, route, _) => {
                         reports.push((id, route.to.node, TransferEvent::Drained));
                         running += 1;
-                        (count.grants, count.peak) = (count.grants + 1, count.peak.max(running));
+                        let busy = if is_uniform { running } else { table.counts().busy };
+                        (count.grants, count.peak) = (count.grants + 1, count.peak.max(busy));
                     }
                     Action::Report(_, items, Outcome::Stored) => count.stored += items.len() as u64,
                     _ => {}

@@ -57,9 +57,11 @@ fn ten_slow_transfers_fill_a_slot_or_a_fast_port() {
 }
 
 #[test]
-fn a_heavy_transfer_keeps_its_place_for_the_core() {
+fn a_heavy_transfer_is_passed_for_a_second_and_then_keeps_its_place() {
     let mut scenario = Scenario::stated(1, 20, None);
-    scenario.want_all([(20, 0), (21, 1), (2, 3), (22, 4)]);
+    scenario.want_all([(20, 0), (2, 3), (21, 1)]);
+    scenario.pass(Duration::from_millis(1100));
+    scenario.want(1, 22, 4);
     scenario.receiver_says(0, TransferEvent::Drained);
     assert_eq!(scenario.granted.len(), 2);
     scenario.receiver_says(1, TransferEvent::Drained);
@@ -86,6 +88,16 @@ fn an_uplink_limits_each_direction_and_a_local_transfer_takes_no_trunk() {
     assert_eq!(scenario.pairs(), [(0, 20), (22, 2), (3, 4), (5, 6), (23, 24)]);
     scenario.receiver_says(0, TransferEvent::Drained);
     assert_eq!(scenario.pairs()[5..], [(1, 40), (41, 21)]);
+}
+
+#[test]
+fn reads_of_shared_storage_count_against_the_uplink_at_their_ports_rates() {
+    let mut scenario = Scenario::stated(9, 20, Some(1));
+    for worker in [0, 1, 20, 21] {
+        let storage = scenario.table.connect_storage(Port(worker));
+        scenario.want_for(sluice_protocol::Purpose::Storage, 1, storage.0, worker);
+    }
+    assert!(scenario.pairs().iter().map(|(_, to)| *to).eq([0, 20, 21]));
 }
 
 #[test]

@@ -62,3 +62,33 @@ fn workers_on_one_kernel_are_one_machine_in_one_rack_unless_they_are_told_otherw
     let _rackless = Container::start(&sandbox, "pod-5", "--machine third");
     until_refused(&sandbox, "pod-5", "the cluster has several racks; give pod-5 its --rack");
 }
+
+#[test]
+fn rates_and_uplinks_are_shown_and_those_that_make_no_sense_are_refused() {
+    if !has_tool("unshare -ru true") {
+        return;
+    }
+    let sandbox =
+        Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2 --slots 2 --port-rate 1Gbit");
+    sandbox.exits(2, "worker --dir lost --cluster 127.0.0.1:1 --port-rate 25000", "with a unit");
+    let _slow = Container::start(&sandbox, "pod-1", "--rack r1 --port-rate 100Mbit");
+    until("it is up", || sandbox.workers_up() == 3);
+    let _other = Container::start(&sandbox, "pod-2", "--port-rate 10Mbit");
+    until_refused(&sandbox, "pod-2", "has a port of 100 Mbit/s and not of 10.0 Mbit/s");
+    let _huge = Container::start(&sandbox, "pod-3", "--machine third --port-rate 1GB/s");
+    until_refused(&sandbox, "pod-3", "would be faster than the whole switch");
+
+    sandbox.fails("admin uplink-slots 1 --rack r9", "there is no rack r9");
+    let slots_after = |words: &str| {
+        sandbox.ok(&format!("admin uplink-slots {words}"));
+        sandbox.nodes().uplinks.first().map(|uplink| uplink.slots)
+    };
+    let commands = ["1 --rack r1", "2", "--unset --rack r1", "--unset", "1"];
+    assert_eq!(commands.map(slots_after), [Some(1), Some(1), Some(2), None, Some(1)]);
+    assert_eq!(sandbox.nodes().workers[0].port_rate, Some(12_500_000));
+
+    sandbox.ok("admin drain worker-2");
+    sandbox.write("text", "word\n");
+    let status = sandbox.ok("run wordcount text").to_string();
+    assert!(status.contains(r#"machine":"pod-1"}"#), "the slow port is not named in {status}");
+}

@@ -270,7 +270,9 @@ fn slow_ports_reduce_only_if_the_fast_ones_could_not_take_as_much() {
         let mut fixture = Fixture::new(MB, &[1]);
         (0..slow_ports).for_each(|_| fixture.add_worker_at(9 * MB, None, Some(MB / 5)));
         let partitions = 1 + slow_ports as u32;
-        std::collections::BTreeSet::from_iter(fixture.first_reducers(plan(partitions, partitions)))
+        std::collections::BTreeSet::from_iter(
+            fixture.first_reducers(plan(partitions as u8, partitions)),
+        )
     };
     assert!(reducers(3).into_iter().eq([0]));
     assert_eq!(reducers(15).len(), 16);
