@@ -143,8 +143,6 @@ pub struct Bounds {
     pub unsplittable_file: Option<String>,
     /// The time that the transfers alone need, if no slot is ever idle.
     pub crossing_s: f64,
-    /// The link that decides that time, where rates or uplinks are stated.
-    pub busiest_link: Option<crate::LinkName>,
     /// How much lower the bound would be with twice the slots.
     pub twice_the_slots_saves_s: f64,
     /// How much lower it would be with two of every worker.

@@ -353,6 +353,8 @@ pub struct JobReport {
     pub remaining_s: Option<f64>,
     /// The lower bound, by the speeds and starts that the engine measured.
     pub bound_s: Option<f64>,
+    /// The link that its bytes need for longest, where rates or uplinks are stated.
+    pub busiest_link: Option<crate::LinkName>,
     /// Where its time has gone, once it has begun.
     #[serde(default)]
     pub account: Option<Account>,

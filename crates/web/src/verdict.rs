@@ -58,7 +58,8 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
         return is_over.then_some(unknown).into_iter().collect();
     };
     let whole_s = report.elapsed_s + report.remaining_s.unwrap_or(0.0);
-    let mut sentences = vec![limits(account, report.elapsed_s)];
+    let link = &report.busiest_link.as_ref().map_or("the switch".into(), ToString::to_string);
+    let mut sentences = vec![limits(account, report.elapsed_s, link)];
     if let Some((wave, part)) = &account.late_wave
         && part.seconds >= LATE * whole_s
     {
@@ -73,7 +74,7 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
     }
     match report.bound_s.zip(account.bounds.as_ref()) {
         Some((bound_s, bounds)) => {
-            sentences.extend(against_bound(whole_s, bound_s, bounds, is_over))
+            sentences.extend(against_bound(whole_s, bound_s, bounds, link, is_over))
         }
         None if is_over => sentences.push(format!("It took {}.", show_seconds(whole_s))),
         None => {}
@@ -107,10 +108,8 @@ pub(crate) fn sentences(JobStatus { state, report, names, .. }: &JobStatus) -> V
     sentences
 }
 
-const SWITCH: &str = "the switch";
-
 /// Names the causes that took most of the time.
-fn limits(account: &Account, elapsed_s: f64) -> String {
+fn limits(account: &Account, elapsed_s: f64, link: &str) -> String {
     let causes = account.by_cause().into_iter().enumerate();
     let telling = causes.filter(|(place, it)| *place == 0 || it.1 >= TELLING * elapsed_s);
     let describe = |(_, (cause, seconds))| {
@@ -121,22 +120,13 @@ fn limits(account: &Account, elapsed_s: f64) -> String {
             Cause::Finishing => "the steps after the maps ran with slots to spare".into(),
             _ => why(largest),
         };
-        let name = match cause {
-            Cause::Switch => limiting_link(account.bounds.as_ref()),
-            _ => name(largest).into(),
-        };
-        (name, format!("for {}, {why}", show_seconds(seconds)))
+        (name(largest, link), format!("for {}, {why}", show_seconds(seconds)))
     };
     let (names, reasons): (Vec<_>, Vec<_>) = telling.map(describe).unzip();
     format!("Limited by {}: {}.", names.join(" and "), reasons.join("; "))
 }
 
-fn limiting_link(bounds: Option<&Bounds>) -> String {
-    let link = bounds.and_then(|bounds| bounds.busiest_link.as_ref());
-    link.map_or(SWITCH.into(), ToString::to_string)
-}
-
-fn name(part: &TimePart) -> &'static str {
+fn name<'l>(part: &TimePart, link: &'l str) -> &'l str {
     match part.cause {
         Cause::Queue => "the queue",
         Cause::LeaderChange => "a change of leader",
@@ -152,7 +142,7 @@ fn name(part: &TimePart) -> &'static str {
         Cause::SickWorker => "a sick worker",
         Cause::LostWork => "lost work",
         Cause::Stall => "a stall",
-        Cause::Switch => SWITCH,
+        Cause::Switch => link,
         Cause::LargePartition => "a large partition",
         Cause::Finishing => match part.step {
             Step::Broadcast => "the broadcast",
@@ -230,7 +220,13 @@ fn input(TimePart { cause, worker, file, .. }: &TimePart) -> String {
     }
 }
 
-fn against_bound(whole_s: f64, bound_s: f64, bounds: &Bounds, is_over: bool) -> Vec<String> {
+fn against_bound(
+    whole_s: f64,
+    bound_s: f64,
+    bounds: &Bounds,
+    link: &str,
+    is_over: bool,
+) -> Vec<String> {
     let time =
         format!("It {} {}", if is_over { "took" } else { "should take" }, show_seconds(whole_s));
     if bound_s < 0.001 {
@@ -239,10 +235,9 @@ fn against_bound(whole_s: f64, bound_s: f64, bounds: &Bounds, is_over: bool) -> 
     let [bound, mapping, crossing] =
         [bound_s, bounds.mapping_s, bounds.crossing_s].map(show_seconds);
     let mut sentences = vec![format!(
-        "{time}, {:.2} times the lower bound of {bound}. Mapping alone needs {mapping}, and {} \
-         alone {crossing}.",
-        whole_s / bound_s,
-        limiting_link(Some(bounds))
+        "{time}, {:.2} times the lower bound of {bound}. Mapping alone needs {mapping}, and \
+         {link} alone {crossing}.",
+        whole_s / bound_s
     )];
     sentences.extend(bounds.unsplittable_file.as_ref().map(|file| {
         format!(

@@ -386,6 +386,7 @@ impl Migrate for JobReport {
             absent: self.absent.migrate(),
             unproved_copies: self.unproved_copies,
             store: None,
+            busiest_link: None,
         }
     }
 }

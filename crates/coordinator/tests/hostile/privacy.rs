@@ -229,7 +229,6 @@ fn a_monitor_is_not_told_the_names_of_a_jobs_files() {
         mapping_s: 1.0,
         unsplittable_file: Some(name()),
         crossing_s: 0.0,
-        busiest_link: None,
         twice_the_slots_saves_s: 0.0,
         twice_the_workers_saves_s: 0.0,
     };

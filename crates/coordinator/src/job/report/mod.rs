@@ -159,10 +159,12 @@ pub(super) fn report(job: &RunningJob, cluster: &Cluster) -> JobReport {
     load.input_bytes = (load.input_bytes - stages.map.kept().reused_bytes() as f64).max(1.0);
     let (bound_s, bounds) =
         (is_measured && !job.core.is_inherited).then(|| bounds(&view, load)).flatten().unzip();
+    let busiest = trace.links.busiest(cluster.topology(), 0.0);
     let report = JobReport {
         elapsed_s,
         remaining_s,
         bound_s,
+        busiest_link: busiest.map(|(link, _)| cluster.topology().name(link)),
         account: Some(account::account(job, cluster, backlog_s, bounds)),
         mapped_s: trace.mapped_s,
         shuffled_s: trace.shuffled_s,
@@ -244,7 +246,6 @@ fn bounds(view: &MapView, load: Load) -> Option<(f64, Bounds)> {
         mapping_s: divided_s.max(whole_s(1)),
         unsplittable_file: largest.map(|file| account::file_name(view, file)),
         crossing_s: link_s.max(crossing_bytes / switch.capacity()),
-        busiest_link: busiest.map(|link| topology.name(link)),
         twice_the_slots_saves_s: bound_s - bound(1, wider).max(by_wider_s),
         twice_the_workers_saves_s: bound_s - bound(2, switch).max(by_more_s),
     };
