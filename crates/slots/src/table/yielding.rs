@@ -6,7 +6,7 @@
 //!
 //! Their senders are sound, and say when they have stopped. So their slots need not wait for the leases to end.
 
-use super::{Phase, SlotTable, Transfer};
+use super::{GracePeriod, Phase, SlotTable, Transfer};
 use crate::tuning::YIELD_FOR;
 use crate::{Batch, Flow, IDLE_PRIORITY, NodeId, Route};
 use sluice_protocol::{Purpose, Time, TransferId};
@@ -57,12 +57,13 @@ impl SlotTable {
 
     /// A sender has reset its connection, and its port is empty. Only what the switch has queued can still cross.
     pub(super) fn sender_stopped(&mut self, now: Time, sender: NodeId, id: TransferId) {
-        let mut yielded = self.grace_periods.iter_mut().filter(|grace| grace.has_yielded);
-        if let Some(grace) =
-            yielded.find(|grace| (grace.transfer, grace.route.from.node) == (id, sender))
-        {
-            grace.until =
-                grace.until.min(now + (self.lease.margin - self.lease.socket_limits.user_timeout));
+        let is_this = |grace: &GracePeriod| {
+            grace.has_yielded && (grace.transfer, grace.route.from.node) == (id, sender)
+        };
+        if let Some(index) = self.grace_periods.iter().position(is_this) {
+            let GracePeriod { claim, until, .. } = self.grace_periods[index];
+            let drained = now + (self.margin(claim) - self.lease.socket_limits.user_timeout);
+            self.grace_periods[index].until = until.min(drained);
         }
     }
 }
