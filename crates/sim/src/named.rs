@@ -3,7 +3,7 @@
 
 use crate::stages::{MAP_SPEED, REDUCE_SPEED, Speedups, StagedWork};
 use crate::world::ms;
-use crate::{Benchmark, Cores, NightlyJob, Overheads};
+use crate::{Benchmark, Cores, Disturbance, NightlyJob, Overheads};
 use sluice_plan::{Load, Switch};
 use std::time::Duration;
 
@@ -56,12 +56,25 @@ impl NightlyJob {
             ..job
         };
         let first_night = |job| NightlyJob { is_first_night: true, ..job };
+        let in_racks = NightlyJob { racks: 10, keeps_runs: true, ..customer.clone() };
+        let disturbed = |by| NightlyJob { disturbance: Some(by), ..in_racks.clone() };
         Some(match name {
             "customer" => customer,
             "customer-second-night" => NightlyJob {
                 stagger: Duration::ZERO,
                 replaced_share: Benchmark::SECOND_NIGHT.replaced_share,
                 ..customer
+            },
+            "customer-undisturbed" => in_racks,
+            "customer-worker-lost" => disturbed(Disturbance::WorkerLost(0.95)),
+            "customer-worker-and-leader-lost" => disturbed(Disturbance::WorkerAndLeaderLost(0.9)),
+            "customer-rack-lost" => disturbed(Disturbance::RackLost(0.95)),
+            "customer-rack-cut" => disturbed(Disturbance::RackCut(0.95)),
+            "customer-rolling-restart" => disturbed(Disturbance::RollingRestart(0.3)),
+            "customer-lost-between-nights" => NightlyJob {
+                stagger: Duration::ZERO,
+                replaced_share: Benchmark::SECOND_NIGHT.replaced_share,
+                ..disturbed(Disturbance::WorkerLostBetweenNights)
             },
             "customer-first-night" => first_night(customer),
             "customer-10g" => with_ports(customer, 1250e6),
@@ -96,6 +109,23 @@ impl NightlyJob {
         })
     }
 
+    /// The same night on so many workers, with data and slots in step.
+    pub fn scaled_to(self, workers: u32) -> NightlyJob {
+        let factor = f64::from(workers) / f64::from(self.workers);
+        let slots = (f64::from(self.switch.slots) * factor).ceil() as u32;
+        NightlyJob {
+            workers,
+            stagger: self.stagger * self.workers / workers,
+            switch: Switch { slots, ..self.switch },
+            load: Load {
+                input_bytes: self.load.input_bytes * factor,
+                shuffle_bytes: self.load.shuffle_bytes * factor,
+                output_bytes: self.load.output_bytes * factor,
+            },
+            ..self
+        }
+    }
+
     /// A cohort as it is delivered, on workers that are all up, alike, and bound by their one thread.
     fn on_cohort(workers: u32, cohort: Cohort, selectivity: f64) -> NightlyJob {
         let Cohort { samples, sample_bytes, rows } = cohort;
@@ -128,7 +158,9 @@ impl NightlyJob {
             strategy: "installments",
             straggling: 1.0,
             sickness: None,
-            loss: None,
+            disturbance: None,
+            racks: 0,
+            keeps_runs: false,
             hot_share: 0.0,
             unsampled_share: 0.0,
             staged: Some(StagedWork {

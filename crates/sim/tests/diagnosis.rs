@@ -3,7 +3,7 @@
 
 use sluice_plan::{Load, Switch};
 use sluice_protocol::{Account, Bounds, Cause, Purpose, Step, TimePart};
-use sluice_sim::{Cores, NightlyJob, NightlyResult, Sickness};
+use sluice_sim::{Cores, Disturbance, NightlyJob, NightlyResult, Sickness};
 use std::time::Duration;
 
 /// Mapping needs 30 s, and the switch 5 s.
@@ -190,7 +190,8 @@ fn a_slow_port_is_the_limit_only_if_the_job_waits_for_it() {
 fn a_worker_that_is_lost_late_is_charged_what_it_costs() {
     // In one wave, all that it has mapped is lost with it.
     let night = NightlyJob { forced_plan: (Some(2), Some(1)), ..staged() };
-    let run = Run::of(&NightlyJob { loss: Some(0.98), ..night.clone() });
+    let run =
+        Run::of(&NightlyJob { disturbance: Some(Disturbance::WorkerLost(0.98)), ..night.clone() });
     run.would_save(run.seconds(Cause::LostWork), night);
     assert!(run.share(Cause::LostWork) > 0.15);
     let lost = &run.result.trace.as_ref().unwrap().faults[0].worker;

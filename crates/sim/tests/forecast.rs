@@ -3,7 +3,7 @@
 //! `journal/forecast.md` explains the misses.
 
 use sluice_plan::{Load, Switch};
-use sluice_sim::{Cores, NightlyJob, Sickness, StagedWork};
+use sluice_sim::{Cores, Disturbance, NightlyJob, Sickness, StagedWork};
 use std::time::Duration;
 
 /// `variants` in two stages, on workers that start one after another, behind a congested switch.
@@ -133,7 +133,7 @@ fn a_job_in_other_circumstances() {
             ),
             (
                 "after a job that lost a worker",
-                NightlyJob { loss: Some(0.9), ..all_up() },
+                NightlyJob { disturbance: Some(Disturbance::WorkerLost(0.9)), ..all_up() },
                 all_up(),
             ),
             ("after a job with sick workers", NightlyJob { sickness, ..all_up() }, all_up()),

@@ -2,7 +2,7 @@
 
 use sluice_plan::{Load, Switch};
 use sluice_protocol::Purpose;
-use sluice_sim::{NightlyJob, StagedWork};
+use sluice_sim::{Disturbance, NightlyJob, StagedWork};
 
 /// A quarter of `congested`.
 fn congested() -> NightlyJob {
@@ -53,8 +53,14 @@ fn a_worker_that_is_lost_late_undoes_the_finished_waves_only_if_its_mapper_is_no
     let copied_per_byte = |is_deterministic, seed| {
         let staged = congested().staged.map(|work| StagedWork { is_deterministic, ..work });
         let forced_plan = (Some(2), Some(8));
-        let report =
-            NightlyJob { staged, forced_plan, loss: Some(0.98), ..congested() }.run(seed).report;
+        let report = NightlyJob {
+            staged,
+            forced_plan,
+            disturbance: Some(Disturbance::WorkerLost(0.98)),
+            ..congested()
+        }
+        .run(seed)
+        .report;
         assert!(report.remapped_bytes > 0);
         report.bytes[&Purpose::OutputCopy] as f64 / report.output_bytes as f64
     };

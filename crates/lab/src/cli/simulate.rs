@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use sluice_protocol::{JobId, JobState, JobStatus};
-use sluice_sim::{NightlyJob, NightlyResult};
+use sluice_sim::{Disturbance, NightlyJob, NightlyResult};
 use sluice_web::JobView;
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
@@ -12,6 +12,8 @@ use std::time::UNIX_EPOCH;
 pub struct Simulate {
     /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
     /// customer-16, customer-64, biobank-night, biobank-night-uncached, biobank-rebuild,
+    /// customer-undisturbed, customer-worker-lost, customer-worker-and-leader-lost, customer-rack-lost,
+    /// customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
     /// thousand, thousand-16 or four-thousand; machines-64 or
     /// machines-192; or, to compare with `bench`, lab-congested,
     /// lab-congested-400, lab-first-night, lab-second-night, lab-one-copy, lab-nightly, lab-tight
@@ -54,6 +56,12 @@ pub struct Simulate {
     // See journal/recomputation.md.
     #[arg(long, value_name = "SHARE")]
     lose_at: Option<f64>,
+    /// Run a disturbed night alone, without the undisturbed one that it is compared with
+    #[arg(long)]
+    alone: bool,
+    /// Run it on so many workers, with data and slots in step
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
+    workers: Option<u32>,
     /// How many times faster than it maps input a core reduces a byte, in a plan of one stage
     #[arg(long)]
     merge_speedup: Option<f64>,
@@ -73,9 +81,13 @@ impl Simulate {
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_per_sample = if self.unsorted { 0 } else { night.files_per_sample };
         night.is_charged = self.charged;
-        night.loss = self.lose_at;
+        night.disturbance = self.lose_at.map(Disturbance::WorkerLost).or(night.disturbance);
+        if let Some(workers) = self.workers {
+            night = night.scaled_to(workers);
+        }
         night.forced_plan = (self.stages, self.waves);
-        let timing = night.run(self.seed);
+        let timing =
+            if self.alone { night.run(self.seed) } else { night.run_beside_undisturbed(self.seed) };
         if let Some(path) = self.html {
             let report = sluice_web::report(&view(self.name, &timing));
             std::fs::write(&path, report)
@@ -91,6 +103,10 @@ impl Simulate {
                  times the map time of {map_bound_s:.1} s",
                 delivered_s / map_bound_s,
             );
+            if let Some(undisturbed_s) = timing.undisturbed_s {
+                let ratio = delivered_s / undisturbed_s;
+                println!("that is {ratio:.3} times the undisturbed {undisturbed_s:.1} s");
+            }
             if let Some(first_s) = timing.first_delivered_s {
                 println!(
                     "that is {:.3} of the first night's {first_s:.1} s",
