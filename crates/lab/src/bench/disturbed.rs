@@ -19,6 +19,15 @@ const SICK_AFTER: f64 = 0.2;
 const SICK_LINK_DIVISOR: u64 = 10;
 const SICK_SYNC: Duration = Duration::from_secs(30);
 
+/// Who is destroyed.
+#[derive(Clone, Copy)]
+pub enum Victims {
+    /// A fast reducer.
+    Reducer,
+    /// Its whole rack.
+    Rack,
+}
+
 /// A fast reducer is destroyed when half of the shuffle is done.
 pub fn nightly_loss(options: &Options, scratch: &Path) -> Result<Figures> {
     let nightly = Nightly::new(options, scratch)?;
@@ -34,7 +43,7 @@ pub fn nightly_loss(options: &Options, scratch: &Path) -> Result<Figures> {
     let (outcome, loss) = nightly.time(&trial, |watch| {
         let is_half_done = || Ok(trial.lab.carried_bytes()? >= shuffle_bytes / 2);
         watch.until("half of the shuffle", is_half_done)?;
-        lose_a_reducer(&trial, watch)
+        destroy(&trial, watch, Victims::Reducer)
     })?;
     Ok(nightly.judge(&trial, &outcome)?.with(loss).with(json!({
         "undisturbed_s": undisturbed_s,
@@ -42,15 +51,20 @@ pub fn nightly_loss(options: &Options, scratch: &Path) -> Result<Figures> {
     })))
 }
 
-/// A fast reducer is destroyed when this share of the input is mapped.
-pub fn congested_loss(options: &Options, scratch: &Path, share: f64) -> Result<Figures> {
+/// Some workers are destroyed when this share of the input is mapped.
+pub fn congested_loss(
+    options: &Options,
+    scratch: &Path,
+    share: f64,
+    victims: Victims,
+) -> Result<Figures> {
     let nightly = Nightly::new(options, scratch)?;
     let undisturbed_s = undisturbed_s(options, &nightly)?;
     let trial = nightly.prepare("timed")?;
     let (outcome, loss) = nightly.time(&trial, |watch| {
         let is_mostly_mapped = || Ok(mapped_share(&trial, watch)? >= share);
         watch.until("most of the input was mapped", is_mostly_mapped)?;
-        lose_a_reducer(&trial, watch)
+        destroy(&trial, watch, victims)
     })?;
     Ok(nightly.judge(&trial, &outcome)?.with(loss).with(comparison(&outcome, undisturbed_s)))
 }
@@ -94,12 +108,20 @@ fn mapped_share(trial: &Trial, watch: &Watch) -> Result<f64> {
     Ok(report.mapped_bytes as f64 / report.input_bytes.max(1) as f64)
 }
 
-fn lose_a_reducer(trial: &Trial, watch: &Watch) -> Result<serde_json::Value> {
+fn destroy(trial: &Trial, watch: &Watch, victims: Victims) -> Result<serde_json::Value> {
     let [victim] = await_reducers(trial, watch)?;
     let (mapped, lost_at_s) = (mapped_share(trial, watch)?, watch.elapsed_s());
-    trial.lab.fault(Fault::Destroy(victim))?;
+    let shape = trial.lab.shape();
+    let is_hit = |node: &Node| match victims {
+        Victims::Reducer => *node == victim,
+        Victims::Rack => shape.rack_number(*node) == shape.rack_number(victim),
+    };
+    let hit = Vec::from_iter(shape.worker_nodes().filter(is_hit));
+    hit.iter().try_for_each(|node| trial.lab.fault(Fault::Destroy(*node)))?;
     watch.until("its reducer was lost", || Ok(true))?;
-    Ok(json!({ "lost": victim, "lost_at_s": lost_at_s, "lost_at_mapped": mapped }))
+    Ok(
+        json!({ "lost": victim, "lost_workers": hit.len(), "lost_at_s": lost_at_s, "lost_at_mapped": mapped }),
+    )
 }
 
 /// Waits until so many reducers are known, and returns the fastest. Where the meter cannot tell

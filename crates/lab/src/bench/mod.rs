@@ -38,6 +38,7 @@ pub use one_machine::Measure;
 pub use options::Options;
 
 use anyhow::{Context, Result, ensure};
+use disturbed::Victims;
 use options::Name;
 use scratch::Scratch;
 use serde_json::{Map, Value, json};
@@ -125,8 +126,11 @@ impl Options {
             | Name::OneCopy => nightly::plain(&self, scratch),
             Name::NightlyTight => nightly::tight(&self, scratch),
             Name::NightlyLoss => disturbed::nightly_loss(&self, scratch),
-            Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8),
-            Name::CongestedLossLate => disturbed::congested_loss(&self, scratch, 0.98),
+            Name::CongestedLoss => disturbed::congested_loss(&self, scratch, 0.8, Victims::Reducer),
+            Name::CongestedLossLate => {
+                disturbed::congested_loss(&self, scratch, 0.98, Victims::Reducer)
+            }
+            Name::RackLoss => disturbed::congested_loss(&self, scratch, 0.95, Victims::Rack),
             Name::CongestedSick => disturbed::congested_sick(&self, scratch),
             Name::SlowClient => nightly::slow_client(&self, scratch),
             Name::FirstNight => nightly::first_night(&self, scratch),

@@ -46,6 +46,8 @@ pub enum Name {
     CongestedSick,
     /// The same as `congested`, in 5 racks whose uplinks have 3 slots each.
     Racks,
+    /// The same, but the rack of a fast reducer is destroyed when 95% is mapped.
+    RackLoss,
     /// The same as `congested`, with one copy of each file and equal bytes on each worker.
     OneCopy,
     /// The same as `congested`, but the client reads shared storage no faster than its port carries.
@@ -104,7 +106,7 @@ pub enum Name {
 impl Name {
     /// Whether its workers are in racks with uplinks.
     fn has_uplinks(self) -> bool {
-        self == Name::Racks
+        matches!(self, Name::Racks | Name::RackLoss)
     }
 
     /// The cluster and the input of a benchmark that runs the nightly job.
@@ -115,6 +117,7 @@ impl Name {
             | Name::CongestedLossLate
             | Name::CongestedSick
             | Name::Racks
+            | Name::RackLoss
             | Name::SlowClient
             | Name::FirstNight => Benchmark::CONGESTED,
             Name::Congested400 => Benchmark::CONGESTED_400,
