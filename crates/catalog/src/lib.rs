@@ -13,6 +13,7 @@ pub mod backup;
 pub mod baseline;
 pub mod bases;
 mod blob_ranges;
+pub mod checkpoint;
 pub mod cohort;
 pub mod duplicates;
 mod edits;
@@ -127,6 +128,7 @@ pub struct JobRecord {
     pub lineage: Option<ContentHash>,
     pub counted: Option<topics::Counted>,
     pub plan: Option<Arc<JobPlan>>,
+    pub checkpoint: checkpoint::Checkpoint,
     pub end: Option<(JobState, Option<String>, JobReport)>,
     /// See [`MetaState::was_delivered`].
     pub is_delivered: bool,
@@ -295,6 +297,8 @@ pub enum Change {
     Roster(RosterChange),
     /// Changes a cohort store.
     Store(StoreId, Arc<StoreChange>),
+    /// Brings a job's checkpoint up to date, unless the job has ended.
+    Checkpoint(JobId, Arc<checkpoint::CheckpointUpdate>),
 }
 
 impl Change {
@@ -492,6 +496,11 @@ impl MetaState {
                     *plan = Arc::new(divided);
                 }
             }
+            Change::Checkpoint(job, update) => {
+                if let Some(record) = self.unfinished(*job) {
+                    record.checkpoint.update(update);
+                }
+            }
             Change::End { job, ending, report, unix_ms, provenance, profile } => {
                 let unfinished = self.jobs.get(job).filter(|record| record.end.is_none());
                 if let Some((record, profile)) = unfinished.zip(profile.clone()) {
@@ -532,6 +541,8 @@ impl MetaState {
                 (self.cold_start_term, self.id_offset) = (Some(*term), *id_offset);
                 self.last_job += job_gap;
                 self.skipped_to = JobId(self.last_job);
+                // Their parts may have been committed in the history that is lost.
+                self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);
@@ -834,6 +845,7 @@ impl MetaState {
             counted: self.counted_by(spec),
             submitted_unix_ms,
             plan: None,
+            checkpoint: Default::default(),
             end: None,
             is_delivered: false,
         };
@@ -888,6 +900,7 @@ impl MetaState {
             Ending::Cancelled => (JobState::Cancelled, None),
         };
         record.end = Some((state, message, report.clone()));
+        record.checkpoint = Default::default();
         let names = record.spec.legend.names_for(record.plan.take().as_deref());
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);

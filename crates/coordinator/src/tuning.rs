@@ -44,6 +44,30 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A worker whose connection merely broke is back within this time, and its map outputs need not be
 /// made again.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
+/// If doing without a worker would cost more, a job waits for it for this part of that cost, up to a
+/// limit. One that never comes back then costs this part more. See `journal/returning-workers.md`.
+pub const PATIENCE_PART: f64 = 0.2;
+pub const MAX_PATIENCE: Duration = Duration::from_secs(30);
+/// A running job gives its kept runs spare copies where mapping them again would take one worker longer
+/// than this part of the whole job, and this part of the time that is left. An earlier loss is made up
+/// for by the others. See `journal/spare-runs.md`.
+pub const TOLERATED_PART_OF_JOB: f64 = 0.005;
+pub const TOLERATED_PART_OF_TIME_LEFT: f64 = 0.25;
+/// Less than this is never worth a copy, even when the job is over.
+pub const TOLERATED_S: f64 = 2.0;
+/// A transfer of spare runs takes about this long, which is all that other work can have to wait for it.
+pub const SPARE_BATCH_S: f64 = 0.3;
+/// One file's spare runs lie on so many workers at most, each of which has to be asked after a loss.
+pub const MAX_SPARE_HOLDERS: usize = 16;
+/// The spare runs of jobs that are over wait until the cluster has been idle for this long.
+pub const IDLE_BEFORE_SPARE_RUNS: Duration = Duration::from_secs(10);
+/// A worker that has refused one is sent no other for this long.
+pub const SPARE_REFUSAL_LASTS: Duration = Duration::from_secs(600);
+/// A job that has lost a worker looks this often whether its checkpoint is up to date.
+pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The orphans in one entry of the log, and in a job's whole checkpoint.
+pub const MAX_CHECKPOINT_UPDATE_BYTES: u64 = 1 << 20;
+pub const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
 /// How often a job that makes no progress is reconciled. This finds tasks that have timed out,
 /// which send no event.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);

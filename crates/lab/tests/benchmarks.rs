@@ -203,6 +203,13 @@ fn so_does_a_reducer_whose_transfers_are_too_small_for_the_meter() {
 }
 
 #[test]
+fn a_lost_rack_costs_only_time() {
+    let figures = bench("rack-loss", &format!("{SMALL_CONGESTED} --undisturbed 4s"));
+    assert_ascending(&figures, &["lost_at_s", "wall_s"]);
+    assert!(number(&figures, "lost_workers") >= 2.0, "{figures}");
+}
+
+#[test]
 fn two_sick_reducers_cost_only_time() {
     let flags = format!("{SMALL_CONGESTED} --undisturbed 4s --skip-delivery");
     let figures = bench("congested-sick", &flags);

@@ -40,6 +40,11 @@ impl FileKey {
         FileKey::of(&[&self.hash[..], &audience.0.to_le_bytes()].concat(), false)
     }
 
+    /// The same, if it has spare copies of other workers' runs of it.
+    pub fn spare(self) -> FileKey {
+        FileKey::of(&[&self.hash[..], b"spare"].concat(), false)
+    }
+
     fn of(bytes: &[u8], is_in_catalog: bool) -> FileKey {
         let hash = *ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes");
         FileKey { hash, is_in_catalog }
@@ -47,7 +52,7 @@ impl FileKey {
 }
 
 /// Whose jobs may use a kept run: one user's, by a hash of the name, or everyone's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Audience(pub u128);
 
 impl Audience {
@@ -63,6 +68,41 @@ impl Audience {
 /// The first half of a content hash.
 pub fn short_hash(bytes: &[u8]) -> u128 {
     u128::from_le_bytes(*ContentHash::of(bytes).0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// A kept run's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeptRun {
+    /// The file that was mapped.
+    pub file: FileKey,
+    /// Whose jobs may use it.
+    pub audience: Audience,
+    /// Stands for the job's kind and revision, and the options that its map depends on.
+    pub recipe: u128,
+    /// Where its split begins.
+    pub start: u64,
+    /// Where its split ends.
+    pub end: u64,
+    /// The room that it takes.
+    pub bytes: u64,
+    /// The job that mapped it.
+    pub job: JobId,
+    /// Tells it from any other run of that split. Later runs tend to have higher ones.
+    pub serial: u64,
+    /// Whether another worker mapped it, and this is a spare copy.
+    pub is_spare: bool,
+}
+
+impl KeptRun {
+    /// The key under which its worker lists it, besides that of its file.
+    pub fn listed_key(&self) -> FileKey {
+        if self.is_spare { self.file.spare() } else { self.file.serving(self.audience) }
+    }
+
+    /// Whether another run of its file has the same.
+    pub fn is_listed_with(&self, other: &KeptRun) -> bool {
+        self.is_spare == other.is_spare && (self.is_spare || self.audience == other.audience)
+    }
 }
 
 /// How to keep the run of a split, if its job's runs can be reused.
@@ -101,6 +141,11 @@ pub struct Reread {
 }
 
 impl Reread {
+    /// Allows only what this job has made.
+    pub fn only(job: JobId) -> Reread {
+        Reread { newest: JobId(u64::MAX), by: job }
+    }
+
     /// Whether what this job has made of the file may still be used.
     pub fn allows(&self, job: JobId) -> bool {
         job == self.by || job > self.newest
@@ -121,8 +166,10 @@ impl Reread {
 /// The kept runs that could stand in for a job's maps. Their attempts mean nothing yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    /// By ascending file and start. No two overlap.
+    /// Those of earlier jobs, by ascending file and start. No two overlap.
     pub runs: Vec<Mapped>,
+    /// Likewise, those that this very job mapped before their worker left.
+    pub own: Vec<Mapped>,
     /// Some of those again, with samples of their keys. Empty once the job has its plan.
     pub samples: Vec<Mapped>,
 }

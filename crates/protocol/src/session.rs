@@ -57,7 +57,7 @@ pub struct Inventory {
     pub jobs: Vec<JobHoldings>,
     /// The [`Program::revision`] of each kind of job that it knows, or [`REFUSED_REVISION`].
     pub revisions: BTreeMap<String, u32>,
-    /// The files of which it has kept runs, and [whom those serve](FileKey::serving).
+    /// The files of which it has kept runs, and [of which kinds](crate::KeptRun::listed_key).
     pub kept: Vec<FileKey>,
     /// The blobs of which it keeps a copy that has failed a read.
     pub damaged: Vec<BlobId>,

@@ -302,12 +302,14 @@ pub struct FlushedSplit {
     pub boundaries: RecordBoundaries,
     pub watermark: Option<Vec<u8>>,
     pub labelling: Labelling,
-    /// Whether it was not mapped, but taken from kept runs.
+    /// Whether it was not mapped, but taken from an earlier job's kept runs.
     pub is_reused: bool,
     /// Whether those were kept by a job that selected more records.
     pub is_foreign: bool,
     /// Whether its run has any.
     pub has_records: bool,
+    /// The names under which it was kept when it was mapped.
+    pub kept: Vec<crate::KeptRun>,
 }
 
 /// The sorted records of one map output for one partition.

@@ -65,6 +65,8 @@ pub enum Item {
     /// receiver joins it with its own, and stores the blob if the result matches the hash. The
     /// transfer succeeds either way, so the receiver tells of the blob by `FoundBlob`.
     Remains((BlobId, u64, ContentHash)),
+    /// A kept run, of which the receiver keeps a spare copy.
+    KeptRun(crate::KeptRun),
 }
 
 impl Item {
@@ -90,6 +92,7 @@ impl Item {
             Item::Upload { extents, .. } => {
                 extents.iter().map(|extent| extent.end - extent.start).sum()
             }
+            Item::KeptRun(run) => run.bytes,
             Item::RemoteRange { range, .. } => range.end - range.start,
             Item::Remains((_, bytes, _)) => {
                 bytes.saturating_add(ContentHash::chunk_hashes_bytes(*bytes))
@@ -124,6 +127,8 @@ pub enum Purpose {
     Storage,
     /// A blob that has enough copies to be confirmed gets its third, in an idle slot.
     ThirdCopy,
+    /// A kept run gets a spare copy, in an idle slot.
+    SpareRun,
 }
 
 /// Which end of a transfer a node is.

@@ -101,6 +101,16 @@ impl NightlyJob {
             }
             "lab-thousand" => Self::in_lab(Benchmark::THOUSAND),
             "lab-congested" => Self::in_lab(Benchmark::CONGESTED),
+            "lab-congested-loss-late" => NightlyJob {
+                keeps_runs: true,
+                disturbance: Some(Disturbance::WorkerLost(0.98)),
+                ..Self::in_lab(Benchmark::CONGESTED)
+            },
+            "lab-rack-loss" => NightlyJob {
+                racks: 5,
+                disturbance: Some(Disturbance::RackLost(0.95)),
+                ..Self::named("lab-congested-loss-late")?
+            },
             "lab-first-night" => first_night(Self::in_lab(Benchmark::CONGESTED)),
             "lab-congested-400" => Self::in_lab(Benchmark::CONGESTED_400),
             "lab-second-night" => Self::in_lab(Benchmark::SECOND_NIGHT),

@@ -21,7 +21,7 @@ pub struct Sickness {
 /// How one worker is affected.
 #[derive(Default)]
 pub(crate) struct Health {
-    port_slowdown: Option<f64>,
+    pub port_slowdown: Option<f64>,
     pub sync: Duration,
     pub read_rate: Option<f64>,
     /// If set, it reads whatever it sends, segments too, at so many bytes a second.

@@ -153,6 +153,20 @@ fn every_promise_holds_when_lost_map_outputs_are_recomputed() {
 }
 
 #[test]
+fn every_promise_holds_when_kept_runs_and_the_log_make_up_for_losses() {
+    let rare = [
+        "a kept run stood for a lost split",
+        "a worker came back with a job's kept run",
+        "a spare run served its own job",
+        "a spare run served a later job",
+        "a spare run was refused",
+        "a logged wave outlived its leader",
+        "the rest of a lost map output was logged",
+    ];
+    check_seeds(Variation::Losses, 600, &rare);
+}
+
+#[test]
 fn equal_files_are_always_refused_and_others_of_their_length_never() {
     let rare = ["equal files were refused", "staged job committed", "leader killed"];
     check_all_seeds(Variation::EqualLengths, &rare);

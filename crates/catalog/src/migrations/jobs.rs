@@ -33,6 +33,7 @@ impl Migrate for JobRecord {
             lineage: None,
             counted: None,
             plan: self.plan.migrate(),
+            checkpoint: Default::default(),
             end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
             is_delivered: false,
         }

@@ -133,6 +133,14 @@ impl KeptFiles {
         self.held.get(&worker).is_some_and(|files| files.contains(file))
     }
 
+    /// Whether a worker has spare runs of a file, and none of its own that would serve this user.
+    pub fn has_only_spares(&self, file: FileKey, worker: NodeId, user: &str) -> bool {
+        let serves = |audience| self.is_held_by(&file.serving(audience), worker);
+        self.is_held_by(&file.spare(), worker)
+            && !serves(Audience::ALL)
+            && !serves(Audience::of(user))
+    }
+
     pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = &FileKey> {
         self.held.get(&worker).into_iter().flatten()
     }

@@ -25,6 +25,7 @@
 //! | `memos` | which memos the workers have been sent |
 //! | `expiry` | how old the outputs are |
 //! | [`kept`] | which workers have kept runs of which files |
+//! | `spare_runs` | when and where kept runs get spare copies |
 //! | `missing_files` | which workers wait for a job's files |
 //! | [`quota`] | how much of the leader each analyst has used |
 
@@ -57,6 +58,7 @@ pub(crate) mod replicas;
 mod roster;
 mod session_table;
 mod sessions;
+mod spare_runs;
 mod term;
 mod third_copies;
 pub(crate) mod workers;
@@ -156,6 +158,7 @@ pub(crate) struct Cluster {
     proofs: proofs::Proofs,
     ages: expiry::Ages,
     kept: KeptFiles,
+    spare_runs: spare_runs::SpareRuns,
     missing_files: MissingFiles,
     /// The jobs whose flows are open.
     open_jobs: BTreeMap<JobId, Arc<JobSpec>>,
@@ -185,6 +188,7 @@ impl Cluster {
         let topology = Topology::new(meta.slots.unwrap_or(settings.slots), settings.port_rate);
         let mut table = SlotTable::new((policies.admission)(), topology, term.first_id(), now);
         table.open(Flow::Repair, "", 0);
+        table.open(Flow::SpareRuns, "", sluice_slots::IDLE_PRIORITY);
         let (mut workers, mut replicas) = (WorkerRegistry::default(), Replicas::default());
         let mut kept = KeptFiles::default();
         for entry in meta.datasets.keys().filter_map(|name| meta.plain_entry(name)) {
@@ -224,6 +228,7 @@ impl Cluster {
             proofs: Default::default(),
             ages: expiry::Ages::new(now),
             kept,
+            spare_runs: Default::default(),
             missing_files: MissingFiles::new(),
             open_jobs: BTreeMap::new(),
             table,

@@ -7,7 +7,7 @@ use super::crew::Crew;
 use super::goal::Goal;
 use super::policy::speculation;
 use super::report::trace::Trace;
-use super::waits::{Need, Waits};
+use super::waits::{Absentees, Need, Waits};
 use crate::cluster::Cluster;
 use sluice_plan::StagedLoad;
 use sluice_protocol::*;
@@ -41,6 +41,7 @@ pub(super) struct JobCore {
     /// When to go over every task, because something out of the ordinary has happened.
     pub reconcile_at: Option<Time>,
     pub waits: Waits,
+    pub absentees: Absentees,
     pub faults: Faults,
     /// What this leader has heard from its tasks.
     pub warnings: sluice_protocol::TaskWarnings,

@@ -156,3 +156,31 @@ impl Waits {
         self.all.iter().find(holds).map(|(_, wait)| &wait.reason)
     }
 }
+
+/// The workers that have left, and whose work the job does not yet give to others.
+#[derive(Default)]
+pub(super) struct Absentees(BTreeMap<NodeId, Time>);
+
+impl Absentees {
+    /// A worker has left, and doing without it would cost so many seconds.
+    pub fn add(&mut self, worker: NodeId, cost_s: f64, now: Time) {
+        let patience = Duration::try_from_secs_f64(cost_s * PATIENCE_PART).unwrap_or_default();
+        if patience > RECONNECT_GRACE {
+            self.0.insert(worker, now + patience.min(MAX_PATIENCE));
+        }
+    }
+
+    pub fn contains(&self, worker: NodeId) -> bool {
+        self.0.contains_key(&worker)
+    }
+
+    /// Says whether it was waited for.
+    pub fn remove(&mut self, worker: NodeId) -> bool {
+        self.0.remove(&worker).is_some()
+    }
+
+    /// Gives up on those whose time is over, and says whether there were any.
+    pub fn expire(&mut self, now: Time) -> bool {
+        self.0.extract_if(.., |_, until| *until <= now).count() > 0
+    }
+}

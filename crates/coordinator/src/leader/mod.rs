@@ -219,6 +219,7 @@ impl Leader {
         if self.cluster.is_settled() {
             self.cluster.sweep();
             self.cluster.advance_repair();
+            self.cluster.advance_spare_runs();
             self.cluster.prove_drains();
         }
         if now >= self.next_housekeeping {

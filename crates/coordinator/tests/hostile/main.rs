@@ -251,6 +251,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
         is_reused: false,
         is_foreign: false,
         has_records: true,
+        kept: Vec::new(),
     };
     let splits = vec![split(1, 0..60), split(2, 40..100)];
     let flushed = vec![MapOutput { id: MapOutputId(3), splits, ..MapOutput::default() }];

@@ -31,6 +31,7 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
                     is_reused: false,
                     is_foreign: false,
                     has_records: true,
+                    kept: Vec::new(),
                 },
             );
             Some(ToLeader::Mapped(

@@ -117,7 +117,10 @@ fn destroy(trial: &Trial, watch: &Watch, victims: Victims) -> Result<serde_json:
         Victims::Rack => shape.rack_number(*node) == shape.rack_number(victim),
     };
     let hit = Vec::from_iter(shape.worker_nodes().filter(is_hit));
-    hit.iter().try_for_each(|node| trial.lab.fault(Fault::Destroy(*node)))?;
+    // Wiping takes time, and they are to die together.
+    for fault in [Fault::Kill, Fault::Destroy] {
+        hit.iter().try_for_each(|node| trial.lab.fault(fault(*node)).map(drop))?;
+    }
     watch.until("its reducer was lost", || Ok(true))?;
     Ok(
         json!({ "lost": victim, "lost_workers": hit.len(), "lost_at_s": lost_at_s, "lost_at_mapped": mapped }),

@@ -16,6 +16,7 @@ pub struct Simulate {
     /// customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
     /// thousand, thousand-16 or four-thousand; machines-64 or
     /// machines-192; or, to compare with `bench`, lab-congested,
+    /// lab-congested-loss-late, lab-rack-loss,
     /// lab-congested-400, lab-first-night, lab-second-night, lab-one-copy, lab-nightly, lab-tight
     /// or lab-thousand
     name: String,

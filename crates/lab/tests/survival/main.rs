@@ -9,6 +9,7 @@ mod data;
 mod divisions;
 mod intruders;
 mod leaders;
+mod losses;
 mod lying_client;
 mod races;
 mod scenario;

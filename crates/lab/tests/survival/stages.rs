@@ -32,6 +32,12 @@ fn begin() -> (Scenario, Cohort) {
 
 /// Puts each file on two workers, as the data set `reads`.
 fn adopt(scenario: &Scenario, files: &[PathBuf]) {
+    lay_twice(scenario, files);
+    scenario.ok("data adopt reads reads --trust-copies");
+}
+
+/// Puts each file in the folder `reads` of two neighbouring workers.
+pub fn lay_twice(scenario: &Scenario, files: &[PathBuf]) {
     for (index, file) in files.iter().enumerate() {
         for holder in [index, index + 1].map(|place| Node::Worker(place % WORKERS)) {
             let folder = scenario.lab.input_dir(holder).join("reads");
@@ -39,7 +45,6 @@ fn adopt(scenario: &Scenario, files: &[PathBuf]) {
             fs::copy(file, folder.join(file.file_name().unwrap())).unwrap();
         }
     }
-    scenario.ok("data adopt reads reads --trust-copies");
 }
 
 /// Starts job 1 on the cohort.
@@ -128,6 +133,19 @@ fn a_mapper_that_is_lost_between_the_exchanges_costs_only_time() {
 
 #[test]
 fn a_lost_worker_does_not_undo_the_waves_that_are_finished() {
+    assert!(keeps_finished_waves(|_| {}).remapped_bytes > 0);
+}
+
+#[test]
+fn nor_does_a_leader_that_is_lost_after_it() {
+    keeps_finished_waves(|scenario| {
+        await_waves(scenario, "a further wave is finished", |waves| waves[1].copied_s.is_some());
+        scenario.inflict([Fault::Kill(scenario.lab.leader().unwrap())]);
+    });
+}
+
+/// Destroys a worker when the first wave is finished, and then lets more go wrong.
+fn keeps_finished_waves(then: impl Fn(&Scenario)) -> JobReport {
     let (scenario, cohort) = begin();
     submit(&scenario, &cohort, "");
     await_a_finished_wave(&scenario);
@@ -138,13 +156,14 @@ fn a_lost_worker_does_not_undo_the_waves_that_are_finished() {
     };
     let earlier = parts();
     scenario.inflict([Fault::Destroy(victim)]);
+    then(&scenario);
 
     let report = finish(&scenario);
     cohort.truth.check(&scenario.path("out/variants.vcf.gz")).unwrap();
-    assert!(report.remapped_bytes > 0);
     until("only the output is left", || parts().len() == report.partitions as usize);
     let kept = parts().intersection(&earlier).count();
     assert!(kept >= report.partitions as usize / WAVES, "{kept} parts were kept: {report:?}");
+    report
 }
 
 #[test]

@@ -223,6 +223,21 @@ fn a_map_that_hangs_is_soon_raced_though_its_other_holder_can_only_send() {
     }
 }
 
+#[test]
+fn a_rival_whose_link_crawls_gives_way_to_a_holder_that_has_become_free() {
+    for seed in 0..8 {
+        let mut world = cluster(seed);
+        let (_, hung) = hang_a_map(&mut world, 2, "installments");
+        (2..WORKERS).for_each(|node| world.worker(node).health.port_slowdown = Some(3000.0));
+        let drain = |is_on| Request::Configure(Setting::Drain(format!("w{}", 1 - hung), is_on));
+        world.add_client(OPERATOR, drain(true));
+        world.run(ms(14_000), |_| false);
+        assert!(!world.transfers.is_idle(), "seed {seed}: no rival is fetching the input");
+        world.add_client(OPERATOR, drain(false));
+        assert!(world.run(ms(10_000), |world| world.checker.mapped_bytes > 0), "seed {seed}");
+    }
+}
+
 /// A known issue. The disk is sound, and only the task is stuck.
 #[test]
 #[should_panic = "a stuck task is waited for"]

@@ -15,11 +15,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
+use tempfile::NamedTempFile;
 
 /// Raise this if a run's name changes after a release, or its [`Trailer`] does in a way that the
 /// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
 const FORMAT: &str = "2";
 const IN_USE: &str = "in-use";
+/// Ends the name of a spare run, whose bytes are those of the original.
+const SPARE: &str = "-1";
 
 /// All that is known of a kept run besides its name.
 #[derive(Serialize, Deserialize)]
@@ -102,7 +105,11 @@ impl KeptFolder {
     }
 
     pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
-        read_trailer(&self.path(run), &name(&KeptRun { bytes: 0, ..*run }), Trailer::migrate)
+        read_trailer(
+            &self.path(run),
+            &name(&KeptRun { bytes: 0, is_spare: false, ..*run }),
+            Trailer::migrate,
+        )
     }
 
     /// Takes a run up for a job.
@@ -110,6 +117,21 @@ impl KeptFolder {
         let link = self.0.join(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
         self.link(&self.path(run), &link)?;
         contents.attach(link)
+    }
+
+    /// The file of a run that is to be sent.
+    pub fn read(&self, run: &KeptRun) -> io::Result<fs::File> {
+        fs::File::open(self.path(run))
+    }
+
+    /// A file for a spare run that is arriving.
+    pub fn draft(&self) -> io::Result<NamedTempFile> {
+        self.make_folders()?;
+        NamedTempFile::new_in(self.0.join(IN_USE))
+    }
+
+    pub fn add_spare(&self, draft: NamedTempFile, run: &KeptRun) -> io::Result<()> {
+        Ok(draft.persist(self.path(run)).map(drop)?)
     }
 
     /// Reads all of a run.
@@ -127,12 +149,14 @@ impl KeptFolder {
         }
     }
 
-    /// Makes the folders again if need be, since an operator may remove them to make room.
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::hard_link(from, to).or_else(|_| {
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))?;
-            fs::hard_link(from, to)
-        })
+        fs::hard_link(from, to)
+            .or_else(|_| self.make_folders().and_then(|()| fs::hard_link(from, to)))
+    }
+
+    /// An operator may have removed them to make room.
+    fn make_folders(&self) -> io::Result<()> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))
     }
 
     fn path(&self, run: &KeptRun) -> PathBuf {
@@ -140,10 +164,12 @@ impl KeptFolder {
     }
 }
 
-fn name(&KeptRun { file, audience, recipe, start, end, bytes, job, serial }: &KeptRun) -> String {
+fn name(run: &KeptRun) -> String {
+    let KeptRun { file, audience, recipe, start, end, bytes, job, serial, is_spare } = *run;
+    let kind = if is_spare { SPARE } else { "" };
     let (is_in_catalog, file) = (u8::from(file.is_in_catalog), u128::from_be_bytes(file.hash));
     let whose = format!("{is_in_catalog}-{file:x}-{:x}-{recipe:x}", audience.0);
-    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{:x}-{serial:x}", job.0)
+    format!("{FORMAT}-{whose}-{start:x}-{end:x}-{bytes:x}-{:x}-{serial:x}{kind}", job.0)
 }
 
 /// Whether this is a run of any format, or the folder of those in use.
@@ -161,13 +187,15 @@ pub fn is_own_name(name: &str) -> bool {
 }
 
 fn parse(text: &str) -> Option<KeptRun> {
-    let numbers = text.split('-').skip(1).map(|number| u128::from_str_radix(number, 16).ok());
+    let is_spare = text.split('-').count() > 10;
+    let numbers =
+        text.split('-').skip(1).take(9).map(|number| u128::from_str_radix(number, 16).ok());
     let [is_in_catalog, file, audience, recipe, rest @ ..]: [u128; 9] =
         numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
     let [start, end, bytes, job, serial] = rest.map(|number| number as u64);
     let file = FileKey { hash: file.to_be_bytes(), is_in_catalog: is_in_catalog == 1 };
     let (audience, job) = (Audience(audience), JobId(job));
-    let run = KeptRun { file, audience, recipe, start, end, bytes, job, serial };
+    let run = KeptRun { file, audience, recipe, start, end, bytes, job, serial, is_spare };
     (name(&run) == text && start < end).then_some(run)
 }
 
@@ -194,6 +222,7 @@ mod tests {
             bytes: 9,
             job: JobId(3),
             serial: 7,
+            is_spare: true,
         };
         let open = || KeptFolder::open(folder.path().into()).unwrap().1;
         assert_eq!(open(), []);

@@ -4,45 +4,21 @@
 //! A run is kept as soon as it is mapped, and replaces those that it overlaps. The table holds only
 //! names. Whether a run suits a job, and whether it is sound, is for the task that
 //! [offers](super::Work::Offer) it to find out.
+//!
+//! A spare copy of another worker's run only takes room that is left over. It replaces none of this
+//! worker's own, and goes before any of those.
 
 use super::{Disk, Effect, Garbage, MappedRun, Work, WorkerState};
 use sluice_protocol::*;
 use std::collections::BTreeMap;
 
 /// When runs have to go, this part of the limit is freed besides, so that it is not done each time.
-const SPARE_PART: u64 = 32;
+const SLACK_PART: u64 = 32;
 /// However small they are, no more runs are kept. The keys of their files are in the inventory, which
 /// this bounds to 3.4 MB.
 pub(super) const MAX_RUNS: u64 = 100_000;
 /// Of more runs, only the largest are offered to a job. Each costs the leader an attempt.
 pub(super) const MAX_OFFERED: usize = 1 << 14;
-
-/// A kept run's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct KeptRun {
-    /// The file that was mapped.
-    pub file: FileKey,
-    /// Whose jobs may use it.
-    pub audience: Audience,
-    /// Stands for the job's kind and revision, and the options that its map depends on.
-    pub recipe: u128,
-    /// Where its split begins.
-    pub start: u64,
-    /// Where its split ends.
-    pub end: u64,
-    /// The room that it takes.
-    pub bytes: u64,
-    /// The job that mapped it.
-    pub job: JobId,
-    /// Tells it from any other run of that split. Later runs tend to have higher ones.
-    pub serial: u64,
-}
-
-impl KeptRun {
-    fn served_key(&self) -> FileKey {
-        self.file.serving(self.audience)
-    }
-}
 
 /// What came of looking at kept runs for a job.
 pub struct FoundRuns<D: Disk> {
@@ -65,7 +41,7 @@ pub(super) struct KeptRuns {
 impl KeptRuns {
     /// The keys of the files, and the same for each audience that they have.
     pub fn files(&self) -> Vec<FileKey> {
-        let served = self.files.values().flat_map(BTreeMap::keys).map(KeptRun::served_key);
+        let served = self.files.values().flat_map(BTreeMap::keys).map(KeptRun::listed_key);
         let mut keys = Vec::from_iter(self.files.keys().copied().chain(served));
         keys.dedup();
         keys
@@ -82,18 +58,18 @@ impl KeptRuns {
         }
     }
 
-    /// The runs that were used longest ago, as many as must go for the rest to fit.
+    /// The spare runs and then those that were used longest ago, as many as must go for the rest to fit.
     fn surplus(&self) -> Vec<KeptRun> {
         if self.bytes <= self.limit_bytes && self.count <= MAX_RUNS {
             return Vec::new();
         }
         let mut runs = Vec::from_iter(self.files.values().flatten());
-        runs.sort_unstable_by_key(|(_, used)| **used);
-        let (mut left, target) = (self.bytes, self.limit_bytes - self.limit_bytes / SPARE_PART);
+        runs.sort_unstable_by_key(|(run, used)| (!run.is_spare, **used));
+        let (mut left, target) = (self.bytes, self.limit_bytes - self.limit_bytes / SLACK_PART);
         let mut count = self.count;
         let must_go = |run: &KeptRun| {
             (left, count) = (left - run.bytes, count - 1);
-            left + run.bytes > target || count >= MAX_RUNS - MAX_RUNS / SPARE_PART
+            left + run.bytes > target || count >= MAX_RUNS - MAX_RUNS / SLACK_PART
         };
         runs.into_iter().map(|(run, _)| *run).take_while(must_go).collect()
     }
@@ -148,8 +124,8 @@ impl<D: Disk> WorkerState<D> {
                 self.kept.count -= 1;
                 self.kept.bytes -= run.bytes;
                 dropped.push(*run);
-                let is_last = others.keys().all(|it| it.audience != run.audience);
-                lost.extend(is_last.then(|| run.served_key()));
+                let is_last = !others.keys().any(|other| other.is_listed_with(run));
+                lost.extend(is_last.then(|| run.listed_key()));
             }
             if others.is_empty() {
                 self.kept.files.remove(&run.file);
@@ -168,8 +144,18 @@ impl<D: Disk> WorkerState<D> {
         self.jobs.get_mut(&job).map(|job| std::mem::take(&mut job.reused)).unwrap_or_default()
     }
 
-    /// A map has kept its run.
-    pub(super) fn add_kept(&mut self, run: KeptRun) {
+    /// Refuses a spare run for which any other would have to go.
+    pub fn check_room_for_spare(&self, run: &KeptRun) -> Result<(), Failure> {
+        let KeptRuns { count, bytes, limit_bytes, .. } = self.kept;
+        let room = (limit_bytes - limit_bytes / SLACK_PART).saturating_sub(bytes);
+        match run.bytes < room && count < MAX_RUNS - MAX_RUNS / SLACK_PART {
+            true => Ok(()),
+            false => Err(Failure::Retryable("there is no room for a spare run".into())),
+        }
+    }
+
+    /// A map has kept its run, or a spare one has arrived.
+    pub fn add_kept(&mut self, run: KeptRun) {
         self.enter_kept(run);
         self.drop_kept(&self.kept.surplus());
     }
@@ -177,13 +163,19 @@ impl<D: Disk> WorkerState<D> {
     fn enter_kept(&mut self, run: KeptRun) {
         let runs = self.kept.files.entry(run.file).or_default();
         let mut gained = Vec::from_iter(runs.is_empty().then_some(run.file));
-        gained.extend(runs.keys().all(|it| it.audience != run.audience).then(|| run.served_key()));
+        let is_first = !runs.keys().any(|other| other.is_listed_with(&run));
+        gained.extend(is_first.then(|| run.listed_key()));
         // The runs of one recipe do not overlap, so those in the way come just before the end.
         let earlier = runs.range(..KeptRun { start: run.end, end: 0, ..run }).rev();
         let is_in_the_way = |it: &KeptRun| {
             (it.audience, it.recipe) == (run.audience, run.recipe) && it.end > run.start
         };
         let replaced = Vec::from_iter(earlier.map(|(it, _)| *it).take_while(is_in_the_way));
+        if runs.contains_key(&run) {
+            return;
+        } else if run.is_spare && replaced.iter().any(|other| !other.is_spare) {
+            return self.effects.push_back(Effect::DeleteKept(vec![run]));
+        }
         runs.insert(run, 0);
         self.kept.touch(&run);
         self.kept.count += 1;
@@ -239,10 +231,14 @@ impl<D: Disk> WorkerState<D> {
             let smallest = &sizes[..sizes.len() - MAX_OFFERED];
             unused.extend(smallest.iter().filter_map(|(_, key)| offered.remove(key)));
         }
-        let runs = offered.values().map(|run| run.mapped.clone()).collect();
+        let mut offer = Offer { samples, ..Offer::default() };
+        for MappedRun { mapped, kept, .. } in offered.values() {
+            let is_own = kept.iter().any(|name| name.job == id);
+            if is_own { &mut offer.own } else { &mut offer.runs }.push(mapped.clone());
+        }
         self.jobs.entry(id).and_modify(|job| job.offers.push_back(offered));
         self.effects.extend(dropping(unused));
-        self.report(ToLeader::Offered(id, Offer { runs, samples }));
+        self.report(ToLeader::Offered(id, offer));
     }
 
     /// Takes the leader's answer to the oldest offer. If the runs do not make up one of the splits,

@@ -27,10 +27,10 @@ mod task;
 mod tests;
 
 pub use job::OpenJob;
-pub use kept::{FoundRuns, KeptRun};
+pub use kept::FoundRuns;
 pub use outbox::Outbox;
 pub use segments::{MergeInputs, PremergedRun, SegmentId};
-pub use sluice_protocol::{Audience, short_hash};
+pub use sluice_protocol::{Audience, KeptRun, short_hash};
 pub use task::{Flush, MappedRun, Product, Task, TaskKey, Work};
 
 use job::RunningTask;
@@ -347,7 +347,7 @@ impl<D: Disk> WorkerState<D> {
         }
         let runs: Vec<_> = attempts.iter().filter_map(|it| state.runs.remove(it)).collect();
         if runs.len() == attempts.len() {
-            return self.start(job, Work::Flush(Flush { id, runs }));
+            return self.start(job, Work::Flush(Flush { job, id, runs }));
         }
         self.effects.push_back(Effect::Drop(Garbage::Runs(runs)));
         let why = format!("map output {id} names a run that is not on this worker");

@@ -125,12 +125,14 @@ pub struct MappedRun<D: Disk> {
     pub accumulators: Accumulators,
     /// The names under which the records are kept for later jobs, if they are.
     pub kept: Vec<KeptRun>,
-    /// Whether they come from an earlier job.
+    /// Whether they were taken up from those, and not mapped now.
     pub is_reused: bool,
 }
 
 /// The runs that are to become one map output.
 pub struct Flush<D: Disk> {
+    /// Their job.
+    pub job: JobId,
     /// The map output.
     pub id: MapOutputId,
     /// The runs, in the order that the leader named them.
@@ -143,8 +145,10 @@ impl<D: Disk> Flush<D> {
         let (mut splits, mut runs) = (Vec::new(), Vec::new());
         let (mut all, mut of_files) = (Accumulators::default(), BTreeMap::new());
         let mut reads = BTreeMap::<_, FileReads>::new();
-        for MappedRun { mapped, run, accumulators, is_reused, .. } in self.runs {
+        for MappedRun { mapped, run, accumulators, is_reused, kept } in self.runs {
             let Mapped { attempt, split, content, boundaries, watermark, run_bytes, .. } = mapped;
+            // A run that the job has lost and got back is still the map that it was.
+            let is_reused = is_reused && kept.iter().all(|name| name.job != self.job);
             all.absorb(&accumulators);
             if accumulators.reads != FileReads::default() {
                 reads.entry(split.file).or_default().absorb(&accumulators.reads);
@@ -166,6 +170,7 @@ impl<D: Disk> Flush<D> {
                 is_reused,
                 is_foreign: accumulators.has_foreign_counters,
                 has_records: run_bytes > 0,
+                kept: if is_reused { Vec::new() } else { kept },
             });
             runs.push(run);
         }

@@ -439,7 +439,17 @@ const FILE: FileKey = FileKey { hash: [1; 16], is_in_catalog: true };
 /// A kept run of one byte for each byte of its split.
 fn kept(start: u64, end: u64) -> KeptRun {
     let (audience, bytes) = (Audience::ALL, end - start);
-    KeptRun { file: FILE, audience, recipe: 0, start, end, bytes, job: JOB, serial: start }
+    KeptRun {
+        file: FILE,
+        audience,
+        recipe: 0,
+        start,
+        end,
+        bytes,
+        job: JobId(0),
+        serial: start,
+        is_spare: false,
+    }
 }
 
 fn run_of(name: KeptRun, is_reused: bool) -> MappedRun<TestDisk> {
@@ -484,6 +494,18 @@ impl Driver {
     fn reuse(&mut self, attempt: u64, range: std::ops::Range<u64>) {
         self.obey(FromLeader::Reuse(JOB, vec![(AttemptId(attempt), Split { file: 0, range })]));
     }
+}
+
+#[test]
+fn a_spare_run_never_displaces_one_of_the_workers_own() {
+    let spare = |start, end| KeptRun { is_spare: true, ..kept(start, end) };
+    let mut state = Driver::with_kept(&[kept(0, 40)], 100).state;
+    assert!(state.check_room_for_spare(&spare(40, 100)).is_err());
+    assert!(state.check_room_for_spare(&spare(40, 80)).is_ok());
+    [spare(30, 40), spare(40, 80), spare(40, 80)].into_iter().for_each(|run| state.add_kept(run));
+    assert!(state.kept_runs().eq(&[kept(0, 40), spare(40, 80)]));
+    state.add_kept(kept(80, 120));
+    assert!(state.kept_runs().eq(&[kept(0, 40), kept(80, 120)]));
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Runner<'_> {
             bytes: 0,
             job: keep.job,
             serial: now.unwrap_or_default().as_nanos() as u64,
+            is_spare: false,
         };
         let kept = self.worker.kept.add(run.path(), name, trailer);
         kept.inspect_err(|error| tracing::warn!(%error, "cannot keep a run")).ok()
@@ -90,8 +91,11 @@ impl Runner<'_> {
         }
         let (mut found, mut contents) = (Vec::new(), Vec::new());
         for &run in runs {
+            // Its maker vouched for it to this job, as for the map output that it now stands for.
+            let is_vouched_for = run.is_spare && run.job == self.job;
             match self.worker.kept.trailer(run) {
-                Ok(Trailer { stamp, .. }) if !input.is_as_stamped(stamp.as_ref()) => {}
+                Ok(Trailer { stamp, .. })
+                    if !is_vouched_for && !input.is_as_stamped(stamp.as_ref()) => {}
                 Ok(trailer) => {
                     let split = Split { file: file.file, range: run.start..run.end };
                     let mapped = Mapped { content: file.content, ..trailer.mapped(split) };

@@ -78,17 +78,20 @@ impl Upkeep {
     }
 
     /// An ordinary job has committed. Its store is filled, if a later night is likely to gain by that.
-    pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) {
-        let CohortUse::Fit(cohort) = &spec.cohort else { return };
+    /// Says whether it will be.
+    pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) -> bool {
+        let CohortUse::Fit(cohort) = &spec.cohort else { return false };
         if !cohort.is_worth_filling || spec.reuse == Reuse::Pileups || spec.inputs.len() != 1 {
-            return;
+            return false;
         }
         let spec = Arc::new(JobSpec { reuse: Reuse::All, ..spec.clone() });
-        if choice::dataset(cluster, &spec).is_ok_and(|entry| choice::may_write(&spec, &entry.owner))
-        {
+        let may_fill = choice::dataset(cluster, &spec)
+            .is_ok_and(|entry| choice::may_write(&spec, &entry.owner));
+        if may_fill {
             self.fills.retain(|fill| fill.spec.inputs != spec.inputs);
             self.fills.push(Fill { job, spec, is_opened: false });
         }
+        may_fill
     }
 
     /// Stops the steps that may no longer read their folders, and the appends of fills whose files may have left

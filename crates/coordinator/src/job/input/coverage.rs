@@ -204,6 +204,17 @@ impl InputCoverage {
         self.files.get(split.file as usize)?.claims.get(&non_empty(&split.range)).copied()
     }
 
+    /// The claimed splits that overlap this one.
+    pub fn claims_within(&self, split: &Split) -> Vec<Split> {
+        let (file, Range { start, end }) = (split.file, non_empty(&split.range));
+        if self.is_free(split) {
+            return Vec::new();
+        }
+        let claimed = self.files[file as usize].claims.tiles().map(|(range, _)| range);
+        let overlapping = claimed.filter(|range| range.start < end && start < range.end);
+        overlapping.map(|range| Split { file, range }).collect()
+    }
+
     /// Claims a free split.
     pub fn claim(&mut self, split: &Split, claim: Claim) {
         let file = &mut self.files[split.file as usize];

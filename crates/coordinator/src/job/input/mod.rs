@@ -11,7 +11,7 @@
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
 //! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
-//! [`comparison`] and [`duplicates`], and what it does about faults is here.
+//! [`exposure`], [`orphans`], [`comparison`] and [`duplicates`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
@@ -19,9 +19,11 @@ mod comparison;
 mod copies;
 pub(super) mod coverage;
 mod duplicates;
+mod exposure;
 mod finish;
 pub(super) mod locality;
 pub(super) mod order;
+mod orphans;
 mod outputs;
 mod planning;
 mod readers;
@@ -77,6 +79,7 @@ pub(super) struct MapStage {
     /// The workers without which the input was adopted.
     pub absent: Absent,
     kept: KeptInput,
+    exposure: exposure::Exposure,
     shares: Shares,
     attempts: Rechecked<AttemptTable>,
     /// What each map output in use was made from.
@@ -108,6 +111,7 @@ impl MapStage {
             duplicates: Duplicates::default(),
             absent: Absent::default(),
             kept: KeptInput::default(),
+            exposure: Default::default(),
             shares: Shares::default(),
             attempts: Rechecked::default(),
             outputs: Rechecked::default(),
@@ -245,6 +249,7 @@ impl MapStage {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.attempts.ids_on(worker).into_iter().for_each(|id| self.abandon(cx, id));
         self.stop_waiting_for(worker);
+        self.kept.note_departure(worker);
         self.readers.worker_left(worker);
     }
 

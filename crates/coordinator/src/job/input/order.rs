@@ -126,6 +126,12 @@ impl InputOrder {
         self.fronts[file.front as usize] += 1;
     }
 
+    /// That of a mapped split, unless its file is not ordered.
+    pub fn watermark(&self, split: &Split) -> Option<Vec<u8>> {
+        let file = Some(&self.files[split.file as usize]).filter(|file| !file.is_unordered)?;
+        Some(file.splits.get(&split.range.start)?.watermark.clone())
+    }
+
     pub fn may_be_ordered(&self, file: u32) -> bool {
         !self.files[file as usize].is_unordered
     }

@@ -10,6 +10,8 @@ pub(super) struct Lineage {
     /// Whether each split [is foreign](FlushedSplit::is_foreign).
     pub are_foreign: Vec<bool>,
     pub reads: BTreeMap<u32, FileReads>,
+    /// Whether it is lost, and `splits` lacks those that have been replaced.
+    pub is_remainder: bool,
 }
 
 /// The labels of the map outputs in use.
@@ -144,14 +146,7 @@ impl MapStage {
         let attempts =
             Vec::from_iter(splits.iter().map(|it| it.attempt).filter(|id| ours(*id).is_some()));
         let replaces = self.replaced_by(&splits);
-        let touches_lost = |FlushedSplit { split, .. }: &FlushedSplit| {
-            self.input.lost(split).is_some() || self.input.cuts_lost(split).is_some()
-        };
-        let agrees_with_lost = match self.lost.get(&id) {
-            // The lost map output itself has come back.
-            Some(lost) => replaces == Some(id) && lost.splits.len() == splits.len(),
-            None => replaces.is_some() || !splits.iter().any(touches_lost),
-        };
+        let agrees_with_lost = self.agrees_with_lost(id, &splits);
         let is_sound = fits && is_unmixed && in_range && agrees_with_lost && are_distinct(&splits);
         if !is_sound {
             for attempt in attempts {
@@ -164,6 +159,9 @@ impl MapStage {
         if attempts.len() < splits.len() {
             self.shares.invalidate();
         }
+        let plan_and_end = cx.job.plan.as_ref().zip(segments.last());
+        let last_wave = plan_and_end.map_or(0, |(plan, segment)| plan.wave_of(segment.partition));
+        splits.iter().for_each(|flushed| self.note_flushed(cx, worker, flushed, last_wave));
         for attempt in attempts {
             self.abandon_rival(cx, attempt);
             self.remove(cx, attempt);
@@ -172,10 +170,7 @@ impl MapStage {
         self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
         let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
-        let take = |FlushedSplit { split, boundaries, watermark, labelling, is_reused, .. }| {
-            if is_reused {
-                self.note_reused(&split, worker);
-            }
+        let take = |FlushedSplit { split, boundaries, watermark, labelling, .. }| {
             cx.compare_with_base(split.file, &labelling);
             labellings.push((split.file, labelling));
             self.input.set_mapped(&split, boundaries);
@@ -189,7 +184,9 @@ impl MapStage {
             cx.job.fail(Accumulators::too_many_labels());
         }
         let replaced = replaces.filter(|lost| self.replace(*lost, &splits));
-        self.outputs.insert(id, Lineage { splits, accumulators, labellings, are_foreign, reads });
+        let lineage =
+            Lineage { splits, accumulators, labellings, are_foreign, reads, is_remainder: false };
+        self.outputs.insert(id, lineage);
         self.are_reads_compared = false;
         self.measured.map_outputs += 1;
         self.measured.segments += segments.len() as u64;
@@ -204,6 +201,39 @@ impl MapStage {
         if cx.job.base.is_some() && self.is_complete() {
             cx.compare_all_with_base(&self.labellings());
         }
+    }
+
+    /// A worker has come back with a map output. The attempts that others have made at its input
+    /// meanwhile give way to it, unless some of that is in another map output by now.
+    pub fn returned(&mut self, cx: &mut Context, worker: NodeId, output: MapOutput) {
+        for id in self.attempts_in_the_way(&output).unwrap_or_default() {
+            self.abandon(cx, id);
+        }
+        self.flushed(cx, worker, output);
+    }
+
+    /// The attempts that keep a map output out of the job, if nothing else does.
+    fn attempts_in_the_way(
+        &self,
+        MapOutput { id, splits, .. }: &MapOutput,
+    ) -> Option<BTreeSet<AttemptId>> {
+        if self.outputs.contains_key(id) || !self.agrees_with_lost(*id, splits) {
+            return None;
+        }
+        let mut in_the_way = BTreeSet::new();
+        for FlushedSplit { split, content, boundaries, .. } in splits {
+            if !self.locality.reads(split.file, *content)
+                || self.is_known_to_be_wrong(split, *boundaries)
+            {
+                return None;
+            }
+            for claimed in self.input.claims_within(split) {
+                let attempts =
+                    self.attempts.ids_where(|attempt| attempt.split.starts_with(&claimed));
+                in_the_way.extend(Some(attempts).filter(|attempts| !attempts.is_empty())?);
+            }
+        }
+        Some(in_the_way)
     }
 
     pub fn flush_failed(

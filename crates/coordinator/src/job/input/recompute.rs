@@ -6,8 +6,9 @@
 //! mapped again, each exactly as before, into *replacements* that stand for it from then on. The
 //! stage maps that have read it count as having read those, and the others wait for them.
 //!
-//! If a split turns out otherwise than before, the lost output is invalidated after all. None of this
-//! outlives the leader, to whose successor a replacement is a map output like any other.
+//! If a split turns out otherwise than before, the lost output is invalidated after all. A split
+//! need not be mapped if its [kept run](super::reuse) can still be had. To a new leader a replacement is a
+//! map output like any other, and the rest of the lost one is an [orphan](super::orphans).
 
 use super::*;
 
@@ -38,12 +39,30 @@ impl MapStage {
         splits.iter().all(is_same).then_some(of)
     }
 
+    /// Whether a map output is a replacement, or a lost one that has come back before any of it was
+    /// replaced, or has nothing of a lost one.
+    pub(super) fn agrees_with_lost(&self, id: MapOutputId, splits: &[FlushedSplit]) -> bool {
+        let replaces = self.replaced_by(splits);
+        match self.lost.get(&id) {
+            Some(lost) => replaces == Some(id) && lost.splits.len() == splits.len(),
+            None => {
+                replaces.is_some()
+                    || !splits.iter().any(|flushed| self.touches_lost(&flushed.split))
+            }
+        }
+    }
+
+    pub(super) fn touches_lost(&self, split: &Split) -> bool {
+        self.input.lost(split).is_some() || self.input.cuts_lost(split).is_some()
+    }
+
     /// Notes that some splits of a lost map output are in a replacement, and says whether all are.
     pub(super) fn replace(&mut self, of: MapOutputId, splits: &[Split]) -> bool {
         splits.iter().for_each(|split| self.input.unmark_lost(split));
-        let missing = &mut self.lost.get_mut(&of).expect("its splits were marked").splits;
-        missing.retain(|split| !splits.contains(split));
-        missing.is_empty() && self.forget_lost(of).is_some()
+        let lost = self.lost.get_mut(&of).expect("its splits were marked");
+        lost.splits.retain(|split| !splits.contains(split));
+        lost.is_remainder = true;
+        lost.splits.is_empty() && self.forget_lost(of).is_some()
     }
 
     /// Invalidates a lost map output. Its replacements stay, as ordinary map outputs.

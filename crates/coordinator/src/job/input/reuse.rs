@@ -7,11 +7,15 @@
 //! worker is asked again, since it has by then dropped any run that was damaged.
 //!
 //! A worker that is down is not waited for, unless the workers are still starting and it should
-//! come sooner than its input could be mapped.
+//! come sooner than its input could be mapped. Those that have spare copies of its runs are asked
+//! in its place.
+//!
+//! The job's own runs are kept too. When it loses a map output with its worker, it asks for them in the
+//! same way, and they stand for the maps that they were.
 
 use super::*;
 use crate::cluster::kept::Keeping;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::FilesReread;
 
 #[derive(Default)]
@@ -36,6 +40,11 @@ pub(in crate::job) struct KeptInput {
     distrusted: BTreeSet<u32>,
     /// The workers that have taken runs up, and have not been told to flush them.
     unflushed: BTreeSet<NodeId>,
+    /// The workers that have left during the job, and the files of which map outputs were lost with them.
+    departed: BTreeSet<NodeId>,
+    lost_files: BTreeSet<u32>,
+    /// The attempts that were taken up from kept runs, and have yet to be in a map output.
+    taken_up: FxHashSet<AttemptId>,
 }
 
 /// What a worker is to be asked, or has yet to answer.
@@ -44,6 +53,8 @@ struct Question {
     files: BTreeSet<u32>,
     /// Set when the leader first goes over it.
     stakes: Option<Stakes>,
+    /// Whether the files have been left out of which it has only spare runs that are not needed.
+    is_sifted: bool,
     is_sent: bool,
 }
 
@@ -90,9 +101,13 @@ impl KeptInput {
         self.reused.contains_key(&(split.file, split.range.start))
     }
 
+    pub(super) fn note_departure(&mut self, worker: NodeId) {
+        self.departed.insert(worker);
+    }
+
     fn ask(&mut self, worker: NodeId, file: u32) {
         let question = self.questions.entry(worker).or_default();
-        question.is_sent = false;
+        (question.is_sifted, question.is_sent) = (false, false);
         if question.files.insert(file) {
             *self.awaited.entry(file).or_default() += 1;
         }
@@ -101,14 +116,22 @@ impl KeptInput {
     /// Says whether there was a question.
     fn stop_waiting(&mut self, worker: NodeId) -> bool {
         let Some(question) = self.questions.remove(&worker) else { return false };
-        for file in question.files {
-            let count = self.awaited.get_mut(&file).expect("the question was counted");
-            *count -= 1;
-            if *count == 0 {
-                self.awaited.remove(&file);
-            }
-        }
+        question.files.into_iter().for_each(|file| self.count_answer(file));
         true
+    }
+
+    fn count_answer(&mut self, file: u32) {
+        let count = self.awaited.get_mut(&file).expect("the question was counted");
+        *count -= 1;
+        if *count == 0 {
+            self.awaited.remove(&file);
+        }
+    }
+
+    /// Whether a worker's question may bring back runs that the job has lost.
+    fn may_recover(&self, worker: NodeId) -> bool {
+        self.departed.contains(&worker)
+            || !self.questions[&worker].files.is_disjoint(&self.lost_files)
     }
 
     /// Counts a split as reused on a worker, or no longer. Returns where it was before.
@@ -185,6 +208,61 @@ impl MapStage {
         }
     }
 
+    /// A map output is about to be given up because its maker has left. Its runs may still be had from
+    /// their spare copies, or from that worker if it is back.
+    pub fn expect_kept_for(&mut self, cluster: &Cluster, id: MapOutputId, maker: NodeId) {
+        let splits = self.outputs.get(&id).into_iter().flat_map(|lineage| &lineage.splits);
+        for file in BTreeSet::from_iter(splits.map(|split| split.file)) {
+            self.kept.lost_files.insert(file);
+            for key in self.keys_of(file) {
+                let maker = cluster.kept().is_held_by(&key, maker).then_some(maker);
+                let holders = cluster.kept().holders(&key.spare()).iter().copied().chain(maker);
+                for holder in holders.filter(|holder| cluster.workers()[*holder].up) {
+                    self.kept.ask(holder, file);
+                }
+            }
+        }
+    }
+
+    /// The keys under which runs are kept of the content that the job reads of a file.
+    fn keys_of(&self, file: u32) -> Vec<FileKey> {
+        let (data, content) = (self.locality.file(file), self.locality.identity(file));
+        let keeping = self.kept.keeping.get(file as usize).and_then(Option::as_ref);
+        keeping.map(|keeping| keeping.keys_of(data, content)).unwrap_or_default()
+    }
+
+    /// Whether a worker that may have made runs of a file is missing, or has lost all that it had kept.
+    /// Otherwise their spare copies are left alone, since only the makers can see whether the file is still
+    /// there and unchanged.
+    fn needs_spares(&self, cx: &Context, file: u32) -> bool {
+        let is_missing = |(id, _): (NodeId, bool)| {
+            !cx.cluster.workers()[id].is_schedulable(cx.now())
+                || cx.cluster.kept().held_by(id).next().is_none()
+        };
+        self.kept.lost_files.contains(&file)
+            || self.locality.file(file).adopted_copies().count() < 2
+            || self.locality.copies(file).any(is_missing)
+    }
+
+    fn sift(&mut self, cx: &Context, worker: NodeId) {
+        let (kept, question) = (cx.cluster.kept(), &self.kept.questions[&worker]);
+        let is_needless = |file: &u32| {
+            let mut held = self.keys_of(*file);
+            held.retain(|key| kept.is_held_by(key, worker));
+            !held.is_empty()
+                && held.iter().all(|key| kept.has_only_spares(*key, worker, &cx.job.program.user))
+                && !self.needs_spares(cx, *file)
+        };
+        let needless = Vec::from_iter(question.files.iter().copied().filter(is_needless));
+        let question = self.kept.questions.get_mut(&worker).expect("callers have looked it up");
+        question.is_sifted = true;
+        needless.iter().for_each(|file| _ = question.files.remove(file));
+        for file in needless {
+            self.kept.count_answer(file);
+            self.shares.invalidate();
+        }
+    }
+
     /// How a map that reads from this source is to keep its run. Only a worker with a copy of an
     /// adopted file can tell later whether that has changed.
     pub(super) fn keep_as(&self, job: &JobCore, file: u32, source: &Source) -> Option<KeepAs> {
@@ -201,14 +279,18 @@ impl MapStage {
     /// Sends the questions that can be sent, and gives up on those that take too long.
     pub fn ask_for_kept(&mut self, cx: &mut Context) {
         for worker in Vec::from_iter(self.kept.questions.keys().copied()) {
+            let replaces = cx.job.spec.reuse == Reuse::None && !self.kept.may_recover(worker);
+            if !replaces && !self.kept.questions[&worker].is_sifted {
+                self.sift(cx, worker);
+            }
             let Stakes { since, map_s, .. } = self.stakes(cx, worker);
             let (now, info) = (cx.now(), &cx.cluster.workers()[worker]);
             let timeout_s = (map_s * OFFER_TIMEOUT_PART).max(MIN_OFFER_TIMEOUT_S);
             let can_help = info.is_schedulable(now)
                 && info.can_run(&cx.job.program)
                 && !cx.job.crew.shuns(worker);
-            let is_awaited = match cx.job.spec.reuse {
-                Reuse::None => self.replace_kept(cx, worker),
+            let is_awaited = match () {
+                _ if replaces => self.replace_kept(cx, worker),
                 // The runs may all be of other options, which the workers that came first will show.
                 _ if !info.up => {
                     self.kept.bytes >= self.kept.promised_bytes / 2
@@ -230,7 +312,9 @@ impl MapStage {
             let share = |&file: &u32| {
                 let (data, keeping) = (self.locality.file(file), &self.kept.keeping[file as usize]);
                 let keys = keeping.iter().flat_map(|it| it.keys(data));
-                let holders: usize = keys.map(|key| cx.cluster.kept().holders(&key).len()).sum();
+                let count = |key| cx.cluster.kept().holders(&key).len();
+                let holders: usize =
+                    keys.map(|key| count(key).saturating_sub(count(key.spare()))).sum();
                 data.bytes / holders.max(1) as u64
             };
             let bytes = question.files.iter().map(share).fold(0, u64::saturating_add);
@@ -242,13 +326,11 @@ impl MapStage {
     /// The files of a worker's question, with the keys under which it has runs of each.
     fn files_asked(&self, cluster: &Cluster, worker: NodeId) -> Vec<(u32, Vec<FileKey>)> {
         let with_keys = |&file: &u32| {
-            let mut keys = self.kept.keeping[file as usize]
-                .as_ref()?
-                .keys_of(self.locality.file(file), self.locality.identity(file));
+            let mut keys = self.keys_of(file);
             keys.retain(|key| cluster.kept().is_held_by(key, worker));
-            Some((file, keys))
+            (file, keys)
         };
-        self.kept.questions[&worker].files.iter().filter_map(with_keys).collect()
+        self.kept.questions[&worker].files.iter().map(with_keys).collect()
     }
 
     /// Sends a worker its question, and says whether there was anything to ask.
@@ -261,10 +343,19 @@ impl MapStage {
         let query = |(file, keys): (u32, Vec<FileKey>)| {
             let source = self.locality.source(cx.cluster.replicas(), file, &[], worker);
             let is_due = !keys.is_empty() && !self.input.is_claimed(file);
-            self.keep_as(cx.job, file, &source).filter(|_| is_due)?;
+            let can_check = self.keep_as(cx.job, file, &source).is_some();
             let data @ DataFile { name, bytes, .. } = self.locality.file(file);
-            let keeping = self.kept.keeping[file as usize].as_ref()?;
-            let reread = cx.cluster.reread_of(&cx.job.spec, data, keeping);
+            let keeping = self.kept.keeping[file as usize].as_ref().filter(|_| is_due)?;
+            let is_spare = |key: &FileKey| {
+                cx.cluster.kept().has_only_spares(*key, worker, &cx.job.program.user)
+            };
+            if !can_check && !keys.iter().all(is_spare) {
+                return None;
+            }
+            let reread = match cx.job.spec.reuse != Reuse::None && (can_check || data.is_hashed()) {
+                true => cx.cluster.reread_of(&cx.job.spec, data, keeping),
+                false => Reread::only(cx.job.users_job()),
+            };
             let content = self.locality.identity(file).id();
             let name = name.clone();
             let file = InputCheck { content, file, name, file_bytes: *bytes, source };
@@ -306,15 +397,13 @@ impl MapStage {
     }
 
     /// Claims what is free of a worker's offer.
-    pub fn offered(&mut self, cx: &mut Context, worker: NodeId, Offer { runs, samples }: Offer) {
-        cx.cluster.count_steps(runs.len() as u64);
-        let (mut joined, mut taken) = (Vec::<Mapped>::new(), Vec::new());
-        for run in runs.into_iter().filter(|run| self.can_reuse(run)) {
-            match joined.last_mut() {
-                Some(last) if last.is_followed_by(&run) => last.join(&run),
-                _ => joined.push(run),
-            }
-        }
+    pub fn offered(&mut self, cx: &mut Context, worker: NodeId, offer: Offer) {
+        let Offer { runs, own, samples } = offer;
+        cx.cluster.count_steps((runs.len() + own.len()) as u64);
+        let splits = [(own, true), (runs, false)].map(|(runs, are_own)| {
+            self.splits_of(runs, are_own).into_iter().map(move |mapped| (mapped, are_own))
+        });
+        let (mut taken, mut replacements) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for mapped in samples {
             if let Some(sample) = self.sample.as_mut().filter(|_| self.input.is_free(&mapped.split))
             {
@@ -323,20 +412,31 @@ impl MapStage {
                 sample.add(mapped, file_bytes, &cx.job.spec.bound_hints);
             }
         }
-        for Mapped { split, boundaries, run_bytes, watermark, .. } in joined {
+        for (Mapped { split, boundaries, run_bytes, watermark, .. }, is_own) in
+            splits.into_iter().flatten()
+        {
             // Only a faulty worker offers a byte twice.
             if self.input.is_free(&split) {
                 let (id, state) =
                     (AttemptId(cx.cluster.fresh_id()), AttemptState::Mapped(run_bytes));
                 self.input.set_mapped(&split, boundaries);
-                self.order.mapped(&split, watermark, false);
-                self.note_reused(&split, worker);
+                if let Some(lost) = self.input.lost(&split) {
+                    replacements.entry(lost.of).or_default().push(id);
+                } else {
+                    self.order.mapped(&split, watermark, false);
+                    if !is_own {
+                        self.note_reused(&split, worker);
+                    }
+                }
                 self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split.clone()) });
+                self.kept.taken_up.insert(id);
                 taken.push((id, split));
             }
         }
         let files = BTreeSet::from_iter(taken.iter().map(|(_, split)| split.file));
         cx.cluster.send(worker, FromLeader::Reuse(cx.job.id, taken));
+        // A replacement has nothing else in it.
+        replacements.into_values().for_each(|attempts| self.flush_runs(cx, worker, attempts));
         if let Some(Question { stakes, is_sent: true, .. }) = self.kept.questions.get(&worker) {
             let bytes = stakes.map_or(0, |it| it.bytes);
             self.kept.promised_bytes = self.kept.promised_bytes.saturating_add(bytes);
@@ -348,15 +448,36 @@ impl MapStage {
         self.flush_reused(cx);
     }
 
+    /// The splits that some runs can stand for. A lost split has to be exactly as it was. The job's own
+    /// runs are not joined otherwise, so that each can be recomputed if it is lost again.
+    fn splits_of(&self, runs: Vec<Mapped>, are_own: bool) -> Vec<Mapped> {
+        let belong_together = |last: &Split, next: &Split| {
+            !are_own && !self.touches_lost(last) && !self.touches_lost(next)
+        };
+        let mut joined = Vec::<Mapped>::new();
+        for run in runs.into_iter().filter(|run| self.can_reuse(run)) {
+            match joined.last_mut() {
+                Some(last)
+                    if last.is_followed_by(&run) && belong_together(&last.split, &run.split) =>
+                {
+                    last.join(&run)
+                }
+                _ => joined.push(run),
+            }
+        }
+        joined.retain(|mapped| match self.input.lost(&mapped.split) {
+            Some(lost) => lost.boundaries == mapped.boundaries,
+            None => self.input.cuts_lost(&mapped.split).is_none(),
+        });
+        joined
+    }
+
     fn can_reuse(&self, Mapped { split, content, boundaries, .. }: &Mapped) -> bool {
         !split.range.is_empty()
             && !self.kept.distrusted.contains(&split.file)
             && self.input.is_free(split)
             && self.locality.reads(split.file, *content)
             && self.input.known_start(split).is_none_or(|first| first == boundaries.first)
-            // Neighbours may be joined, and a lost split has to be made exactly as it was.
-            && self.input.lost(split).is_none()
-            && self.input.cuts_lost(split).is_none()
     }
 
     /// A file's splits do not join up. If any is a kept run, the fault may lie with that, and nothing
@@ -396,7 +517,23 @@ impl MapStage {
         }
     }
 
-    pub(super) fn note_reused(&mut self, split: &Split, worker: NodeId) {
+    /// A split enters a map output that reaches this wave.
+    pub(super) fn note_flushed(
+        &mut self,
+        cx: &Context,
+        worker: NodeId,
+        flushed: &FlushedSplit,
+        wave: Wave,
+    ) {
+        let FlushedSplit { attempt, split, is_reused, .. } = flushed;
+        match (self.attempts.get(*attempt), self.kept.taken_up.remove(attempt)) {
+            (Some(_), false) if !is_reused => self.expose(cx, worker, flushed, wave),
+            _ if *is_reused && self.input.lost(split).is_none() => self.note_reused(split, worker),
+            _ => {}
+        }
+    }
+
+    fn note_reused(&mut self, split: &Split, worker: NodeId) {
         self.kept.set_reused(split, self.locality.file(split.file).bytes, Some(worker));
     }
 

@@ -175,6 +175,7 @@ fn running_job() -> JobCore {
         crew: Default::default(),
         reconcile_at: None,
         waits: Default::default(),
+        absentees: Default::default(),
         faults: Default::default(),
         warnings: Default::default(),
         trace: Default::default(),

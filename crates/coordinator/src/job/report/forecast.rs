@@ -24,6 +24,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         counted: None,
         submitted_unix_ms: cluster.unix_ms(),
         plan: None,
+        checkpoint: Default::default(),
         end: None,
         is_delivered: false,
     };

@@ -22,6 +22,8 @@ pub(in crate::job) struct ReduceAttempts {
     pub failed_on: BTreeMap<Port, u32>,
     /// The worker that the partition was last taken from, for failing or for being late.
     pub excluded: Option<NodeId>,
+    /// The reducer that it last lost by a departure, and that may come back with its segments.
+    pub absent_reducer: Option<NodeId>,
     /// Whether it has ever been taken from one for failing.
     pub has_failed_a_reducer: bool,
     /// How often the partition's segments could not get through to each worker. The worker registry

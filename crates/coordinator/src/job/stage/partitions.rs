@@ -98,7 +98,7 @@ fn sum(numbers: impl Iterator<Item = u64>) -> u64 {
     numbers.fold(0, u64::wrapping_add)
 }
 
-fn hash(map_output: MapOutputId) -> u64 {
+pub(super) fn hash(map_output: MapOutputId) -> u64 {
     xxh3_64(&map_output.0.to_le_bytes())
 }
 

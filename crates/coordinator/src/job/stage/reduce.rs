@@ -57,6 +57,9 @@ impl Stage {
     }
 
     pub(super) fn sealed_part(&self, partition: Partition) -> Option<Part> {
+        if self.wave(partition).is_inherited {
+            return self.inherited_part(partition);
+        }
         let (seal, wave) = (self.partitions[partition].attempts.seal?, self.wave(partition));
         (seal.wave == (wave.version, wave.digest)).then_some(seal.part)
     }
@@ -65,6 +68,7 @@ impl Stage {
     pub(super) fn is_exact(&self, part: &Part) -> bool {
         let entry = &self.partitions[part.partition];
         self.wave(part.partition).is_complete
+            && !self.wave(part.partition).is_inherited
             && (part.digest, part.totals) == (self.digest(part.partition), entry.totals())
     }
 
@@ -77,13 +81,11 @@ impl Stage {
     /// A part that is sealed or was made from exactly the segments now in the partition, and that is
     /// within reach.
     pub fn current_part(&self, cluster: &Cluster, partition: Partition) -> Option<Part> {
-        let is_in_reach = |part: &Part| {
-            let mut holders = cluster.replicas().holders(part.blob).iter();
-            holders.any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder))
-        };
         let parts = self.partitions[partition].attempts.parts();
-        let exact = parts.filter(|part| part.digest == self.digest(partition));
-        let current = exact.chain(self.sealed_part(partition)).filter(is_in_reach);
+        let is_inherited = self.wave(partition).is_inherited;
+        let exact = parts.filter(|part| !is_inherited && part.digest == self.digest(partition));
+        let current =
+            exact.chain(self.sealed_part(partition)).filter(|part| is_in_reach(cluster, part));
         current.min_by_key(|part| (!is_durable(cluster, part), is_stranded(cluster, part)))
     }
 
@@ -146,6 +148,10 @@ impl Stage {
     }
 
     fn reduce_if_delivered(&mut self, cx: &mut Context, partition: Partition) {
+        // An inherited wave lacks its segments. It goes through the stages again if it needs a part.
+        if self.wave(partition).is_inherited {
+            return cx.reconcile_in(Duration::ZERO);
+        }
         let (entry, digest) = (&self.partitions[partition], self.digest(partition));
         let Some(reducer) = entry.reducer.filter(|_| self.wave(partition).is_complete) else {
             return;
@@ -366,6 +372,16 @@ impl Stage {
             _ => cx.reconcile_in(RETRY_DELAY),
         }
     }
+}
+
+fn is_in_reach(cluster: &Cluster, part: &Part) -> bool {
+    let mut holders = cluster.replicas().holders(part.blob).iter();
+    holders.any(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder))
+}
+
+/// Whether a partition that has this part needs no other.
+pub(super) fn is_of_use(cluster: &Cluster, part: &Part) -> bool {
+    is_in_reach(cluster, part) && !is_stranded(cluster, part)
 }
 
 /// Whether a part has yet to be copied, and only workers that strand it hold it.

@@ -6,6 +6,7 @@
 use super::Stage;
 use super::attempts::BroadcastPart;
 use super::partitions::SegmentState;
+use crate::cluster::Cluster;
 use crate::cluster::workers::Usage;
 use crate::job::context::Context;
 use crate::job::policy::placement::{self, Placement};
@@ -315,10 +316,19 @@ impl Stage {
         };
         (self.outputs.iter())
             .filter(|(id, holder, partitions)| {
-                is_lost(*holder) && partitions.iter().any(|it| is_needed(*id, *it))
+                is_lost(*holder)
+                    && !cx.job.absentees.contains(self.outputs.maker(*id))
+                    && partitions.iter().any(|it| is_needed(*id, *it))
             })
             .map(|(id, ..)| id)
             .collect()
+    }
+
+    /// The size of the segments that another reducer would have to be sent in this one's place.
+    pub fn bytes_awaiting_reduce_on(&self, cluster: &Cluster, worker: NodeId) -> u64 {
+        let own = self.partitions.ids().filter(|id| self.partitions[*id].reducer == Some(worker));
+        let unreduced = own.filter(|id| !self.is_reduced(cluster, *id));
+        unreduced.map(|id| self.partitions[id].delivered_bytes).fold(0, u64::saturating_add)
     }
 
     /// Goes over every partition, and starts whatever it lacks: a reducer, transfers, a reduce or a
@@ -338,6 +348,11 @@ impl Stage {
     }
 
     fn find_reducer(&mut self, cx: &mut Context, partition: Partition, is_mapping: bool) {
+        let entry = &self.partitions[partition];
+        let absent = entry.attempts.absent_reducer.filter(|_| entry.reducer.is_none());
+        if absent.is_some_and(|worker| cx.job.absentees.contains(worker)) {
+            return;
+        }
         match placement::replacement(&self.view(cx.job, cx.cluster), partition, is_mapping) {
             Placement::Keep => {}
             Placement::Wait => cx.reconcile_in(RETRY_DELAY),

@@ -12,12 +12,16 @@
 //! all in finished tasks has every record once.
 
 use super::broadcast::{DIRECT_DIGEST, WaveBroadcast};
+use super::digest_of;
+use super::partitions::hash;
 use super::preview::Preview;
 use crate::job::rechecked::Rechecked;
+use sluice_catalog::checkpoint::FinishedWave;
 use sluice_protocol::{MapOutputId, RecordTotals, Segment, Time};
 use sluice_slots::NodeId;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 #[derive(Default)]
 pub(super) struct WaveState {
@@ -31,8 +35,12 @@ pub(super) struct WaveState {
     sources: Rechecked<BTreeMap<MapOutputId, Source>>,
     /// The wrapping sum of their sizes.
     source_bytes: u64,
-    /// Grows whenever the records in the sources may have changed, which a replacement does not do.
+    /// Names the records in the sources, and so stays the same when one is replaced. Until then it is
+    /// the wrapping sum of the sources' hashes, under any leader.
     pub version: u64,
+    /// What an earlier leader has logged of the wave's parts, and whether that holds.
+    pub logged: Option<Arc<FinishedWave>>,
+    pub is_inherited: bool,
     /// No entry is empty.
     pending: Rechecked<BTreeMap<NodeId, Pending>>,
     missing: Rechecked<BTreeSet<MapOutputId>>,
@@ -114,7 +122,9 @@ impl WaveState {
         let totals = segments.iter().map(|segment| segment.totals).sum();
         self.sources.insert(id, Source { worker, bytes, totals, task: None, is_lost: false });
         self.source_bytes = self.source_bytes.wrapping_add(bytes);
-        self.version += u64::from(replaces.is_none_or(|lost| !self.sources.contains_key(&lost)));
+        if replaces.is_none_or(|lost| !self.sources.contains_key(&lost)) {
+            self.version = self.version.wrapping_add(hash(id));
+        }
         let task = replaces.and_then(|lost| self.task_of(lost));
         task.and_then(|task| self.tasks.get_mut(&task))
             .into_iter()
@@ -130,6 +140,19 @@ impl WaveState {
 
     pub fn is_lost(&self, id: MapOutputId) -> bool {
         self.sources.get(&id).is_some_and(|source| source.is_lost)
+    }
+
+    /// Takes a source's records out of the version. Some of a lost one's may stay behind in replacements,
+    /// so the version must then be one that the wave has never had.
+    pub fn disown(&mut self, id: MapOutputId) {
+        self.version = match self.is_lost(id) {
+            true => digest_of([self.version, id.0]),
+            false => self.version.wrapping_sub(hash(id)),
+        };
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = MapOutputId> {
+        self.sources.keys().copied()
     }
 
     /// Forgets a source. A task that has read it is left with its replacements.

@@ -1,5 +1,7 @@
 //! Where the items of a transfer lie on this worker, and where they go when they arrive.
 
+mod spare_runs;
+
 use crate::disk::compressed_part::{self, Decompressor};
 use crate::disk::context::JobContext;
 use crate::disk::inbox::Reservation;
@@ -11,6 +13,7 @@ use sluice_exchange::{Incoming, ItemStore, Outgoing};
 use sluice_mapreduce::{Result, disk};
 use sluice_protocol::{BlobId, Failure, Item, JobId, MapOutputId, ToLeader};
 use sluice_store::{Blob, BlobWriter, Joiner, Remains, checked};
+use spare_runs::{KeptRunOut, SpareRunIn};
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -61,6 +64,7 @@ impl ItemStore for WorkerItemStore {
                 offset: 0,
             })),
             Item::Filler { .. } => Ok(Box::new(Filler)),
+            Item::KeptRun(ref run) => Ok(Box::new(KeptRunOut::open(worker, run)?)),
             Item::Upload { .. } => Err(Failure::Fatal("only a client can send an upload".into())),
             Item::Foreign { .. } => Err(Failure::Fatal("a worker has no part in a loan".into())),
         }
@@ -69,7 +73,7 @@ impl ItemStore for WorkerItemStore {
     fn write(&self, item: &Item) -> Result<Box<dyn Incoming>> {
         let WorkerItemStore(worker) = self;
         match *item {
-            Item::Filler { .. } => {}
+            Item::Filler { .. } | Item::KeptRun(_) => {}
             Item::CompressedPart { plain_bytes, .. } => worker.store.check_room(plain_bytes)?,
             _ => worker.store.check_room(item.bytes())?,
         }
@@ -92,6 +96,7 @@ impl ItemStore for WorkerItemStore {
             Item::Blob { blob, hash, .. } | Item::Upload { blob, hash, .. } => {
                 Ok(blob_in(blob, hash)?)
             }
+            Item::KeptRun(run) => Ok(Box::new(SpareRunIn::create(worker, run)?)),
             Item::Remains((blob, bytes, hash)) => {
                 Ok(Box::new(RemainsIn(Joiner::create(&worker.store, blob, bytes, hash)?)))
             }

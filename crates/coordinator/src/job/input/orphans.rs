@@ -1,0 +1,75 @@
+//! The map outputs that no worker holds, as the job's [checkpoint](sluice_catalog::checkpoint) has them.
+
+use super::MapStage;
+use super::coverage::Claim;
+use super::outputs::Lineage;
+use crate::job::context::Context;
+use sluice_catalog::checkpoint::Orphan;
+use sluice_protocol::{AttemptId, FlushedSplit, MapOutput, MapOutputId, Split};
+use sluice_slots::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+impl MapStage {
+    fn lineage(&self, id: MapOutputId) -> &Lineage {
+        self.outputs.get(&id).unwrap_or_else(|| &self.lost[&id])
+    }
+
+    /// A name for a map output that always stands for the same records. What is left of one that is
+    /// partly replaced has a name of its own, lest it be taken for the whole.
+    pub fn lasting_name(&self, id: MapOutputId) -> MapOutputId {
+        let Some(rest) = self.lost.get(&id).filter(|lost| lost.is_remainder) else { return id };
+        let starts = rest.splits.iter().flat_map(|split| [split.file.into(), split.range.start]);
+        MapOutputId(xxh3_64_with_seed(&Vec::from_iter(starts.flat_map(u64::to_le_bytes)), id.0))
+    }
+
+    /// A map output as its maker would describe it, but without its segments.
+    pub fn describe(&self, id: MapOutputId, maker: String) -> Orphan {
+        let &Lineage {
+            ref splits,
+            ref accumulators,
+            ref labellings,
+            ref are_foreign,
+            ref reads,
+            is_remainder,
+        } = self.lineage(id);
+        let describe = |(at, split): (usize, &Split)| {
+            let boundaries = match (self.input.lost(split), self.input.claim_on(split)) {
+                (Some(lost), _) => lost.boundaries,
+                (_, Some(Claim::Mapped(boundaries))) => boundaries,
+                _ => panic!("{split:?} is in map output {id}, and is not mapped"),
+            };
+            FlushedSplit {
+                // No leader gives out these.
+                attempt: AttemptId(u64::MAX - at as u64),
+                split: split.clone(),
+                content: self.locality.identity(split.file).id(),
+                boundaries,
+                watermark: self.order.watermark(split),
+                // Its replacements will tell these.
+                labelling: if is_remainder { Default::default() } else { labellings[at].1.clone() },
+                is_foreign: !is_remainder && are_foreign[at],
+                is_reused: self.kept.is_reused(split),
+                has_records: self.has_records(split.file),
+                kept: Vec::new(),
+            }
+        };
+        let output = MapOutput {
+            id: self.lasting_name(id),
+            splits: splits.iter().enumerate().map(describe).collect(),
+            segments: Vec::new(),
+            accumulators: accumulators.clone(),
+            reads: reads.clone(),
+        };
+        Orphan { maker, output, is_remainder }
+    }
+
+    /// Takes an orphan in as if its maker had reported it. The stages must then hear that it has left.
+    pub fn inherit(&mut self, cx: &mut Context, maker: NodeId, orphan: &Orphan) {
+        let id = orphan.output.id;
+        self.flushed(cx, maker, orphan.output.clone());
+        if orphan.is_remainder {
+            self.recompute(id);
+            self.lost.entry(id).and_modify(|lost| lost.is_remainder = true);
+        }
+    }
+}
