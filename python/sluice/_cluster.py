@@ -14,11 +14,15 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from ._errors import Busy, SluiceError, error_in
 from ._questions import Questions, as_option
 from ._status import Status, show
+from ._tables import table_of_samples
+
+if TYPE_CHECKING:
+    import pyarrow
 
 Place = str | os.PathLike[str]
 Option = Place | int | float | bool | Sequence[Place] | None
@@ -153,6 +157,27 @@ class Cluster:
     def files(self, name: str) -> list[str]:
         """The names of a data set's files."""
         return [file["name"] for file in self._ask(["data", "ls"], [name])["files"]]
+
+    def samples(self, name: str) -> pyarrow.Table:
+        """A data set's samples, each with her `files`, the `outputs` that hold her, and whether she is `withdrawn`.
+
+        Outputs and files whose samples cannot be listed are named in warnings.
+        """
+        return table_of_samples(self._ask(["data", "ls"], [name], {"samples": True})["samples"])
+
+    # `outputs` is off by default: see --outputs in crates/sluice/src/data.rs, and journal/samples-not-files.md.
+    def withdraw(self, name: str, samples: str | Iterable[str], *, outputs: bool = False) -> dict[str, Any]:
+        """Leaves samples out of all later jobs. With `outputs`, it also deletes those that are certain to hold them.
+
+        Returns what `sluice data withdraw --json` prints. Its `outputs` lists each job that holds any of them, or may.
+        """
+        listed = [samples] if isinstance(samples, str) else samples
+        return self._ask(["data", "withdraw"], [name, *listed], {"outputs": outputs})
+
+    def readmit(self, name: str, samples: str | Iterable[str]) -> None:
+        """Undoes `withdraw`. The files that it has dropped must be added anew."""
+        listed = [samples] if isinstance(samples, str) else samples
+        self._ask(["data", "readmit"], [name, *listed])
 
     def stores(self, name: str) -> list[dict[str, Any]]:
         """A data set's cohort stores, as in `sluice data ls NAME --json`."""

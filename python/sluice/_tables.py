@@ -34,6 +34,12 @@ def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
     return pa.table({"key": _text(keys), "value": _text(values)})
 
 
+def table_of_samples(samples: list[dict[str, object]]) -> pa.Table:
+    """The `samples` of `sluice data ls NAME --samples --json`."""
+    columns = {"sample": pa.string(), "files": pa.list_(pa.string()), "outputs": pa.list_(pa.int64()), "withdrawn": pa.bool_()}
+    return pa.Table.from_pylist(samples, pa.schema(columns))
+
+
 def _lines(file: Path) -> pa.Array:
     # Arrow's CSV reader would drop a byte order mark from the first key, and refuse a long one.
     lines = pc.split_pattern(pa.array([file.read_bytes()], pa.large_binary()), "\n").flatten()

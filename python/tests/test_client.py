@@ -67,6 +67,18 @@ class Client(unittest.TestCase):
         self.assertGreater(len(expected), 20)
         self.assertEqual(list(example["counts"].itertuples(index=False, name=None)), expected)
 
+    def test_samples_are_listed_chosen_and_withdrawn(self):
+        people = self.cluster.put("people", Path("cohort").glob("*.bam"))
+        first, second, third = self.cluster.samples("people")["sample"].to_pylist()
+        pair = self.cluster.submit("variants", people, reference="cohort/reference.fa", samples=[first, third])
+        self.assertEqual(set(pair.to_arrow()["sample"].to_pylist()), {first, third})
+        self.assertEqual(self.cluster.withdraw("people", second)["outputs"], [])
+        self.assertEqual([output["job"] for output in self.cluster.withdraw("people", [third])["outputs"]], [pair.id])
+        expected = [(first, [f"{first}.bam"], [pair.id], False), (third, [], [pair.id], True)]
+        self.assertEqual(rows(self.cluster.samples("people")), expected)
+        self.cluster.readmit("people", third)
+        self.assertEqual(self.cluster.samples("people")["withdrawn"].to_pylist(), [False, False])
+
     def test_a_piece_has_the_rows_of_the_whole_that_were_asked_for(self):
         job = self.cluster.submit("variants", Path("cohort").glob("*.bam"), reference="cohort/reference.fa")
         whole = job.to_pandas()

@@ -346,6 +346,23 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             vec![of_edit(name, format!("adoption of {folder}"), remove)]
         }
         Request::RemoveFiles { name, files, .. } => vec![of_edit(name, String::new(), files)],
+        Request::Consent { name, consent, .. } => {
+            let what = match consent {
+                Consent::Withdraw { .. } => "withdrawal",
+                Consent::Readmit(_) => "readmission",
+            };
+            let mut details = Vec::from_iter(
+                consent.labels().into_iter().map(|label| format!("{what} of {label}")),
+            );
+            // Even an empty list needs the right.
+            details.extend(details.is_empty().then(|| what.into()));
+            details.into_iter().map(|detail| of_edit(name, detail, &[])).collect()
+        }
+        Request::FilePage { name, job, .. } => {
+            let listed = [Resource::in_catalog(name)].into_iter().chain(job.map(Resource::Job));
+            listed.map(|resource| of(Action::List, resource, "")).collect()
+        }
+        Request::Descendants { name, .. } => vec![of(Action::List, Resource::in_catalog(name), "")],
         Request::Put { name, .. } => {
             vec![of(Action::Write, Resource::Dataset(name.clone()), "upload")]
         }
@@ -475,6 +492,7 @@ pub fn authorize(
         }
         spec.program.user.clone_from(&spec.user);
         spec.program.folders = caller.folders(meta);
+        spec.program.labels = spec.program.labels.as_submitted().into();
         for file in &mut spec.program.on_demand {
             file.dataset = OnDemand::dataset_of(&caller.user, file.hash);
         }

@@ -101,7 +101,14 @@ pub fn check_name(name: &str, user: &str, files: &[UploadFile]) -> Result<(), Re
 fn only_its_owner_can_fill_an_on_demand_data_set_and_only_with_its_file() {
     let file = |content: &[u8]| {
         let hash = ContentHash::of(content);
-        [UploadFile { name: "file".into(), bytes: 1, hash, block_hashes: vec![hash], source: None }]
+        [UploadFile {
+            name: "file".into(),
+            bytes: 1,
+            hash,
+            block_hashes: vec![hash],
+            source: None,
+            inspection: Default::default(),
+        }]
     };
     let name = OnDemand::dataset_of("ada", ContentHash::of(b"genome"));
     assert!(check_name(&name, "ada", &file(b"genome")).is_ok());

@@ -36,6 +36,10 @@ impl MetaState {
     }
 
     fn known_of(&self, earlier: JobId, spec: &JobSpec) -> Option<Known<'_>> {
+        // The members of a subset have labels that it lacks.
+        if self.jobs.get(&earlier).is_some_and(|record| record.spec.program.labels.is_subset) {
+            return None;
+        }
         let version = self.store_for(spec).and_then(|store| {
             store.versions().get(&earlier).or(store.head().filter(|head| head.job == Some(earlier)))
         });

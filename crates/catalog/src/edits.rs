@@ -10,6 +10,7 @@
 
 use super::file_index::take_out;
 use super::limits::{MAX_DATASET_ITEMS, MAX_REMEMBERED_DROPS, MAX_REMEMBERED_EDITS};
+use super::withdrawals::ConsentChange;
 use super::{Absences, Entry, MetaState, Origin, blocks, dataset_identity, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::*;
@@ -34,6 +35,8 @@ pub struct DatasetEdit {
     pub request: ContentHash,
     /// Who was absent, if it adopts all of a folder.
     pub absences: Absences,
+    /// The labels that it withdraws or readmits. Its added files are then those that are marked anew.
+    pub consent: Option<ConsentChange>,
 }
 
 /// What is remembered of a data set's edits, the oldest first.
@@ -257,7 +260,7 @@ impl Entry {
 
 /// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
 fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
-    let of_file = hash_of(&(&file.name, file.identity()));
+    let of_file = hash_of(&(&file.name, file.labels.countable(file.identity())));
     ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
 }
 
@@ -298,7 +301,7 @@ impl MetaState {
     }
 
     /// An edit without the adopted files that would take the place of equal uploaded ones. Those stay
-    /// as they are, since only they are replicated and repaired.
+    /// as they are, since only they are replicated and repaired. Nor does it bring back what was withdrawn.
     pub(super) fn sparing_uploads(&self, edit: &DatasetEdit) -> Result<DatasetEdit, Refusal> {
         let Dataset { name, files: added, .. } = &edit.added;
         if self.has_had(name, &edit.token, edit.request)? {
@@ -324,6 +327,7 @@ impl MetaState {
         let mut sparing = edit.clone();
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
+        self.entry(name)?.withdrawals_after(edit, self.last_job).admit(&mut sparing.added.files);
         Ok(sparing)
     }
 
@@ -336,6 +340,7 @@ impl MetaState {
         if self.has_had(name, &edit.token, edit.request)? {
             return Ok(());
         }
+        edit.consent.iter().try_for_each(|consent| consent.check(entry))?;
         let displaced = entry.files_named(edit.displaced(entry)?).into_values();
         let size = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) => blocks.len() as u64,
@@ -363,6 +368,7 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
+        entry.withdrawals = entry.withdrawals_after(edit, self.last_job);
         let places = entry.places_named(displaced);
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
         let removed = take_out(files, places.iter().copied());
@@ -454,7 +460,8 @@ mod tests {
                 let remove = Vec::from_iter(upload.is_none().then(|| "a".into()));
                 let (edit, token) = (Edit { remove, replace: true }, number.to_string());
                 let (owner, request, absences) = Default::default();
-                let edit = DatasetEdit { added, owner, edit, token, request, absences };
+                let edit =
+                    DatasetEdit { added, owner, edit, token, request, absences, consent: None };
                 meta.apply(&Change::Edit(edit.into()));
             }
             meta.end(JobId(1), &Ending::Cancelled, &JobReport::default(), 0, &None);

@@ -428,7 +428,14 @@ mod tests {
         let adoption = LazyAdoption { folder, options, by_operator, answered, state };
         take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
         let (name, bytes, hash, file) = Default::default();
-        let found = FoundFile { name, bytes, hash, file, id: Some(inode(1)) };
+        let found = FoundFile {
+            name,
+            bytes,
+            hash,
+            file,
+            id: Some(inode(1)),
+            inspection: Default::default(),
+        };
         let listings = ["a", "b"].map(|worker| (worker.into(), vec![found.clone()]));
         let dataset = meta.datasets["reads"].identity;
         take(&mut meta, AdoptionStep::Listed(dataset, listings.into()));

@@ -15,6 +15,7 @@ pub mod bases;
 mod blob_ranges;
 pub mod checkpoint;
 pub mod cohort;
+mod descendants;
 pub mod duplicates;
 mod edits;
 mod file_index;
@@ -28,6 +29,7 @@ mod profiles;
 mod receipts;
 mod rereads;
 mod topics;
+pub mod withdrawals;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -185,6 +187,10 @@ pub struct Entry {
     pub input_paths: Vec<String>,
     #[serde(skip)]
     index: file_index::FileIndex,
+    /// For an output, the [ids](Entry::id) of the data sets that it was made from, also by way of other
+    /// outputs. Earlier releases did not record them.
+    sources: Option<BTreeSet<String>>,
+    withdrawals: Arc<withdrawals::Withdrawals>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -365,6 +371,8 @@ impl Entry {
             absences: Absences::new(),
             input_paths: Vec::new(),
             index: Default::default(),
+            sources: None,
+            withdrawals: Arc::default(),
         }
     }
 
@@ -838,6 +846,10 @@ impl MetaState {
                 attachment.block = self.attachment_block(attachment).ok().cloned();
             }
         }
+        let labels = self.label_rules(&spec.program, dataset_names(&spec.inputs));
+        if labels != spec.program.labels {
+            Arc::make_mut(&mut accepted).program.labels = labels;
+        }
         let record = JobRecord {
             spec: accepted,
             fingerprint: self.fingerprint(spec),
@@ -909,6 +921,7 @@ impl MetaState {
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
+        spec.program.labels = spec.program.labels.as_submitted().into();
         if let Ending::Committed(parts) = ending {
             input_paths.extend(input_paths::to_remember(&inputs));
             let program = Program { options, ..spec.program.clone() };
@@ -920,6 +933,7 @@ impl MetaState {
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
             let owner = entry.owner.clone();
+            let entry = Entry { sources: self.sources_of(&inputs), ..entry };
             self.datasets.insert(
                 output_name(job),
                 Entry { provenance: provenance.clone(), input_paths, ..entry },

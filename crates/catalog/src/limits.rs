@@ -69,7 +69,7 @@ pub fn weight(file: &DataFile) -> u64 {
         Location::Blocks(blocks) => ITEM_BYTES * blocks.len() as u64,
         location => size_of(location),
     };
-    ITEM_BYTES + file.name.len() as u64 + location_bytes + size_of(&file.unproved)
+    ITEM_BYTES + file.name.len() as u64 + location_bytes + size_of(&(&file.unproved, &file.labels))
 }
 
 /// How much a job reads.
@@ -175,8 +175,18 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
             Err(Refusal::too_large("ask about fewer paths at a time"))
         }
         Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
+        Request::Consent { consent, .. } => check_labels(consent.labels().len()),
+        Request::Descendants { labels, .. } => check_labels(labels.len()),
         Request::Export(export) => check_export(export),
         _ => Ok(()),
+    }
+}
+
+fn check_labels(count: usize) -> Result<(), Refusal> {
+    const MOST: usize = sluice_protocol::Consent::MAX_LABELS;
+    match count {
+        0..=MOST => Ok(()),
+        _ => Err(Refusal::too_large(format!("name {MOST} samples at most in one command"))),
     }
 }
 
@@ -222,13 +232,15 @@ fn check_export(Export { destination, setup, tasks, .. }: &Export) -> Result<(),
 /// is for the leader to find out. The pattern names every field, so that none can be added unchecked.
 fn check_input(input: &Input) -> Result<(), Refusal> {
     let Input::File(file) = input else { return Ok(()) };
-    let DataFile { name, bytes: _, hash: _, location, unproved, ids, by_operator } = file;
+    let DataFile { name, bytes: _, hash: _, location, unproved, ids, by_operator, labels } = file;
     check_path(name)?;
     // A false id or hash can only have the client's own job refused.
     let has_copies = *unproved != Unproved::default() || ids.keys().any(|it| it != FileId::CLIENT);
     ids.values().flat_map(|id| &id.real_path).try_for_each(|path| check_path(path))?;
     match location {
-        Location::Shared(plain) if !has_copies && !by_operator => check_path(&plain.path),
+        Location::Shared(plain) if !has_copies && !by_operator && *labels == Default::default() => {
+            check_path(&plain.path)
+        }
         _ => Err(Refusal::invalid(format!(
             "{name} is not a shared file: those have no copies on workers"
         ))),

@@ -329,6 +329,7 @@ impl MetaState {
             && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
         {
             self.edit(&sparing);
+            self.discard_withdrawn_uploads(edit);
             self.receipts.note_edit(edit);
         }
     }
@@ -418,6 +419,7 @@ fn an_upload_of_version_4_is_known_by_its_first_files_after_edits() {
     let id = meta.datasets["reads"].id();
     for (removed, added) in [("a", "c"), ("b", "d")] {
         let edit = DatasetEdit {
+            consent: None,
             added: files(&[added]),
             edit: Edit { remove: vec![removed.into()], replace: false },
             owner: owner.clone(),

@@ -23,7 +23,7 @@ pub struct Counted {
     /// Its [`Entry::id`].
     id: String,
     /// Whether that name may stand for the job's output.
-    is_named_by_it: bool,
+    pub(crate) is_named_by_it: bool,
 }
 
 impl MetaState {

@@ -24,6 +24,7 @@
 mod error;
 mod input;
 mod job;
+mod labels;
 mod local_file;
 mod output;
 mod session;
@@ -33,6 +34,7 @@ pub use error::{Error, Result};
 pub use input::attachments::uploaded_first;
 pub use input::s3::{cached_copy, copy_objects};
 pub use input::{check_as_listed, inputs, inputs_of_kind};
+pub use labels::{Census, Holder, LabelledAs, Unlisted, Withdrawal};
 pub use local_file::LocalFile;
 pub use output::destination::{Deliver, Destination, StagingFolder};
 pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};

@@ -1,8 +1,11 @@
 //! A file on this machine that a user has named, and whether it has changed since.
 
 use crate::error::{Error, Result, at};
-use sluice_mapreduce::hidden_content;
-use sluice_protocol::{DataFile, FileId, FileStamp, Location, PlainFile, Stamp};
+use rayon::prelude::{IntoParallelRefMutIterator, ParallelIterator};
+use sluice_mapreduce::{Registry, hidden_content};
+use sluice_protocol::{
+    DataFile, FileId, FileStamp, Inspection, Location, PlainFile, Stamp, refuse_truncated,
+};
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -18,6 +21,7 @@ pub struct LocalFile {
     pub bytes: u64,
     stamp: Stamp,
     device: u64,
+    pub(crate) inspection: Inspection,
 }
 
 impl LocalFile {
@@ -54,12 +58,33 @@ impl LocalFile {
         list.collect()
     }
 
+    /// Lists files that are to be uploaded, with the labels that they declare. It also refuses those that are
+    /// truncated, and names them all.
+    pub fn list_inspected(
+        paths: &[impl AsRef<Path>],
+        registry: &Registry,
+    ) -> Result<Vec<LocalFile>> {
+        let mut files = LocalFile::list(paths)?;
+        files.par_iter_mut().try_for_each(|file| {
+            let opened = File::open(&file.path).map_err(at(&file.path))?;
+            file.inspection = registry.inspect(&file.path.to_string_lossy(), &opened, file.bytes);
+            Ok::<_, Error>(())
+        })?;
+        let truncated =
+            paths.iter().zip(&files).filter(|(_, file)| file.inspection == Inspection::Truncated);
+        let truncated =
+            Vec::from_iter(truncated.map(|(given, _)| given.as_ref().display().to_string()));
+        refuse_truncated(truncated.iter().map(String::as_str)).map_err(Error::Local)?;
+        Ok(files)
+    }
+
     pub(crate) fn new(path: PathBuf, metadata: &Metadata) -> LocalFile {
         LocalFile {
             path,
             bytes: metadata.len(),
             stamp: Stamp::of(metadata),
             device: metadata.dev(),
+            inspection: Inspection::Unknown,
         }
     }
 
@@ -71,7 +96,7 @@ impl LocalFile {
 
     /// Whether `now` shows that nothing at all has been done to the file since it was listed.
     pub(crate) fn is_untouched(&self, now: &Metadata) -> bool {
-        *self == LocalFile::new(self.path.clone(), now)
+        (self.bytes, self.stamp, self.device) == (now.len(), Stamp::of(now), now.dev())
     }
 
     /// Whether `now` shows no sign of a write. This allows for a `chmod` or a new hard link, but

@@ -216,6 +216,7 @@ impl Rig {
             hash,
             block_hashes: vec![hash],
             source: None,
+            inspection: Default::default(),
         };
         let token = if edit.is_some() { "edit" } else { "token" }.into();
         let (files, block_bytes) = (vec![file], 1 << 26);
@@ -557,8 +558,14 @@ fn adding_again(before: &[Change]) -> (Rig, BlobId) {
     rig.elect(Duration::ZERO);
     rig.join(OTHER, rig.blobs.clone());
     rig.wait(30, Duration::from_secs(1));
-    let file =
-        UploadFile { name: "a".into(), bytes: 9, hash, block_hashes: vec![hash], source: None };
+    let file = UploadFile {
+        name: "a".into(),
+        bytes: 9,
+        hash,
+        block_hashes: vec![hash],
+        source: None,
+        inspection: Default::default(),
+    };
     let (name, token, files) = ("reads".into(), "again".into(), vec![file]);
     let edit = Some(Edit::default());
     rig.ask_as_operator(Request::Put {

@@ -58,6 +58,26 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         Ok(())
     }
 
+    /// Looks at the ends of a file of its [kind](JobFactory::file_kind) that is being added to a data set. A
+    /// truncated one is then refused. It should read little.
+    fn inspect(_file: &InputSplit<'_>) -> Result<crate::Inspection> {
+        Ok(crate::Inspection::Unknown)
+    }
+
+    /// Whether the prepared options choose only some of the input's [labels](Emit::label).
+    fn is_subset(&self) -> bool {
+        false
+    }
+
+    /// Runs before [`JobFactory::open`]. A job that has a [`JobFactory::LABELS_FORMAT`] must see to it that
+    /// its maps give nothing of the withdrawn labels, and that it [accepts](crate::Reusable::accepts) no run
+    /// which has them.
+    fn heed(&mut self, _rules: std::sync::Arc<crate::LabelRules>) {}
+
+    /// The name of the format whose [`OutputFormat::select`] writes the [`OutputLabels`](crate::OutputLabels)
+    /// of a first part, if the job's labels can be listed and withdrawn.
+    const LABELS_FORMAT: Option<&'static str> = None;
+
     /// Makes the job. Runs at the client, and once in each process that runs its tasks, of which a
     /// worker has about one for each thread. So it should be cheap.
     fn open(self, host: &Host) -> Result<Box<dyn Job>>;

@@ -37,6 +37,15 @@ impl ReadAt for Vec<u8> {
     }
 }
 
+/// A file that this process has opened.
+pub(crate) struct Opened<'a>(pub &'a File);
+
+impl ReadAt for Opened<'_> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        self.0.read_at(buffer, offset).map_err(|error| Failure::Unreadable(error.to_string()))
+    }
+}
+
 /// Says what is wrong with a file that has more content than its length admits, as those in `/proc` have.
 pub fn hidden_content(file: &File) -> Option<String> {
     let length = || file.metadata().ok().map(|it| it.len());

@@ -24,6 +24,7 @@ mod division;
 pub mod folder;
 mod input;
 pub mod kept;
+mod labels;
 mod layout;
 mod local;
 mod look_up;
@@ -49,6 +50,7 @@ pub use cache::{Cache, Make};
 pub use division::{divide, sample};
 pub use input::{COMPACT_PART_END, Lines, Reader, hidden_content};
 pub use kept::Reusable;
+pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
@@ -63,6 +65,7 @@ pub use sluice_protocol::{
     Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection, SelectionPlan, Selectivity,
     Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
+pub use sluice_protocol::{Inspection, LabelRules, name_hash};
 pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

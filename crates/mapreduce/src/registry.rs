@@ -1,9 +1,11 @@
 //! The jobs that a binary knows, by name: what turns a command line into a [`Program`], and that
 //! into a [`Job`].
 
+use crate::input::Opened;
 use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
+use crate::{InputSplit, Inspection, LabelRules, Workspace};
 use clap::{ArgMatches, Command};
 use sluice_protocol::REFUSED_REVISION;
 use std::collections::BTreeMap;
@@ -24,8 +26,10 @@ struct Entry {
     preparation: &'static str,
     runs_programs: bool,
     command: fn() -> Command,
-    prepare: fn(&ArgMatches, &[PathBuf]) -> Result<String>,
-    open: fn(&str, &Host) -> Result<Box<dyn Job>>,
+    prepare: fn(&ArgMatches, &[PathBuf]) -> Result<Program>,
+    inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
+    labels_format: Option<&'static str>,
+    open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
     change_formats: &'static [&'static str],
     look_up_options: fn(Command) -> Command,
@@ -49,10 +53,18 @@ impl Registry {
                 let mut factory = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
                 factory.prepare()?;
                 factory.inspect_inputs(files)?;
-                serde_json::to_string(&factory).map_err(bad_options::<R>)
+                let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
+                let labels =
+                    LabelRules { is_subset: factory.is_subset(), ..LabelRules::default() }.into();
+                Ok(Program { revision: R::REVISION, labels, ..Program::new(R::NAME, options) })
             },
-            open: |options, host| {
-                serde_json::from_str::<R>(options).map_err(bad_options::<R>)?.open(host)
+            inspect: R::inspect,
+            labels_format: R::LABELS_FORMAT,
+            open: |program, host| {
+                let mut factory =
+                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
+                factory.heed(program.labels.clone());
+                factory.open(host)
             },
             output_format: R::output_format,
             change_formats: R::CHANGE_FORMATS,
@@ -106,14 +118,13 @@ impl Registry {
     /// factory may [inspect](JobFactory::inspect_inputs) the files that it will read.
     pub fn prepare(&self, kind: &str, matches: &ArgMatches, files: &[PathBuf]) -> Result<Program> {
         let entry = self.find(kind)?;
-        let options = catching_panics(|| (entry.prepare)(matches, files))?;
-        Ok(Program { revision: entry.revision, ..Program::new(kind, options) })
+        catching_panics(|| (entry.prepare)(matches, files))
     }
 
     /// Makes the job that a program describes.
     pub fn open(&self, program: &Program, host: &Host) -> Result<Box<dyn Job>> {
         let entry = self.find(&program.kind)?;
-        catching_panics(|| (entry.open)(&program.options, host))
+        catching_panics(|| (entry.open)(program, host))
     }
 
     /// The revision of one job.
@@ -144,6 +155,27 @@ impl Registry {
             }
         }
         Ok(None)
+    }
+
+    /// A job's [`JobFactory::LABELS_FORMAT`], if this build has the job.
+    pub fn labels_format(&self, kind: &str) -> Option<Box<dyn OutputFormat>> {
+        self.output_format(kind, self.find(kind).ok()?.labels_format?).ok()
+    }
+
+    /// What the first job that can [tell](JobFactory::inspect) says of a file of this name and length.
+    /// Whatever else is wrong with it is left for a job to report.
+    pub fn inspect(&self, name: &str, file: &std::fs::File, bytes: u64) -> Inspection {
+        const MAX_HEADER_BYTES: usize = 32 << 20;
+        const MAX_LABELS_BYTES: u64 = 64 << 10;
+        let (file, workspace) = (Opened(file), Workspace::new(PathBuf::new(), MAX_HEADER_BYTES));
+        let whole = InputSplit::whole(name, &file, bytes, &workspace);
+        let readers = self.entries.iter().filter(|entry| entry.file_kind.matches(name));
+        let mut found =
+            readers.filter_map(|entry| catching_panics(|| (entry.inspect)(&whole)).ok());
+        let found = found.find(|found| *found != Inspection::Unknown);
+        found
+            .filter(|found| sluice_protocol::encoded_size(found) <= MAX_LABELS_BYTES)
+            .unwrap_or_default()
     }
 
     fn find(&self, kind: &str) -> Result<&Entry> {

@@ -36,6 +36,8 @@ pub struct Roster {
     pub if_unlisted: String,
     /// The warning for labels that only the list has.
     pub if_absent: String,
+    /// Whether that warning fails the job.
+    pub needs_all: bool,
 }
 
 impl Cautions {
@@ -78,14 +80,17 @@ impl Cautions {
             }
         }
         let mut warnings = Vec::new();
-        for Roster { labels: listed, if_none, if_unlisted, if_absent } in &self.rosters {
+        for Roster { labels: listed, if_none, if_unlisted, if_absent, needs_all } in &self.rosters {
             if let Some(reason) =
                 about(if_none, labels.iter()).filter(|_| listed.is_disjoint(labels))
             {
                 return Err(reason);
             }
             warnings.extend(about(if_unlisted, labels.difference(listed)));
-            warnings.extend(about(if_absent, listed.difference(labels)));
+            match about(if_absent, listed.difference(labels)) {
+                Some(reason) if *needs_all => return Err(reason),
+                warning => warnings.extend(warning),
+            }
         }
         warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));
         warnings.extend(unmarked);

@@ -194,6 +194,8 @@ impl ReviewOrder {
 pub struct SummaryOrder {
     /// The members of the new version.
     pub members: Members,
+    /// Those of their labels that it leaves out.
+    pub except: BTreeSet<String>,
     /// The summary to bring up to date, which is in the worker's store.
     pub earlier: Option<BasePart>,
     /// The [`Findings::touched`].
@@ -215,6 +217,8 @@ pub enum Review {
 /// What is known of a sound version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
+    /// All that the version has, if its job [chooses](crate::LabelRules::is_subset) some labels.
+    pub chosen: Option<Subset>,
     /// The labels that have other members than in the earlier version, by their members in both.
     pub touched: Subset,
     /// The labels that were added or have changed since the baseline, if there is one.

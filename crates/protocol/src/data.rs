@@ -73,6 +73,9 @@ pub struct DataFile {
     /// folders are shared with the data set's owner.
     #[serde(default)]
     pub by_operator: bool,
+    /// Whose records it has.
+    #[serde(default)]
+    pub labels: crate::FileLabels,
 }
 
 /// What tells one file of a machine from another, whatever they are called.
@@ -137,6 +140,7 @@ impl DataFile {
             unproved: Unproved::default(),
             ids: BTreeMap::new(),
             by_operator: false,
+            labels: Default::default(),
         }
     }
 
@@ -305,6 +309,9 @@ pub struct UploadFile {
     /// The file that it is read from.
     #[serde(default)]
     pub source: Option<FileId>,
+    /// What its client has seen in it.
+    #[serde(default)]
+    pub inspection: crate::Inspection,
 }
 
 /// The most blocks that one upload may have. Their list has to fit in one message.
@@ -336,6 +343,9 @@ pub struct FoundFile {
     /// Which file it is there.
     #[serde(default)]
     pub id: Option<FileId>,
+    /// What the worker has seen in it. A lazy listing does not look.
+    #[serde(default)]
+    pub inspection: crate::Inspection,
 }
 
 /// What a worker found when it hashed one of its [unproved](Unproved) copies.

@@ -27,6 +27,9 @@ pub struct Program {
     /// Files that reach a worker through slots only if one of its tasks finds that it lacks them.
     #[serde(default)]
     pub on_demand: Vec<OnDemand>,
+    /// Which labels it counts.
+    #[serde(default)]
+    pub labels: Arc<crate::LabelRules>,
 }
 
 impl Program {
@@ -44,6 +47,7 @@ impl Program {
             folders: None,
             user: String::new(),
             on_demand: Vec::new(),
+            labels: Arc::default(),
         }
     }
 

@@ -49,6 +49,13 @@ pub enum Request {
     /// Take these files out of a data set, all or none. Answered by [`Reply::Done`]. A repeat has the
     /// same `token`.
     RemoveFiles { name: String, token: String, files: Vec<String> },
+    /// Withdraw labels from a data set, or readmit them. It is an edit like that.
+    Consent { name: String, token: String, consent: crate::Consent },
+    /// List a data set's files `from` this place on, with what each is to this `job`'s output. Answered by
+    /// [`Reply::FilePage`].
+    FilePage { name: String, job: Option<JobId>, from: u32 },
+    /// Trace a data set, and some of its withdrawn `labels`. Answered by [`Reply::Descendants`].
+    Descendants { name: String, labels: BTreeSet<String> },
     /// Send these blobs by transfers on this session. Answered by [`Reply::Done`] when all are
     /// stored.
     Fetch(Vec<BlobId>),
@@ -143,6 +150,7 @@ impl Request {
             | Adopt { .. }
             | Remove(_)
             | RemoveFiles { .. }
+            | Consent { .. }
             | RemoveStore { .. }
             | Configure(_)
             | EditRoster(_)
@@ -160,6 +168,8 @@ impl Request {
             | NamedFiles(_)
             | Topic(_)
             | Page { .. }
+            | FilePage { .. }
+            | Descendants { .. }
             | Fetch(_)
             | Export(_)
             | RenderAhead { .. }
@@ -290,6 +300,10 @@ pub enum Reply {
     Datasets(Vec<DatasetSummary>),
     /// One data set and, if it is a job's output, the program that can assemble it.
     Dataset(Dataset, Option<Program>),
+    /// Some files of a data set.
+    FilePage(crate::FilePage),
+    /// The jobs that may have a data set's records.
+    Descendants(crate::Descendants),
     /// The switch's measured capacity.
     Probe(ProbeResult),
     /// One job, and its history if this leader has seen it run and still remembers that.

@@ -64,7 +64,7 @@ pub(crate) fn put(name: &str, files: Vec<(String, u64)>, block_bytes: u64) -> Re
     let hash = ContentHash::default();
     let file = |(name, bytes)| {
         let block_hashes = block_ranges(bytes, block_bytes).map(|_| hash).collect();
-        UploadFile { name, bytes, hash, block_hashes, source: None }
+        UploadFile { name, bytes, hash, block_hashes, source: None, inspection: Default::default() }
     };
     let files = files.into_iter().map(file).collect();
     Request::Put {

@@ -4,7 +4,7 @@ use crate::global::Global;
 use crate::input_args::read_list;
 use crate::job_args::{OutputArgs, copies, nonzero_bytes};
 use crate::outcome::{Outcome, say};
-use crate::{show, show_stores};
+use crate::{samples, show, show_stores};
 use anyhow::Result;
 use serde_json::json;
 use sluice_client::{Client, LocalFile, own_token};
@@ -125,6 +125,36 @@ pub enum Command {
         #[arg(long)]
         token: Option<String>,
     },
+    /// Leave samples out of all later jobs, and name the outputs that still hold them
+    ///
+    /// Files that have no other sample are dropped, and stay out if they are added again. It may be
+    /// repeated, to list or remove the outputs later.
+    #[command(after_help = "Example:\n  sluice data withdraw cohort S017 --outputs")]
+    Withdraw {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The samples, as `sluice data ls NAME --samples` calls them
+        #[arg(required = true, value_name = "SAMPLE")]
+        samples: Vec<String>,
+        /// Also delete the outputs that are certain to hold them
+        // Completes an erasure in one command; there is no measured gain. It is off since those outputs
+        // have everybody else's results too. See journal/samples-not-files.md.
+        #[arg(long)]
+        outputs: bool,
+    },
+    /// Count withdrawn samples again. Their dropped files must be added anew
+    #[command(
+        after_help = "Example:\n  sluice data readmit cohort S017 && sluice data add cohort S017.bam"
+    )]
+    Readmit {
+        /// The data set
+        #[arg(value_parser = bare_name)]
+        name: String,
+        /// The samples
+        #[arg(required = true, value_name = "SAMPLE")]
+        samples: Vec<String>,
+    },
     /// Copy a data set into a folder
     #[command(after_help = "Example:\n  sluice data get cohort -o reads")]
     #[command(mut_arg("output", |arg| arg.required(true)))]
@@ -140,6 +170,9 @@ pub enum Command {
         /// List the files and the cohort stores of this data set instead
         #[arg(value_parser = bare_name)]
         name: Option<String>,
+        /// List its samples, each with her files and the outputs that hold her
+        #[arg(long, requires = "name")]
+        samples: bool,
     },
     /// Delete a data set or a job's output. Adopted files stay where they are
     #[command(after_help = "Example:\n  sluice data rm job-7")]
@@ -265,7 +298,8 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
     let mut client = global.client()?;
     Ok(match command {
         Command::Put { name, files, block_size, copies, token } => {
-            let (files, token) = (LocalFile::list(&files)?, token.unwrap_or_else(own_token));
+            let (files, token) =
+                (LocalFile::list_inspected(&files, registry)?, token.unwrap_or_else(own_token));
             match client
                 .put(&name, &files, block_size, copies.unwrap_or_default(), &token, None)
                 .await
@@ -296,11 +330,19 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             .await
         }
         Command::Add { name, files, replace, remove, block_size, token, .. } => {
-            let (files, token) =
-                (LocalFile::list(&files.paths()?)?, token.unwrap_or_else(own_token));
+            let (files, token) = (
+                LocalFile::list_inspected(&files.paths()?, registry)?,
+                token.unwrap_or_else(own_token),
+            );
             let edit = Some(Edit { remove, replace });
             match client.put(&name, &files, block_size, Copies::Default, &token, edit).await {
-                Ok(()) => describe(&mut client, &name).await,
+                Ok(()) => {
+                    let names = files
+                        .iter()
+                        .filter_map(|file| Some(file.path.file_name()?.to_str()?.into()));
+                    samples::warn_of_left_out(&mut client, &name, names.collect()).await;
+                    describe(&mut client, &name).await
+                }
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
@@ -321,7 +363,15 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 format!("data:{name} is in {folder}"),
             )
         }
-        Command::Ls { name: Some(name) } => {
+        Command::Withdraw { name, samples, outputs } => {
+            samples::withdraw(&mut client, &name, samples.into_iter().collect(), outputs, registry)
+                .await?
+        }
+        Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
+        Command::Ls { name: Some(name), samples: true } => {
+            samples::list(&mut client, &name, registry, global.json).await?
+        }
+        Command::Ls { name: Some(name), samples: false } => {
             let files = client.dataset(&name).await?.0.files;
             let list = Vec::from_iter(files.iter().map(file_as_json));
             let all = client.datasets().await?;
@@ -331,7 +381,7 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 show::files(&files) + &show_stores::details(&summary),
             )
         }
-        Command::Ls { name: None } => {
+        Command::Ls { name: None, .. } => {
             let datasets = client.datasets().await?;
             Outcome::new(json!({ "datasets": datasets }), show::datasets(&datasets))
         }
@@ -375,12 +425,15 @@ async fn adopt(
     edit: Option<Edit>,
     token: Option<String>,
 ) -> Outcome {
-    let token = token.unwrap_or_else(own_token);
+    let (token, is_edit) = (token.unwrap_or_else(own_token), edit.is_some());
     if let Err(error) = client.adopt(name, folder, options.clone(), edit, &token).await {
         return Outcome::of_request(error.into(), &token);
     }
     client.note_adoption(name, folder, &options).await;
     client.note_once_listed(name, folder, &options).await;
+    if is_edit {
+        samples::warn_of_left_out(client, name, BTreeSet::clone(&options.only)).await;
+    }
     let summary = summary(client, name).await;
     let absent = summary.as_ref().map(|dataset| dataset.absent.clone()).unwrap_or_default();
     absent.warning().inspect(|warning| say(format_args!("warning: {warning}")));

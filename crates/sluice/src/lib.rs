@@ -28,6 +28,7 @@ mod progress;
 mod racks_file;
 mod s3_options;
 mod s3_outage;
+mod samples;
 mod setup;
 mod show;
 mod show_stores;

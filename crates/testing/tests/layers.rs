@@ -96,5 +96,5 @@ fn each_layer_of_the_worker_uses_only_those_below_it() {
 
 #[test]
 fn each_layer_of_the_client_uses_only_those_below_it() {
-    Layers::check("client", "error session local_file transfer output input job");
+    Layers::check("client", "error session local_file transfer output input labels job");
 }

@@ -80,7 +80,9 @@ impl Job for Counting {
     }
 
     fn stands_for_its_input(&self) -> bool {
-        self.options.prepared.0.regions.is_none() && !self.options.only_sites
+        self.options.prepared.0.regions.is_none()
+            && !self.options.only_sites
+            && self.options.choice.takes_all()
     }
 
     fn on_demand(&self) -> Vec<ContentHash> {

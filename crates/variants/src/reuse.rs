@@ -69,7 +69,8 @@ pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
 fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
     let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
     let after_file = samples.named_after_file(saw_ungrouped);
-    hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file))
+    let names = hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file));
+    samples.omissions(saw_ungrouped).map_or(names, |omissions| hash(&(names, omissions)))
 }
 
 pub fn hash(value: &impl Serialize) -> ContentHash {
@@ -78,7 +79,7 @@ pub fn hash(value: &impl Serialize) -> ContentHash {
 
 impl Reusable for Counting {
     fn keys(&self) -> &[ContentHash] {
-        self.pileup_keys.get_or_init(|| self.options.pileup_keys())
+        self.pileup_keys.get_or_init(|| self.options.choice.pileup_keys(self.options.pileup_keys()))
     }
 
     fn accepts(&self, file: &str, note: &[u8]) -> bool {

@@ -18,6 +18,7 @@ impl MemberKey {
     /// A file has none unless the cluster has hashed it.
     pub fn of(file: &DataFile) -> Option<MemberKey> {
         let content = file.hash.filter(|_| !matches!(file.location, Location::Shared(_)))?;
+        let content = file.labels.countable(content);
         let name = xxh3_128(file.name.as_bytes()).to_le_bytes();
         Some(MemberKey(std::array::from_fn(|at| name[at] ^ content.0[at])))
     }

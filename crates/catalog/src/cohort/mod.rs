@@ -62,6 +62,11 @@ impl Batch {
     pub fn id(&self) -> BatchId {
         BatchId(self.blobs[0].blob)
     }
+
+    /// Each member, with its file.
+    pub(crate) fn files(&self) -> impl Iterator<Item = (MemberId, &MemberKey)> {
+        self.members.iter().zip(&self.files)
+    }
 }
 
 /// Some members, and what their records add up to.

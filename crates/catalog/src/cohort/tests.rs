@@ -101,8 +101,16 @@ impl World {
                 let edit =
                     Edit { remove: remove.iter().map(u8::to_string).collect(), replace: true };
                 Change::Edit(
-                    DatasetEdit { added: self.files(), owner, edit, token, request, absences }
-                        .into(),
+                    DatasetEdit {
+                        added: self.files(),
+                        owner,
+                        edit,
+                        token,
+                        request,
+                        absences,
+                        consent: None,
+                    }
+                    .into(),
                 )
             }
             13..16 => Change::Submit { spec: spec(number), unix_ms: 0 },

@@ -183,6 +183,7 @@ impl Migrate for DatasetEdit {
 
     fn migrate(self) -> Self::Live {
         Self::Live {
+            consent: None,
             added: self.added.migrate(),
             owner: self.owner,
             edit: self.edit,

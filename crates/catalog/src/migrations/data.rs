@@ -57,6 +57,7 @@ impl Migrate for DataFile {
             unproved: self.unproved.migrate(),
             ids,
             by_operator: false,
+            labels: Default::default(),
         }
     }
 }
@@ -175,6 +176,7 @@ impl Migrate for FoundFile {
             bytes: self.bytes,
             hash: self.hash,
             file: self.file.migrate(),
+            inspection: Default::default(),
             id: self.id.migrate(),
         }
     }

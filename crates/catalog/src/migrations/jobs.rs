@@ -124,6 +124,7 @@ impl Migrate for Program {
             folders: self.folders,
             user: self.user,
             on_demand: self.on_demand,
+            labels: Arc::default(),
         }
     }
 }
@@ -244,6 +245,7 @@ impl Migrate for Roster {
             if_none: self.if_none,
             if_unlisted: self.if_unlisted,
             if_absent: self.if_absent,
+            needs_all: false,
         }
     }
 }

@@ -161,6 +161,8 @@ impl Migrate for Entry {
             absences: self.absences.migrate(),
             input_paths: self.input_paths,
             index: Default::default(),
+            sources: None,
+            withdrawals: Arc::default(),
         }
     }
 }

@@ -6,6 +6,7 @@ pub(crate) mod export;
 pub(crate) mod fetch;
 pub(crate) mod files;
 pub(crate) mod folder;
+mod labels;
 pub(crate) mod look_up;
 pub(crate) mod read_back;
 pub(crate) mod s3;

@@ -147,7 +147,14 @@ fn hash_once(
         return Err(io::Error::other(CHANGED));
     }
     let source = Some(sluice_protocol::FileId::of(None, &now));
-    Ok(UploadFile { name, bytes: listed.bytes, hash: whole.finish(), block_hashes, source })
+    Ok(UploadFile {
+        name,
+        bytes: listed.bytes,
+        hash: whole.finish(),
+        block_hashes,
+        source,
+        inspection: listed.inspection.clone(),
+    })
 }
 
 /// The files' names in the data set, which must all differ.

@@ -60,7 +60,9 @@ impl Keeping {
     /// The one under which new runs of that content are kept.
     pub fn key(&self, file: &DataFile, identity: ContentHash) -> FileKey {
         match &self.owner {
-            Some(owner) => FileKey::in_catalog(owner, self.uploaded.unwrap_or(identity)),
+            Some(owner) => {
+                FileKey::in_catalog(owner, file.labels.countable(self.uploaded.unwrap_or(identity)))
+            }
             None => FileKey::of_shared(file),
         }
     }

@@ -581,6 +581,9 @@ impl Adoption {
 
     fn join(&self, cluster: &Cluster, by_operator: bool) -> Result<Vec<DataFile>, Refusal> {
         self.check_complete(cluster)?;
+        let is_truncated = |(_, copy): &(_, FoundFile)| copy.inspection == Inspection::Truncated;
+        let truncated = self.found.iter().filter(|(_, copies)| copies.iter().all(is_truncated));
+        refuse_truncated(truncated.map(|(name, _)| name.as_str())).map_err(Refusal::failed)?;
         let entry = cluster.meta().datasets.get(&self.dataset.name);
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();
@@ -645,6 +648,7 @@ impl Adoption {
                 unproved: Default::default(),
                 ids,
                 by_operator,
+                labels: (&first.inspection).into(),
             });
         }
         let removed = BTreeSet::from_iter(self.dataset.edit.iter().flat_map(|it| &it.0.remove));

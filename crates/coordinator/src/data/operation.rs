@@ -165,9 +165,15 @@ impl Target {
         let added = Dataset { name: self.name.clone(), files, copies: self.copies };
         match self.edit.clone() {
             None => Change::Add { dataset: Arc::new(added), owner, token, absences },
-            Some((edit, request)) => {
-                Change::Edit(Arc::new(DatasetEdit { added, owner, edit, token, request, absences }))
-            }
+            Some((edit, request)) => Change::Edit(Arc::new(DatasetEdit {
+                added,
+                owner,
+                edit,
+                token,
+                request,
+                absences,
+                consent: None,
+            })),
         }
     }
 

@@ -279,6 +279,7 @@ impl Upload {
                 unproved: Default::default(),
                 ids: file.source.iter().map(id).collect(),
                 by_operator: false,
+                labels: (&file.inspection).into(),
             })
             .collect()
     }

@@ -10,7 +10,7 @@ use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, baseline, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport, LEDGER,
-    Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, SummaryOrder,
+    Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::sync::Arc;
 
@@ -164,8 +164,10 @@ impl Goal {
             }
             Work::Version(version) => {
                 let Findings { touched, fresh, .. } = version.findings()?;
+                let Subset { members, except } = version.labels();
                 let order = SummaryOrder {
-                    members: version.order.members.clone(),
+                    members,
+                    except,
                     earlier: version.earlier_summary(range),
                     touched: touched.clone(),
                     fresh: fresh.clone(),
@@ -196,7 +198,7 @@ impl Step {
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
             }
             Work::Version(version) => {
-                let members = &version.order.members;
+                let members = &version.labels().members;
                 let fresh = version.findings().and_then(|findings| findings.fresh.as_ref());
                 StoreChange::Head(Arc::new(Version {
                     job: if let Sponsor::Night { job, .. } = self.sponsor {
@@ -237,6 +239,12 @@ impl NewSummaries {
             Baseline::Version(job, ..) | Baseline::Output(job, ..) => Some(*job),
             Baseline::Empty => None,
         }
+    }
+
+    /// All that the version has, once it is reviewed.
+    fn labels(&self) -> Subset {
+        let chosen = self.findings().and_then(|findings| findings.chosen.clone());
+        chosen.unwrap_or_else(|| self.order.members.clone().into())
     }
 
     /// Every member that any of its tasks may read.

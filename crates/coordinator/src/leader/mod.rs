@@ -5,11 +5,13 @@
 //! | `sessions` | nodes that come and go, and what they send |
 //! | `requests`, `operations` | what clients ask for: at once, or with transfers to wait for |
 //! | `tries` | a request that a command may have sent before |
+//! | `consent` | the withdrawal of labels from a data set |
 //! | `rights` | what follows when something is no longer shared |
 //! | `transfers` | what became of each transfer |
 //! | `changes` | what the schedulers have committed |
 
 mod changes;
+mod consent;
 mod operations;
 mod requests;
 mod rights;

@@ -1,6 +1,7 @@
 //! Handling clients' requests.
 
 use super::Leader;
+use super::consent::file_keys;
 use crate::cluster::quota::{cost_of_items, cost_of_request};
 use crate::cluster::{RequestId, StoreSurvey};
 use crate::data::{Adoption, Download, Operation, RunningExport, Target, Upload};
@@ -210,6 +211,22 @@ impl Leader {
                 dataset.edited_before(&self.cluster, request_id)?;
                 return self.change(request_id, dataset.change(Vec::new()));
             }
+            Request::Consent { name, token, consent } => {
+                let Some(change) = self.consent_change(request_id, name, token, &consent)? else {
+                    return Ok(Some(Reply::Done));
+                };
+                return self.change(request_id, change);
+            }
+            Request::FilePage { name, job, from } => {
+                let entry = meta.editable(&name)?;
+                let page = meta.file_page(entry, job, from, file_keys(entry));
+                self.cluster.charge(request_id.0, cost_of_items(page.files.len() as u64));
+                Reply::FilePage(page)
+            }
+            Request::Descendants { name, labels } => {
+                let entry = meta.editable(&name)?;
+                Reply::Descendants(meta.descendants(entry, &labels, caller, file_keys(entry)))
+            }
             Request::Fetch(blobs) => {
                 let download = Download::new(&self.cluster, blobs)?;
                 return self.start_operation(request_id, &user, Operation::Download(download));
@@ -332,13 +349,16 @@ impl Leader {
             Request::Export(it) => it.tasks.len() * (4 + it.setup.context.len() / 4096),
             // Both go through the copies of every blob, at a fraction of the cost of planning it.
             Request::Cluster | Request::Datasets => self.cluster.replicas().len() / 4,
-            Request::Jobs | Request::Sharings | Request::Dataset(_) | Request::Topic(_) => {
-                self.cluster.meta().jobs.len()
-            }
+            Request::Jobs
+            | Request::Sharings
+            | Request::Dataset(_)
+            | Request::Topic(_)
+            | Request::Descendants { .. } => self.cluster.meta().jobs.len(),
             // An edit, or a repeat, may go over the data set's blocks, and shifts its files.
             Request::Put { name, .. }
             | Request::Adopt { name, edit: Some(_), .. }
             | Request::NamedFiles((name, _))
+            | Request::Consent { name, .. }
             | Request::RemoveFiles { name, .. } => {
                 let entry = self.cluster.meta().datasets.get(name);
                 entry.map_or(0, |entry| {
@@ -708,7 +728,7 @@ fn in_place_of(Entry { dataset, owner, .. }: &Entry) -> Target {
 }
 
 /// The target of an edit. `added` stands for the files that the request brings.
-fn to_edit(
+pub(super) fn to_edit(
     meta: &MetaState,
     name: String,
     token: String,

@@ -92,6 +92,7 @@ fn spec(bytes: u64) -> JobSpec {
 fn put(name: &str, sizes: &[u64], block_bytes: u64) -> Request {
     let file = |(index, &bytes): (usize, &u64)| UploadFile {
         source: None,
+        inspection: Default::default(),
         name: index.to_string(),
         bytes,
         hash: ContentHash::default(),

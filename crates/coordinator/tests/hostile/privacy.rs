@@ -121,6 +121,8 @@ fn reads_of_the_job() -> Vec<Request> {
 fn reads_of_the_genome() -> Vec<Request> {
     vec![
         Request::Dataset("genome".into()),
+        Request::FilePage { name: "genome".into(), job: None, from: 0 },
+        Request::Descendants { name: "genome".into(), labels: Default::default() },
         Request::Fetch(vec![GENOME]),
         Request::Plan(reading("genome")),
         Request::Submit(JobSpec { user: "ada".into(), ..reading("genome") }),
@@ -142,6 +144,11 @@ fn changes() -> Vec<Request> {
         Request::Remove("genome".into()),
         Request::Remove("job-1".into()),
         Request::RemoveFiles { name: "genome".into(), token: "t".into(), files: vec!["f".into()] },
+        Request::Consent {
+            name: "genome".into(),
+            token: "t".into(),
+            consent: Consent::Readmit(Default::default()),
+        },
         Request::RemoveStore { name: "genome".into(), store: "1".into() },
         as_edit(put("genome", &[1], 1)),
         as_edit(Request::Adopt {
@@ -512,6 +519,7 @@ fn a_file_that_was_taken_out_cannot_be_fetched_though_a_job_keeps_it() {
         };
         let (edit, request) = (Edit { remove: Vec::new(), replace: true }, ContentHash::default());
         let edit = DatasetEdit {
+            consent: None,
             added,
             owner: owner.into(),
             edit,
@@ -721,7 +729,14 @@ fn an_adoption_adds_no_files_once_the_room_has_gone_and_a_removal_brings_it_back
         scenario.ok(OPERATOR, adoption(&format!("large-{number}"), options));
     }
     let file = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
-    let found = FoundFile { name: "a".into(), bytes: 1, hash: Default::default(), file, id: None };
+    let found = FoundFile {
+        name: "a".into(),
+        bytes: 1,
+        hash: Default::default(),
+        file,
+        id: None,
+        inspection: Default::default(),
+    };
     scenario.happen(Event::Received(WORKER, ToLeader::Listed(listing.unwrap(), Ok(vec![found]))));
     scenario.happen(Event::Tick);
     let Reply::Dataset(reads, _) = scenario.ok(ADA, Request::Dataset("reads".into())) else {

@@ -252,6 +252,7 @@ fn a_token_is_known_however_much_its_user_has_asked_since() {
     let file = DataFile::new("a".into(), 1, None, Location::Adopted((0..8000).map(copy).collect()));
     for token in 0..200 {
         let edit = DatasetEdit {
+            consent: None,
             added: Dataset {
                 name: "reads".into(),
                 files: vec![file.clone()],

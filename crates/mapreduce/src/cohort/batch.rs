@@ -10,7 +10,7 @@
 //! that it does not want. This is a stored format, which every later release must read.
 
 use super::trailer::{BlobWriter, Kind, Section, decode, encode};
-use super::{Members, Schema, malformed};
+use super::{Members, Schema, Subset, malformed};
 use crate::block::{put_record, put_varint, take_record, take_varint};
 use crate::{KeyRange, Result, unwritable};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,20 @@ pub struct StoredMember<'a> {
     pub identity: u64,
     #[serde(borrow)]
     pub labels: Vec<&'a str>,
+}
+
+/// The chosen labels of some members.
+pub fn subset_of<'s, 'a: 's>(
+    members: impl Iterator<Item = &'s StoredMember<'a>>,
+    is_chosen: impl Fn(&str) -> bool,
+) -> Subset {
+    let members =
+        Vec::from_iter(members.filter(|member| member.labels.iter().copied().any(&is_chosen)));
+    let labels = members.iter().flat_map(|member| member.labels.iter().copied());
+    Subset {
+        members: members.iter().map(|member| member.id).collect(),
+        except: labels.filter(|name| !is_chosen(name)).map(String::from).collect(),
+    }
 }
 
 /// A block, as the index has it.

@@ -9,7 +9,7 @@ use crate::{
 };
 use sluice_protocol::{
     BasePart, Baseline, Findings, JobPlan, LEDGER, MapOutputId, Member, MemberId, Partition,
-    Review, ReviewOrder, SummaryOrder,
+    Review, ReviewOrder, Subset, SummaryOrder,
 };
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -118,6 +118,7 @@ impl LocalStore {
             Review::Relabelled(members) => return Ok(Err(members)),
             Review::Sound(findings) => *findings,
         };
+        let Subset { members, except } = findings.chosen.clone().unwrap_or(members.into());
         for (range, out) in (1..).zip(others) {
             let summary = earlier.map(|earlier| &earlier.summaries[range][..]);
             let describe = |summary: &[u8]| {
@@ -126,6 +127,7 @@ impl LocalStore {
             };
             let order = SummaryOrder {
                 members: members.clone(),
+                except: except.clone(),
                 earlier: summary.map(describe),
                 touched: findings.touched.clone(),
                 fresh: findings.fresh.clone(),

@@ -32,6 +32,7 @@ pub use sluice_protocol::{BatchesRead, Changes, CohortSpec, Members, Remarks, Su
 pub use version::{Update, Version, summarize};
 
 use crate::{ContentHash, Failure, Job, PartBytes, PartitionContext, Result};
+use std::collections::BTreeSet;
 use std::io::Write;
 
 /// What must be known of a job's records in order to read them from a store. An output format has
@@ -61,6 +62,11 @@ pub trait Summarizes: Sync {
 
     /// Those of the job that wrote this summary of a first range.
     fn remarks_in(&self, summary: PartBytes<'_>) -> Result<Remarks>;
+
+    /// The only labels that the job's version is to have, if it is a [subset](crate::JobFactory::is_subset).
+    fn chosen(&self) -> Option<&BTreeSet<String>> {
+        None
+    }
 
     /// How to read the job's records.
     fn schema(&self) -> &dyn Schema;

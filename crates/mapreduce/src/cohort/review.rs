@@ -3,7 +3,7 @@
 //!
 //! This is the only task of a night that looks at every member, so it does little for each.
 
-use super::batch::{Batches, StoredMember};
+use super::batch::{Batches, StoredMember, subset_of};
 use super::ledger::Entry;
 use super::scan::Scan;
 use super::trailer::decode;
@@ -37,10 +37,11 @@ pub fn review(
 
         let mut census = Census::take(&batches, order)?;
         census.compare_remarks(job, before_batches.as_part())?;
-        let cautions = job.cautions();
+        let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
         refuse_confusions(job, &cautions, &census, &entries)?;
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
-        let findings = Findings {
+        let mut findings = Findings {
+            chosen: None,
             touched: census.subset(census.members.iter(), |label| label.is_touched),
             fresh: order
                 .baseline
@@ -49,12 +50,38 @@ pub fn review(
             labels: census.present_labels().count() as u64,
             settled_labels: census.present_labels().filter(is_settled).count() as u64,
             counters: sum_counters(&entries)?,
-            warnings: judge_cautions(&cautions, &census, &entries)?,
+            warnings: judge_cautions(&cautions, &census, &entries, chosen)?,
         };
+        if let Some(chosen) = chosen {
+            findings = narrow(findings, chosen, &census, &entries)?;
+        }
+        let Subset { members, except } =
+            findings.chosen.clone().unwrap_or_else(|| order.members.clone().into());
         let (schema, fresh) = (summarizer(job)?.schema(), findings.fresh.as_ref());
-        let update = Update::without_records(schema, &order.members, fresh);
-        write_summary(job, partition, &update, census.changes(), out)?;
+        let update = Update::without_records(schema, &members, fresh);
+        write_summary(job, partition, &update, &except, census.changes(), out)?;
         Ok(Review::Sound(Box::new(findings)))
+    })
+}
+
+/// The findings of a version that has only some labels. It has no earlier version and no baseline.
+fn narrow(
+    all: Findings,
+    chosen: &BTreeSet<String>,
+    census: &Census<'_>,
+    entries: &[Entry<'_>],
+) -> Result<Findings> {
+    let subset = subset_of(census.present(), |label| chosen.contains(label));
+    let counted =
+        census.present().zip(entries).filter(|(member, _)| subset.members.contains(member.id));
+    // A member's counters are those of all of its labels.
+    let counted = counted.map(|(_, entry)| entry).filter(|_| subset.except.is_empty());
+    Ok(Findings {
+        counters: sum_counters(counted)?,
+        labels: census.present_labels().filter(|(label, _)| chosen.contains(*label)).count() as u64,
+        touched: subset.clone(),
+        chosen: Some(subset),
+        ..all
     })
 }
 
@@ -110,7 +137,9 @@ fn refuse_confusions(
     compare_reads(&files, job.refuses_equal_inputs()).map_err(Failure::Fatal)
 }
 
-fn sum_counters(entries: &[Entry<'_>]) -> Result<BTreeMap<String, u64>> {
+fn sum_counters<'a>(
+    entries: impl IntoIterator<Item = &'a Entry<'a>>,
+) -> Result<BTreeMap<String, u64>> {
     let mut sums = BTreeMap::<_, u64>::new();
     for entry in entries {
         for (name, count) in entry.counters()? {
@@ -125,10 +154,12 @@ fn judge_cautions(
     cautions: &Cautions,
     census: &Census<'_>,
     entries: &[Entry<'_>],
+    chosen: Option<&BTreeSet<String>>,
 ) -> Result<Vec<String>> {
     let (mut labels, mut marks) = (BTreeSet::new(), BTreeSet::new());
     if !cautions.rosters.is_empty() {
         labels = census.present_labels().map(|(name, _)| name.into()).collect();
+        labels.retain(|label| chosen.is_none_or(|chosen| chosen.contains(label)));
     }
     for entry in entries.iter().filter(|_| !cautions.marks.is_empty()) {
         marks.extend(entry.marks()?);
@@ -225,13 +256,7 @@ impl<'a> Census<'a> {
         members: impl Iterator<Item = &'s StoredMember<'a>>,
         chosen: fn(&Label) -> bool,
     ) -> Subset {
-        let is_chosen = |name: &&str| chosen(&self.labels[name]);
-        let members = Vec::from_iter(members.filter(|member| member.labels.iter().any(is_chosen)));
-        let labels = members.iter().flat_map(|member| member.labels.iter().copied());
-        Subset {
-            members: members.iter().map(|member| member.id).collect(),
-            except: labels.filter(|name| !is_chosen(name)).map(String::from).collect(),
-        }
+        subset_of(members, |name| chosen(&self.labels[name]))
     }
 
     fn changes(&self) -> Option<Changes> {

@@ -1,20 +1,20 @@
 //! Summaries, and the parts of a version.
 //!
 //! ```text
-//! summary = what the job has written, the version's members, its changes, trailer
+//! summary = what the job has written, the version's members, any labels that it leaves out, its changes, trailer
 //! part    = summary, the range's blob of each batch that has any of those members, perhaps an earlier summary
 //! ```
 //!
 //! A summary names members and no batches, so those can be merged under it. It is a stored format.
 
-use super::batch::Batches;
+use super::batch::{Batches, subset_of};
 use super::scan::Totals;
 use super::trailer::{BlobWriter, Kind, Section, decode, encode};
 use super::{Changes, Members, Schema, Subset, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{Job, KeyRange, PartBytes, PartitionContext, Records, Result};
-use sluice_protocol::SummaryOrder;
-use std::collections::HashSet;
+use sluice_protocol::{MemberId, SummaryOrder};
+use std::collections::{BTreeSet, HashSet};
 use std::io::Write;
 
 const KIND: Kind = *b"SLSUMRY1";
@@ -39,8 +39,18 @@ impl<'a> Version<'a> {
             (None, Some(own)) => (own, None),
             (None, None) => return Ok(None),
         };
-        let (members, fresh): (Members, _) = decode(&members.read_all()?)?;
-        Ok(Some(Version { summary, changes, all: members.into(), fresh, batches, earlier }))
+        let stored = members.read_all()?;
+        let ((members, fresh), rest) =
+            postcard::take_from_bytes(&stored).map_err(|_| malformed())?;
+        let except = if rest.is_empty() { BTreeSet::new() } else { decode(rest)? };
+        Ok(Some(Version {
+            summary,
+            changes,
+            all: Subset { members, except },
+            fresh,
+            batches,
+            earlier,
+        }))
     }
 
     /// What [`Summarizes::summarize`](super::Summarizes::summarize) has written.
@@ -72,23 +82,26 @@ impl<'a> Version<'a> {
     pub fn labels(&self, of: &Subset) -> Result<Vec<&str>> {
         let members = self.batches.members(&of.members.intersection(&self.all.members))?;
         let mut labels = Vec::from_iter(members.into_iter().flat_map(|member| member.labels));
-        labels.retain(|label| !of.except.contains(*label));
+        labels.retain(|label| !of.except.contains(*label) && !self.all.except.contains(*label));
         labels.sort();
         labels.dedup();
         Ok(labels)
     }
 
+    /// Each of its members, with those of its labels that the member has.
+    pub fn members(&self) -> Result<Vec<(MemberId, Vec<&str>)>> {
+        let mut members = self.batches.members(&self.all.members)?;
+        for member in &mut members {
+            member.labels.retain(|label| !self.all.except.contains(*label));
+        }
+        Ok(members.into_iter().map(|member| (member.id, member.labels)).collect())
+    }
+
     /// Those of its labels that have these names.
     pub fn subset(&self, names: &[&str]) -> Result<Subset> {
-        let names = HashSet::<_>::from_iter(names);
-        let mut members = self.batches.members(&self.all.members)?;
-        members.retain(|member| member.labels.iter().any(|label| names.contains(label)));
-        let others = members.iter().flat_map(|member| &member.labels);
-        let others = others.filter(|label| !names.contains(label));
-        Ok(Subset {
-            members: members.iter().map(|member| member.id).collect(),
-            except: others.map(|label| label.to_string()).collect(),
-        })
+        let names = HashSet::<_>::from_iter(names.iter().copied());
+        let is_chosen = |label: &str| names.contains(label) && !self.all.except.contains(label);
+        Ok(subset_of(self.batches.members(&self.all.members)?.iter(), is_chosen))
     }
 
     /// The records that some of its labels have in some groups, as a reducer would get them. Many
@@ -159,7 +172,7 @@ pub fn summarize(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
     blobs: PartBytes<'_>,
-    SummaryOrder { members, earlier, touched, fresh }: &SummaryOrder,
+    SummaryOrder { members, except, earlier, touched, fresh }: &SummaryOrder,
     out: &mut dyn Write,
 ) -> Result<()> {
     catching_panics(|| {
@@ -178,7 +191,7 @@ pub fn summarize(
             return Err(malformed());
         }
         fresh.iter().chain([touched]).try_for_each(|read| update.batches.check(&read.members))?;
-        write_summary(job, partition, &update, None, out)
+        write_summary(job, partition, &update, except, None, out)
     })
 }
 
@@ -186,12 +199,17 @@ pub(super) fn write_summary(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
     update: &Update<'_>,
+    except: &BTreeSet<String>,
     changes: Option<Changes>,
     out: &mut dyn Write,
 ) -> Result<()> {
     write_part(out, |out| {
         let mut blob = BlobWriter::new(out);
         summarizer(job)?.summarize(partition, update, &mut blob)?;
-        blob.finish(&encode(&(update.members, update.fresh)), &encode(&changes), KIND)
+        let mut labels = encode(&(update.members, update.fresh));
+        if !except.is_empty() {
+            labels.extend(encode(except));
+        }
+        blob.finish(&labels, &encode(&changes), KIND)
     })
 }

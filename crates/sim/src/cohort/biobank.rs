@@ -97,7 +97,7 @@ impl NightlyJob {
         }
         let name = |sample: usize, lane: u32| format!("night{lane}.{sample} s{sample}");
         let file = |sample: usize| {
-            let FoundFile { name, bytes, hash, file, id } =
+            let FoundFile { name, bytes, hash, file, id, .. } =
                 found(name(sample, 0), CRAM_BYTES as u64 + sample as u64);
             let reader = |rank| format!("w{}", (sample + rank) % workers);
             let copies = (0..3).map(|rank| (reader(rank), file.clone())).collect();
@@ -158,7 +158,14 @@ fn found(name: String, bytes: u64) -> FoundFile {
     let (hash, path) = (ContentHash::of(name.as_bytes()), format!("{FOLDER}/{name}"));
     let id =
         FileId { machine: None, device: 0, inode: hash.id().0, born_ns: None, real_path: None };
-    FoundFile { name, bytes, hash, file: PlainFile { path, ..PlainFile::default() }, id: Some(id) }
+    FoundFile {
+        inspection: Default::default(),
+        name,
+        bytes,
+        hash,
+        file: PlainFile { path, ..PlainFile::default() },
+        id: Some(id),
+    }
 }
 
 fn night(token: &str) -> JobSpec {

@@ -26,17 +26,29 @@ fn prepared_sandbox() -> Option<Sandbox> {
     Some(sandbox)
 }
 
+fn commands_of(document: &str) -> String {
+    let text = fs::read_to_string(format!("{REPOSITORY}/docs/{document}")).unwrap();
+    text.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
+}
+
 #[test]
 fn the_tutorials_commands_work() {
     let Some(sandbox) = prepared_sandbox() else { return };
-    let tutorial = fs::read_to_string(format!("{REPOSITORY}/docs/start/tutorial.md")).unwrap();
-    let blocks = tutorial.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    let printed = sandbox.shell(&blocks.collect::<String>());
+    let printed = sandbox.shell(&commands_of("start/tutorial.md"));
 
     let said = |who| printed.lines().find_map(|line| line.strip_prefix(who)).expect(who);
     assert_eq!(said("depth by samtools:"), said("depth by sluice:"));
     assert_eq!(sandbox.vcf("counts"), sandbox.vcf("counts-2"));
     assert!(!sandbox.path("cluster").exists(), "the tutorial leaves its cluster running");
+}
+
+#[test]
+fn the_commands_of_the_guide_to_samples_work() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    sandbox.up("--threads 1 --schedulers 1");
+    sandbox.shell("sluice-lab cohort -o cohort --size 6MB --samples 6");
+    let printed = sandbox.shell(&commands_of("guide/samples.md"));
+    assert!(printed.contains("held S002, and is removed"), "{printed}");
 }
 
 #[test]

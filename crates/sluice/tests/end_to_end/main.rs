@@ -39,6 +39,7 @@ mod refused_calls;
 mod requests;
 mod s3;
 mod same_answer;
+mod samples;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 mod sites;

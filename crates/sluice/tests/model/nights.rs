@@ -5,6 +5,7 @@
 mod confusions;
 mod look_ups;
 mod repeats;
+mod samples;
 mod store;
 
 use crate::cohort::{self, Draft, Genome, pick};

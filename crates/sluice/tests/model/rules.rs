@@ -168,6 +168,22 @@ pub fn count_only(
     Table { samples: samples.iter().map(|sample| sample.to_string()).collect(), rows }
 }
 
+/// The table of a job that leaves out the samples who are withdrawn, or not chosen.
+pub fn count_without(
+    is_out: impl Fn(&str) -> bool,
+    reference: &[Contig],
+    files: &[SamFile],
+    options: &Options,
+) -> Table {
+    let (mut stripped, unpooled) = (files.to_vec(), Options { pooled: false, ..options.clone() });
+    for (copy, file) in stripped.iter_mut().zip(files) {
+        copy.reads.retain(|read| !is_out(&sample_of(file, read.group.as_deref(), &unpooled)));
+    }
+    let (table, _) = count(reference, &stripped, options);
+    let left = table.samples.iter().map(String::as_str).filter(|sample| !is_out(sample));
+    count_only(&Vec::from_iter(left), reference, &stripped, options)
+}
+
 /// Takes out of the options what makes the job fail, and says whether there was any.
 pub fn remove_refused(
     reference: &[Contig],

@@ -19,6 +19,9 @@ pub fn map(job: &Counting, file: SplitReader<'_>, out: &mut dyn Emit) -> Result<
     let mut reader = BgzfReader::new(file);
     let header = job.headers.get(key, || parse_header(job, &mut reader))?;
     check_end(&mut SplitReader::new(split))?;
+    if header.samples.left_out.is_everything() {
+        return super::pass_over(job, &header, split, out);
+    }
     let chunks = job.options.prepared.0.index_chunks.of(split);
     reader.file.reads_ahead = chunks.is_everything();
 

@@ -101,11 +101,7 @@ impl Header {
     ) -> Result<Header> {
         let bad =
             |problem: &str| file.bad_input("header", problem, "correct it with samtools reheader");
-        let group = |line| {
-            let id = tag(line, b"ID:").ok_or_else(|| bad("a read group has no ID"))?;
-            Ok(ReadGroup { id: id.into(), sample: tag(line, b"SM:").unwrap_or_default().into() })
-        };
-        let read_groups = lines(text, b"@RG\t").map(group).collect::<Result<Vec<_>>>()?;
+        let read_groups = read_groups(text).ok_or_else(|| bad("a read group has no ID"))?;
         let samples = Samples::name(options, file.split.name, &read_groups)
             .map_err(|(problem, advice)| file.bad_input("header", &problem, advice))?;
 
@@ -147,6 +143,15 @@ impl Header {
     fn entries(&self) -> usize {
         8 + self.contigs.len() + self.read_groups.len()
     }
+}
+
+/// The read groups in a header's text, unless one has no ID.
+pub fn read_groups(text: &[u8]) -> Option<Vec<ReadGroup>> {
+    let group = |line| {
+        let sample = tag(line, b"SM:").unwrap_or_default().into();
+        Some(ReadGroup { id: tag(line, b"ID:")?.into(), sample })
+    };
+    lines(text, b"@RG\t").map(group).collect()
 }
 
 fn lines<'t>(text: &'t [u8], kind: &'static [u8]) -> impl Iterator<Item = &'t [u8]> {

@@ -11,6 +11,7 @@ mod group_index;
 mod header;
 mod index;
 mod index_chunks;
+mod left_out;
 mod read_builder;
 mod sam;
 mod samples;
@@ -23,9 +24,10 @@ pub use index_chunks::{IndexChunks, ProvedFiles};
 pub use samples::{Group, ReadGroup, Samples};
 
 use crate::bgzf;
+use crate::count::Counter;
 use crate::job::Counting;
 use bgzf_reader::BgzfReader;
-use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
+use sluice_mapreduce::{Emit, Failure, InputSplit, Inspection, RecordBoundaries, Result};
 use split_reader::{RESTORE_ADVICE, SplitReader};
 
 /// So many of a file's first bytes tell its format.
@@ -58,6 +60,42 @@ pub fn map(job: &Counting, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result
         Format::Cram => cram::map(job, file, out),
         Format::Sam => sam::map(job, file, out),
     }
+}
+
+/// Maps a split of a file none of whose samples is counted, without reading it.
+fn pass_over(
+    job: &Counting,
+    header: &Header,
+    split: &InputSplit<'_>,
+    out: &mut dyn Emit,
+) -> Result<RecordBoundaries> {
+    Counter::new(&job.options, job.reference()?, header, split, out).finish()?;
+    Ok(split.exact_boundaries())
+}
+
+/// Whether a file has its end, and if so which samples its header names.
+pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
+    let (mut file, end) = (SplitReader::new(whole), &mut SplitReader::new(whole));
+    match file.read_at_least(0, FORMAT_BYTES)? {
+        [] => return Ok(Inspection::Truncated),
+        // These end otherwise.
+        [b'C', b'R', b'A', b'M', version, ..] if *version != 3 => return Ok(Inspection::Unknown),
+        _ => {}
+    }
+    let (text, end) = match Format::of(&mut file)? {
+        Format::Bam => (
+            bam::read_header(&mut BgzfReader::new(file)).map(|(text, _)| text),
+            bam::check_end(end),
+        ),
+        Format::Cram => (cram::header_text(&mut file).map(|(text, _)| text), cram::check_end(end)),
+        Format::Sam => (sam::header_text(&mut file), sam::check_end(end)),
+    };
+    if let Err(Failure::Input(_)) = end {
+        return Ok(Inspection::Truncated);
+    }
+    let samples =
+        header::read_groups(&text?).map(|groups| samples::own_samples(whole.name, &groups));
+    Ok(samples.map_or(Inspection::Unknown, Inspection::Declares))
 }
 
 /// Fails if a file's header is bad, or its end is missing.

@@ -26,6 +26,9 @@ pub fn map(
     let split = file.split;
     let header = job.headers.get(file.split.file.identity(), || read_header(job, &mut file))?;
     check_end(&mut file)?;
+    if header.samples.left_out.is_everything() {
+        return super::pass_over(job, &header, split, out);
+    }
     file.reads_ahead = true;
 
     let mut counter = Counter::new(&job.options, job.reference()?, &header, split, out);
@@ -77,12 +80,17 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 }
 
 pub fn read_header(job: &Counting, file: &mut SplitReader<'_>) -> Result<Header> {
+    let text = header_text(file)?;
+    Header::new(&job.options, file, &text, None, text.len() as u64)
+}
+
+pub fn header_text(file: &mut SplitReader<'_>) -> Result<Vec<u8>> {
     let mut text = Vec::new();
     while file.read_at_least(text.len() as u64, 1)?.starts_with(b"@") {
         text.extend_from_slice(line(file, text.len() as u64)?);
         file.admit("header", text.len())?;
     }
-    Header::new(&job.options, file, &text, None, text.len() as u64)
+    Ok(text)
 }
 
 fn parse<'a>(

@@ -1,10 +1,11 @@
 //! Whose reads a file has, by its read groups, its name and the job's options.
 
 use super::group_index::GroupIndex;
+use super::left_out::{LeftOut, Names};
 use crate::Variants;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// A read group as a header lists it.
@@ -28,6 +29,27 @@ impl Group {
     pub const UNKNOWN: Group = Group { number: 0, sample: Samples::UNGROUPED };
 }
 
+fn stem(path: &str) -> &str {
+    Path::new(path).file_stem().and_then(|stem| stem.to_str()).unwrap_or(path)
+}
+
+impl ReadGroup {
+    /// Its sample in the file at `path`, if no option names another.
+    fn own_sample<'a>(&'a self, path: &'a str) -> &'a str {
+        str::from_utf8(&self.sample)
+            .ok()
+            .filter(|name| !name.is_empty())
+            .unwrap_or_else(|| stem(path))
+    }
+}
+
+/// The samples that a file has if no option names others, in ascending order.
+pub fn own_samples(path: &str, groups: &[ReadGroup]) -> Vec<String> {
+    let names = groups.iter().map(|group| group.own_sample(path));
+    let names = BTreeSet::from_iter(names.chain(groups.is_empty().then(|| stem(path))));
+    names.into_iter().map(String::from).collect()
+}
+
 pub struct Samples {
     /// The distinct names. The first is for reads without a known group.
     pub names: Vec<String>,
@@ -36,6 +58,7 @@ pub struct Samples {
     is_named_after_file: bool,
     /// The groups that the sheet names without their file, each with the sample that it would be otherwise.
     pub named_by_group: BTreeMap<String, String>,
+    pub left_out: LeftOut,
 }
 
 impl Samples {
@@ -48,7 +71,7 @@ impl Samples {
         path: &str,
         groups: &[ReadGroup],
     ) -> Result<Samples, (String, &'static str)> {
-        let stem = Path::new(path).file_stem().and_then(|stem| stem.to_str()).unwrap_or(path);
+        let stem = stem(path);
         let sheet = options.prepared.0.sheet.as_ref();
         let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
         let ungrouped = if options.pileup.pooled { "pooled" } else { named(None).unwrap_or(stem) };
@@ -109,7 +132,29 @@ impl Samples {
             let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
             return Err((problem, "rename the file or the sample"));
         }
-        Ok(Samples { names, by_group, is_named_after_file, named_by_group })
+        let mut samples = Samples {
+            names,
+            by_group,
+            is_named_after_file,
+            named_by_group,
+            left_out: LeftOut::default(),
+        };
+        let given = samples.names.first().into_iter().chain(samples.by_group(groups));
+        let own = [stem].into_iter().chain(groups.iter().map(|group| group.own_sample(path)));
+        let names = given.zip(own).map(|(given, own)| Names {
+            given: if options.pileup.pooled { own } else { given },
+            own,
+        });
+        samples.left_out = LeftOut::new(&options.choice, path, &Vec::from_iter(names))?;
+        Ok(samples)
+    }
+
+    /// What is left out of a map that has seen reads of the first sample, or has not.
+    pub fn omissions(&self, saw_ungrouped: bool) -> Option<&[bool]> {
+        if self.left_out.is_empty() {
+            return None;
+        }
+        self.left_out.in_effect(saw_ungrouped || self.declares_ungrouped())
     }
 
     /// A group, if the header lists it.
@@ -126,7 +171,8 @@ impl Samples {
     /// The sample that gets a column, and that only the file's name has named.
     pub fn named_after_file(&self, saw_ungrouped: bool) -> Option<&String> {
         let has_column = saw_ungrouped || self.declares_ungrouped();
-        (self.is_named_after_file && has_column).then(|| &self.names[Samples::UNGROUPED as usize])
+        (self.is_named_after_file && has_column && !self.left_out.has(Group::UNKNOWN))
+            .then(|| &self.names[Samples::UNGROUPED as usize])
     }
 
     /// The name that each of these groups has.
@@ -142,7 +188,11 @@ impl Samples {
     }
 
     /// The samples that get a column even if they have no reads.
-    pub fn declared(&self) -> &[String] {
-        &self.names[usize::from(!self.declares_ungrouped())..]
+    pub fn declared(&self) -> Vec<&String> {
+        let groups =
+            self.by_group.groups().chain(self.by_group.is_empty().then_some(Group::UNKNOWN));
+        let counted = groups.filter(|group| !self.left_out.has(*group));
+        let samples = BTreeSet::from_iter(counted.map(|group| group.sample as usize));
+        samples.into_iter().map(|sample| &self.names[sample]).collect()
     }
 }

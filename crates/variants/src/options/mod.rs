@@ -14,7 +14,8 @@ use crate::pileup::Allele;
 use crate::query::FetchOptions;
 use crate::reference::Reference;
 use crate::selection::{
-    Compressed, Ploidy, PloidyPreset, Regions, SampleSheet, SiteBlock, SiteRules, Sites, checksum,
+    Compressed, Ploidy, PloidyPreset, Regions, SampleChoice, SampleSheet, SiteBlock, SiteRules,
+    Sites, checksum,
 };
 use crate::window::Window;
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,10 @@ use sluice_mapreduce::{
     Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, KeyRange, OutputFormat,
     Result, Roster,
 };
+use sluice_mapreduce::{InputSplit, Inspection, LabelRules};
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 
 /// Counts the reads that support each allele in each sample.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -37,6 +40,10 @@ pub struct Variants {
 
     #[command(flatten)]
     pub(crate) thresholds: Thresholds,
+
+    #[command(flatten)]
+    #[serde(default, skip_serializing_if = "SampleChoice::takes_all")]
+    pub(crate) choice: SampleChoice,
 
     /// Name the samples by a table (TSV or CSV) with the columns "sample", and "file" or
     /// "read_group" or both
@@ -214,6 +221,8 @@ impl Variants {
             proved: _,
             // This only spares a refusal.
             allow_duplicates: _,
+            // This differs for each file, and so is in each map's note.
+            choice: _,
         } = self;
         // The sheet and the chunks differ for each file, and so are in each map's note.
         let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } = prepared;
@@ -234,7 +243,7 @@ impl Variants {
         let all = (pileup, thresholds, only_sites, reference, regions, self.sites_key());
         let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
         (thresholds.min_cohort_alt_reads.is_none() && !pileup.count_mates_once)
-            .then(|| ContentHash::of(&bytes))
+            .then(|| self.choice.qualify(ContentHash::of(&bytes)))
     }
 
     /// Stands for the given sites, and for any IDs that they have.
@@ -266,6 +275,7 @@ impl Variants {
     /// What the options ask for that can be judged only when all files and samples are known.
     pub(crate) fn cautions(&self) -> Cautions {
         let mut cautions = Cautions { warnings: self.warnings.clone(), ..Cautions::default() };
+        cautions.rosters.extend(self.choice.roster());
         let ploidy = self.style.0.genotypes.as_ref();
         if self.sexes.is_none() && ploidy.is_some_and(Ploidy::goes_by_sex) {
             cautions.warnings.push("without --sexes, all samples are taken for F".into());
@@ -285,14 +295,23 @@ impl Variants {
             cautions.paths = sheet.paths().cloned().collect();
             cautions.if_unmatched = "--sample-sheet names these files, which the job lacks".into();
             let named = |group: &[u8]| (checksum(&group), group.escape_ascii().to_string());
-            cautions.marks = sheet.groups_of("").map(named).collect();
+            let is_expected = |group: &&[u8]| {
+                sheet
+                    .sample("", Some(group))
+                    .is_none_or(|sample| !self.choice.rules.withholds(sample))
+            };
+            cautions.marks = sheet.groups_of("").filter(is_expected).map(named).collect();
             cautions.if_unmarked =
                 "--sample-sheet names these read groups, which no file of the job has".into();
             let advice =
                 "correct those lines, or give --allow-unused-lines if they are left out on purpose";
             cautions.unless_meant = (!self.allow_unused_lines).then(|| advice.into());
             cautions.rosters.push(Roster {
-                labels: sheet.samples().cloned().collect(),
+                labels: sheet
+                    .samples()
+                    .filter(|sample| self.choice.wants(sample))
+                    .cloned()
+                    .collect(),
                 if_absent: "no line of --sample-sheet for these samples matched any reads".into(),
                 ..Roster::default()
             });
@@ -320,12 +339,26 @@ impl JobFactory for Variants {
     const REVISION: u32 = 5;
     const PREPARATION: &'static str = "the reference";
     const CHANGE_FORMATS: &'static [&'static str] = &["changes", "sites", "new-samples"];
+    const LABELS_FORMAT: Option<&'static str> = Some(crate::output::SampleList::NAME);
 
     fn file_kind() -> FileKind {
         FileKind::Alignments
     }
 
+    fn inspect(file: &InputSplit<'_>) -> Result<Inspection> {
+        crate::input::inspect(file)
+    }
+
+    fn is_subset(&self) -> bool {
+        !self.choice.takes_all()
+    }
+
+    fn heed(&mut self, rules: Arc<LabelRules>) {
+        self.choice.rules = rules;
+    }
+
     fn prepare(&mut self) -> Result<()> {
+        self.choice.prepare()?;
         self.reference = std::path::absolute(&self.reference)
             .map_err(|error| Failure::Input(format!("--reference: {error}; name a FASTA file")))?;
         let reference = Reference::of_fasta(&self.reference, Cache::of_user().as_ref())?;

@@ -33,6 +33,7 @@ impl Variants {
         let Variants {
             thresholds,
             only_sites,
+            choice,
             style: Compressed(Style { genotypes, terse }),
             // This is in the store's key.
             pileup: _,
@@ -58,7 +59,7 @@ impl Variants {
             proved: _,
         } = self;
         let ploidy = genotypes.as_ref().map(Ploidy::checksum_of_rules);
-        hash(&(
+        choice.qualify(hash(&(
             SUMS_REVISION,
             thresholds,
             only_sites,
@@ -66,7 +67,7 @@ impl Variants {
             &self.prepared.0.regions,
             ploidy,
             terse,
-        ))
+        )))
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,
@@ -75,6 +76,11 @@ impl Variants {
         let Prepared { sheet, index_chunks, regions, reference: _, former_sites: _ } =
             &self.prepared.0;
         let key = hash(&(sheet, index_chunks));
+        let rules = &self.choice.rules;
+        let key = match rules.withdrawn.is_empty() {
+            true => key,
+            false => hash(&(key, &rules.withdrawn, &rules.marked_files)),
+        };
         // A job with regions may be reading the store of the whole genome.
         if regions.is_some() { hash(&key) } else { key }
     }

@@ -7,6 +7,7 @@ mod region_strings;
 mod regions;
 mod sample_sheet;
 mod sites;
+mod subset;
 mod table;
 
 pub use ploidy::{Ploidy, PloidyPreset};
@@ -14,6 +15,7 @@ pub use region_strings::parse_regions;
 pub use regions::{Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use sites::{Block as SiteBlock, SiteRules, Sites, can_shift_left, change};
+pub use subset::SampleChoice;
 pub use table::{Row as TableRow, at as at_line, letters as title_letters, read_table};
 
 use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};

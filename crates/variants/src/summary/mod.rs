@@ -29,6 +29,7 @@ use crate::selection::{Ploidy, Regions};
 use crate::window::{KEY_BYTES, Key, undecodable};
 use sluice_mapreduce::cohort::{CohortSpec, Remarks, Schema, Summarizes, Update};
 use sluice_mapreduce::{ContentHash, Failure, PartBytes, PartitionContext, Result};
+use std::collections::BTreeSet;
 use std::io::Write;
 
 /// A store has as many ranges as each has windows, within these limits. More ranges keep more workers
@@ -91,7 +92,8 @@ impl Summarizes for Counting {
             wider_key: self.options.wider_store_key(),
             summary_key: self.options.summary_key(),
             grid: grid(self.reference().map_err(|failure| failure.to_string())?),
-            is_worth_filling: self.options.prepared.0.regions.is_none(),
+            is_worth_filling: self.options.prepared.0.regions.is_none()
+                && self.options.choice.takes_all(),
             remarks: self.remarks().into(),
         })
     }
@@ -106,6 +108,10 @@ impl Summarizes for Counting {
 
     fn labelling_key(&self) -> ContentHash {
         self.options.labelling_key()
+    }
+
+    fn chosen(&self) -> Option<&BTreeSet<String>> {
+        self.options.choice.chosen()
     }
 
     fn schema(&self) -> &dyn Schema {

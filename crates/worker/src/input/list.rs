@@ -4,6 +4,7 @@
 //! listing: a data set that quietly lacks a file would give wrong answers for ever. If it is the storage
 //! that fails, the worker reports itself absent, as it does when the folder is not mounted.
 
+use super::inspections;
 use crate::files::file_hashes::FileState;
 use crate::files::plain::{open_regular, unreadable};
 use crate::worker::Worker;
@@ -250,6 +251,9 @@ impl Listing {
         found.bytes = state.bytes;
         found.id = Some(FileId::of(Some(self.worker.machine), &metadata));
         found.file.stamp = state.stamp;
+        if !self.options.is_lazy {
+            found.inspection = inspections::inspect(&self.worker.registry, found, &file);
+        }
         Ok(())
     }
 }
@@ -393,5 +397,12 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
         })
     };
     let file = PlainFile { path: text(&real)?, ..PlainFile::default() };
-    Ok(FoundFile { name: text(name)?, bytes, hash: ContentHash::default(), file, id: None })
+    Ok(FoundFile {
+        name: text(name)?,
+        bytes,
+        hash: ContentHash::default(),
+        file,
+        id: None,
+        inspection: Default::default(),
+    })
 }

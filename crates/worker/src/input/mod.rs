@@ -2,6 +2,7 @@
 //! remote ranges.
 
 pub(crate) mod examination;
+mod inspections;
 pub(crate) mod list;
 pub(crate) mod look;
 pub(crate) mod shared_input;

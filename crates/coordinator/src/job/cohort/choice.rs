@@ -24,6 +24,7 @@ pub(super) fn dataset<'a>(cluster: &'a Cluster, spec: &JobSpec) -> Result<&'a En
     let reason = match (&spec.cohort, &spec.inputs[..]) {
         (CohortUse::Never, _) => format!("`{}` jobs have no cohort store", spec.program.kind),
         (CohortUse::Unfit(reason), _) => reason.clone(),
+        _ if spec.changes.is_some() && spec.program.labels.is_subset => "they are those of the whole cohort; leave out --samples and --samples-file".into(),
         _ if has_own_plan => "the cohort store has a plan of its own; leave out --stages, --waves, --reducers and --partition-size".into(),
         _ if spec.reuse != Reuse::All && spec.changes.is_none() => "--reuse rules the cohort store out".into(),
         _ if spec.copies.confirmed_at() > copies => format!("the cohort store has only {copies} copies; leave out --copies"),

@@ -224,8 +224,12 @@ impl Night {
         store: StoreId,
         version: Arc<Version>,
     ) {
-        let moves_head =
-            cluster.meta().stores.get(&store).is_some_and(|store| store.is_written_by(&self.spec));
+        let moves_head = !self.spec.program.labels.is_subset
+            && cluster
+                .meta()
+                .stores
+                .get(&store)
+                .is_some_and(|store| store.is_written_by(&self.spec));
         self.end(
             cluster,
             Some(step),

@@ -71,6 +71,7 @@ impl Order<'_> {
         };
         let mut near = Vec::from_iter(store.trusted_by(spec).filter(|version| {
             spec.reuse == Reuse::All
+                && !spec.program.labels.is_subset
                 && version.summary_key == cohort.summary_key
                 && distance(version) < members.len()
         }));
@@ -125,6 +126,13 @@ impl Order<'_> {
         let owner = &cluster.meta().stores[&store].owner;
         let keeping = |file| Some(Keeping::in_catalog(owner, file, choice::may_write(spec, owner)));
         let keeping = files.iter().map(keeping).collect();
+        // Only a night reads the data set as it was.
+        let mut program = spec.program.clone();
+        if !matches!(sponsor, Sponsor::Night { .. }) {
+            program.labels =
+                cluster.meta().label_rules(&program, [&cluster.meta().stores[&store].dataset]);
+        }
+        Arc::make_mut(&mut program.labels).is_on_store = true;
         let spec = Arc::new(JobSpec {
             user,
             priority,
@@ -133,7 +141,7 @@ impl Order<'_> {
             reuse: spec.reuse,
             refuses_equal_inputs: spec.refuses_equal_inputs,
             copies: cluster.store_copies(),
-            ..JobSpec::new(spec.token.clone(), spec.program.clone(), Vec::new())
+            ..JobSpec::new(spec.token.clone(), program, Vec::new())
         });
         cluster.open_flow_of(id, &spec);
         let work = work(cluster, Flow::Job(id), store);

@@ -64,6 +64,9 @@ fn map_with(
     let split = file.split;
     let header = job.headers.get(file.split.file.identity(), || read_header(job, &mut file))?;
     check_end(&mut file)?;
+    if header.samples.left_out.is_everything() {
+        return super::pass_over(job, &header, split, out);
+    }
 
     let reference = job.reference()?;
     let memory_bytes = split.workspace.memory_bytes;
@@ -136,6 +139,13 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 }
 
 pub fn read_header(job: &Counting, file: &mut SplitReader<'_>) -> Result<Header> {
+    let (text, end) = header_text(file)?;
+    let header = Header::new(&job.options, file, &text, None, end)?;
+    check_group_numbers(file, &header).map(|()| header)
+}
+
+/// The header's text, and where the first container of reads begins.
+pub fn header_text(file: &mut SplitReader<'_>) -> Result<(Vec<u8>, u64)> {
     if file.read_exact(0, FILE_DEFINITION_BYTES as usize)?[4] != 3 {
         return Err(file.bad_input(
             "byte 4",
@@ -152,8 +162,7 @@ pub fn read_header(job: &Counting, file: &mut SplitReader<'_>) -> Result<Header>
     let text = cursor.u32_le().and_then(|length| cursor.bytes(length as usize));
     let text = text.ok_or_else(|| corrupt(file, FILE_DEFINITION_BYTES))?;
     let end = FILE_DEFINITION_BYTES + container.bytes() as u64;
-    let header = Header::new(&job.options, file, text, None, end)?;
-    check_group_numbers(file, &header).map(|()| header)
+    Ok((text.to_vec(), end))
 }
 
 /// A record gives its read group by number. samtools numbers the groups without their repeats and

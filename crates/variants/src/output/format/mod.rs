@@ -29,6 +29,9 @@ pub enum Rendering {
 
 /// The format that has this [name](OutputFormat::name).
 pub fn format_named(name: &str) -> Box<dyn OutputFormat> {
+    if name == super::SampleList::NAME {
+        return Box::new(super::SampleList);
+    }
     if name == ChangeList::NAME {
         return Box::new(ChangeList);
     }

@@ -178,7 +178,15 @@ impl Rig {
     pub fn edit(&mut self, added: Vec<DataFile>, remove: Vec<String>) {
         let (edit, token) = (Edit { remove, replace: false }, self.cluster.fresh_id().to_string());
         let (owner, request, absences) = Default::default();
-        let edit = DatasetEdit { added: dataset(added), owner, edit, token, request, absences };
+        let edit = DatasetEdit {
+            added: dataset(added),
+            owner,
+            edit,
+            token,
+            request,
+            absences,
+            consent: None,
+        };
         self.change(Change::Edit(edit.into()));
     }
 

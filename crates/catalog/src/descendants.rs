@@ -1,0 +1,180 @@
+//! Which outputs have been made from a data set, and from which of its files.
+//!
+//! The catalog does not have an output's labels, which may be 250,000. A client reads those from the output
+//! itself. The catalog adds what no output tells: where it came from.
+
+use crate::access::Caller;
+use crate::bases::FileKeys;
+use crate::cohort::{Store, StoreId};
+use crate::{Entry, MetaState, Origin, dataset_names, output_name};
+use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_protocol::{
+    Action, ContentHash, CountedAs, DataFile, Descendant, Descendants, FilePage, Input, JobId,
+    ListedFile, MemberId, Resource, name_hash,
+};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The files of a page have about so many labels, copies and blocks, each of which costs a microsecond or two.
+const PAGE_ITEMS: usize = 16_384;
+
+impl Entry {
+    fn labelled_page(&self, from: usize) -> Vec<&DataFile> {
+        let mut items = 0;
+        let fits = |file: &&DataFile| {
+            let before = items;
+            items += 1 + file.labels.declared.len() + file.adopted_copies().count();
+            items += crate::blocks([*file]).count();
+            before < PAGE_ITEMS
+        };
+        self.dataset.files.iter().skip(from).take_while(fits).collect()
+    }
+}
+
+/// What outputs have called the files of some withdrawn labels.
+#[derive(Default)]
+struct Trail<'a> {
+    aliases: FxHashMap<&'a ContentHash, Vec<&'a String>>,
+    members: BTreeMap<StoreId, Vec<(MemberId, &'a String)>>,
+}
+
+impl<'a> Trail<'a> {
+    fn new(meta: &MetaState, entry: &'a Entry, labels: &'a BTreeSet<String>) -> Trail<'a> {
+        let (mut trail, mut keys) = (Trail::default(), FxHashMap::<_, Vec<_>>::default());
+        for label in labels {
+            let withdrawal = entry.withdrawals.0.get(&name_hash(label));
+            for file in withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files) {
+                file.aliases
+                    .iter()
+                    .for_each(|alias| trail.aliases.entry(alias).or_default().push(label));
+                file.members.iter().for_each(|key| keys.entry(key).or_default().push(label));
+            }
+        }
+        let is_owners = |store: &&Store| store.owner == entry.owner && !keys.is_empty();
+        for store in meta.stores.values().filter(is_owners) {
+            let found = trail.members.entry(store.id).or_default();
+            for (member, key) in store.batches().iter().flat_map(|batch| batch.files()) {
+                found.extend(keys.get(key).into_iter().flatten().map(|label| (member, *label)));
+            }
+        }
+        trail
+    }
+
+    /// The labels of whom this job's output is known to have a file.
+    fn leads_to(&self, meta: &MetaState, job: JobId) -> BTreeSet<String> {
+        let mut found = BTreeSet::new();
+        if let Some((store, version)) = meta.version_of(job) {
+            let members = self.members.get(&store.id).into_iter().flatten();
+            found.extend(
+                members
+                    .filter(|(member, _)| version.members.contains(*member))
+                    .map(|(_, label)| *label),
+            );
+        } else if let Some((_, provenance)) = meta.base(job).filter(|_| !self.aliases.is_empty()) {
+            let counted = provenance.labels().filter(|(_, labels)| !labels.is_empty());
+            found.extend(counted.filter_map(|(key, _)| self.aliases.get(key)).flatten());
+        }
+        found.into_iter().cloned().collect()
+    }
+}
+
+impl MetaState {
+    /// The [`Entry::sources`] of an output that is made from these inputs.
+    pub(crate) fn sources_of(&self, inputs: &[Input]) -> Option<BTreeSet<String>> {
+        let mut sources = BTreeSet::new();
+        for entry in dataset_names(inputs).filter_map(|name| self.datasets.get(name)) {
+            match entry.origin {
+                Origin::Client { .. } => _ = sources.insert(entry.id()),
+                Origin::Job { .. } => sources.extend(entry.sources.clone()?),
+            }
+        }
+        Some(sources)
+    }
+
+    /// A data set's files from some place on. `keys` gives theirs.
+    pub fn file_page(
+        &self,
+        entry: &Entry,
+        job: Option<JobId>,
+        from: u32,
+        keys: impl Fn(&[&DataFile]) -> FileKeys,
+    ) -> FilePage {
+        let page = entry.labelled_page(from as usize);
+        let mut counted = vec![None; page.len()];
+        if let Some((store, version)) = job.and_then(|job| self.version_of(job)) {
+            let member =
+                |file| store.member_of(file).filter(|member| version.members.contains(*member));
+            counted = page.iter().map(|file| member(file).map(CountedAs::Member)).collect();
+        } else if let Some((_, provenance)) = job.and_then(|job| self.base(job)) {
+            for (place, _, labelling) in provenance.files_among(&keys(&page)) {
+                let Some(place) = place else { continue };
+                counted[place] =
+                    Some(CountedAs::Labels(labelling.labels.iter().cloned().collect()));
+            }
+        }
+        let list = |(file, counted): (&DataFile, _)| ListedFile {
+            name: file.name.clone(),
+            declared: file.labels.declared.to_vec(),
+            counted,
+        };
+        let files = page.into_iter().zip(counted).map(list).collect();
+        FilePage { state: entry.state(), total: entry.dataset.files.len() as u32, files }
+    }
+
+    /// Traces a data set, and some of its withdrawn labels. `keys` gives those of its files.
+    pub fn descendants(
+        &self,
+        entry: &Entry,
+        labels: &BTreeSet<String>,
+        caller: &Caller,
+        keys: impl Fn(&[&DataFile]) -> FileKeys,
+    ) -> Descendants {
+        let (id, trail) = (entry.id(), Trail::new(self, entry, labels));
+        let may_edit = caller.may(self, Action::Edit, &Resource::in_catalog(&entry.dataset.name));
+        let oldest_files = LazyCell::new(|| {
+            FxHashSet::from_iter(keys(&entry.labelled_page(0)).aliases().flatten().copied())
+        });
+        let last_jobs = Vec::from_iter(labels.iter().filter_map(|label| {
+            Some((label, entry.withdrawals.0.get(&name_hash(label))?.last_job))
+        }));
+        let (mut jobs, mut untraced) = (Vec::new(), 0);
+        for (&job, record) in &self.jobs {
+            let sources = match self.datasets.get(&output_name(job)) {
+                Some(output) => &output.sources,
+                None if record.end.is_none() => &self.sources_of(&record.spec.inputs),
+                None => continue,
+            };
+            let has_files_of = trail.leads_to(self, job);
+            let by_its_files = || {
+                let mut files = self.base(job)?.1.labels();
+                Some(!has_files_of.is_empty() || files.any(|(key, _)| oldest_files.contains(key)))
+            };
+            let is_of_dataset =
+                sources.as_ref().map(|sources| sources.contains(&id)).or_else(by_its_files);
+            let is_readable = caller.may(self, Action::Read, &Resource::Job(job));
+            let is_traced = is_of_dataset == Some(true) || !has_files_of.is_empty();
+            if !(is_readable || may_edit && is_traced) {
+                untraced += u32::from(may_edit && is_of_dataset.is_none());
+                continue;
+            }
+            let earlier = last_jobs.iter().filter(|(_, last_job)| is_traced && job > *last_job);
+            jobs.push(Descendant {
+                job,
+                user: record.spec.user.clone(),
+                kind: record.spec.program.kind.clone(),
+                is_committed: record.end.is_some(),
+                is_readable,
+                is_subset: record.spec.program.labels.is_subset,
+                stands_for_dataset: record
+                    .counted
+                    .as_ref()
+                    .is_some_and(|counted| counted.is_named_by_it),
+                is_of_dataset,
+                has_files_of,
+                comes_after: earlier.map(|(label, _)| (*label).clone()).collect(),
+            });
+        }
+        let withdrawn = entry.withdrawals.0.keys().copied().collect();
+        Descendants { owner: entry.owner.clone(), withdrawn, jobs, untraced }
+    }
+}

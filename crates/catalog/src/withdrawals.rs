@@ -1,0 +1,226 @@
+//! The labels that are [withdrawn](sluice_protocol::Consent) from a data set.
+//!
+//! A withdrawal outlasts every later edit. A file that it dropped is known by its content, and is left out
+//! whenever it is added again. A file that it marked gets the same mark again. The keys by which outputs
+//! know those files are kept too, so that the outputs can be traced after the files are gone.
+
+use crate::bases::FileKeys;
+use crate::cohort::MemberKey;
+use crate::{DatasetEdit, Entry, MetaState};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    Consent, ContentHash, DataFile, FileLabels, JobId, LabelRules, Program, Refusal, name_hash,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Their hashes go to every worker with each job.
+const MAX_WITHDRAWN: usize = 50_000;
+
+/// Those of one data set, by the hashes of their labels.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Withdrawals(pub BTreeMap<u64, Withdrawal>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Withdrawal {
+    /// The last job that was accepted before it.
+    pub last_job: JobId,
+    pub files: Vec<TracedFile>,
+}
+
+/// A file that had a withdrawn label.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TracedFile {
+    contents: Vec<ContentHash>,
+    /// Whether all of its labels are withdrawn.
+    is_dropped: bool,
+    /// What cohort stores and ordinary outputs have called it.
+    pub members: Vec<MemberKey>,
+    pub aliases: BTreeSet<ContentHash>,
+}
+
+/// What an edit does to the withdrawals.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConsentChange {
+    /// The [`Entry::state`] that it was worked out in.
+    state: ContentHash,
+    withdrawn: BTreeMap<u64, Vec<TracedFile>>,
+    readmitted: Vec<u64>,
+}
+
+impl ConsentChange {
+    pub(crate) fn check(&self, entry: &Entry) -> Result<(), Refusal> {
+        entry.check_state(self.state)?;
+        match entry.withdrawals.0.len() + self.withdrawn.len() {
+            0..=MAX_WITHDRAWN => Ok(()),
+            _ => Err(Refusal::too_large(format!(
+                "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
+            ))),
+        }
+    }
+}
+
+/// All by which a file's content can be recognized. One that is not hashed is known by its copies.
+fn contents(file: &DataFile) -> impl Iterator<Item = ContentHash> {
+    let copies = file.adopted_copies().map(|copy| file.identity_of_copy(copy));
+    [file.identity()].into_iter().chain(copies)
+}
+
+impl TracedFile {
+    fn of(file: &DataFile, is_dropped: bool, keys: &impl Fn(&[&DataFile]) -> FileKeys) -> Self {
+        let editions = [file, &DataFile { labels: FileLabels::default(), ..file.clone() }];
+        TracedFile {
+            contents: contents(file)
+                .take(if file.hash.is_some() { 1 } else { usize::MAX })
+                .collect(),
+            is_dropped,
+            members: editions.into_iter().filter_map(MemberKey::of).collect(),
+            aliases: keys(&editions).aliases().flatten().copied().collect(),
+        }
+    }
+}
+
+impl Withdrawals {
+    fn apply(&mut self, change: &ConsentChange, last_job: JobId) {
+        for (label, files) in &change.withdrawn {
+            let withdrawal =
+                self.0.entry(*label).or_insert(Withdrawal { last_job, files: Vec::new() });
+            withdrawal.files.extend(files.iter().cloned());
+        }
+        let readmitted = change.readmitted.iter().filter_map(|label| self.0.remove(label));
+        let wanted = BTreeSet::from_iter(
+            readmitted.flat_map(|ended| ended.files).flat_map(|file| file.contents),
+        );
+        for file in self.0.values_mut().flat_map(|withdrawal| &mut withdrawal.files) {
+            file.is_dropped &= !file.contents.iter().any(|content| wanted.contains(content));
+        }
+    }
+
+    /// Leaves out those of some new files that were dropped, and marks the others.
+    pub fn admit(&self, files: &mut Vec<DataFile>) {
+        let mut known = FxHashMap::<_, Vec<_>>::default();
+        for (label, withdrawal) in &self.0 {
+            for TracedFile { contents, is_dropped, .. } in &withdrawal.files {
+                contents.iter().for_each(|content| {
+                    known.entry(*content).or_default().push((*label, *is_dropped))
+                });
+            }
+        }
+        files.retain_mut(|file| {
+            let candidates = (!known.is_empty()).then(|| contents(file)).into_iter().flatten();
+            let found = BTreeMap::from_iter(
+                candidates.filter_map(|content| known.get(&content)).flatten().copied(),
+            );
+            file.labels.withdrawn = found.keys().copied().collect();
+            !found.into_values().any(|is_dropped| is_dropped)
+        });
+    }
+}
+
+impl Entry {
+    /// Stands for its files and their order.
+    pub fn state(&self) -> ContentHash {
+        crate::hash_of(&(self.identity, self.dataset.files.len(), self.history.made.back()))
+    }
+
+    fn check_state(&self, state: ContentHash) -> Result<(), Refusal> {
+        let name = &self.dataset.name;
+        let edited =
+            || Refusal::conflict(format!("{name} was edited meanwhile; repeat the command"));
+        (state == self.state()).then_some(()).ok_or_else(edited)
+    }
+
+    /// What a request changes, and the files that it marks anew. `keys` gives those of the data set's files.
+    pub fn plan_consent(
+        &self,
+        consent: &Consent,
+        keys: impl Fn(&[&DataFile]) -> FileKeys,
+    ) -> Result<(ConsentChange, Vec<DataFile>), Refusal> {
+        let mut change = ConsentChange {
+            state: self.state(),
+            withdrawn: BTreeMap::new(),
+            readmitted: Vec::new(),
+        };
+        let marked = match consent {
+            Consent::Withdraw { state, labels, dropped } => {
+                self.check_state(*state)?;
+                let mut files = self.files_named(labels.values().flatten());
+                let trace = |(name, file): (&&String, &&DataFile)| {
+                    ((*name).clone(), TracedFile::of(file, dropped.contains(*name), &keys))
+                };
+                let traced = BTreeMap::from_iter(files.iter().map(trace));
+                for (label, names) in labels {
+                    let hers = names.iter().filter_map(|name| traced.get(name).cloned());
+                    change.withdrawn.insert(name_hash(label), hers.collect());
+                }
+                files.retain(|name, _| !dropped.contains(*name));
+                files.into_values().cloned().collect()
+            }
+            Consent::Readmit(labels) => {
+                if let Some(label) =
+                    labels.iter().find(|label| !self.withdrawals.0.contains_key(&name_hash(label)))
+                {
+                    return Err(Refusal::not_found(format!(
+                        "{label} is not withdrawn from {}",
+                        self.dataset.name
+                    )));
+                }
+                change.readmitted = labels.iter().map(|label| name_hash(label)).collect();
+                let is_marked = |file: &&DataFile| {
+                    file.labels.withdrawn.iter().any(|label| change.readmitted.contains(label))
+                };
+                self.dataset.files.iter().filter(is_marked).cloned().collect()
+            }
+        };
+        Ok((change, marked))
+    }
+
+    /// Its withdrawals, once this edit has been made after that job.
+    pub(crate) fn withdrawals_after(&self, edit: &DatasetEdit, last_job: u64) -> Arc<Withdrawals> {
+        let mut withdrawals = self.withdrawals.clone();
+        if let Some(change) = &edit.consent {
+            Arc::make_mut(&mut withdrawals).apply(change, JobId(last_job));
+        }
+        withdrawals
+    }
+}
+
+impl MetaState {
+    /// The rules under which a program would read these data sets now.
+    pub fn label_rules<'a>(
+        &self,
+        program: &Program,
+        datasets: impl IntoIterator<Item = &'a String>,
+    ) -> Arc<LabelRules> {
+        let mut rules = program.labels.as_submitted();
+        for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
+            rules.withdrawn.extend(entry.withdrawals.0.keys());
+            let mut traced = entry.withdrawals.0.values().flat_map(|withdrawal| &withdrawal.files);
+            if traced.all(|file| file.is_dropped) {
+                continue;
+            }
+            for file in entry.dataset.files.iter().filter(|file| !file.labels.withdrawn.is_empty())
+            {
+                rules
+                    .marked_files
+                    .entry(name_hash(&file.name))
+                    .or_default()
+                    .extend(&file.labels.withdrawn);
+            }
+        }
+        rules.into()
+    }
+
+    /// Has the blocks deleted of the uploads that an edit has left out.
+    pub(crate) fn discard_withdrawn_uploads(&mut self, DatasetEdit { added, .. }: &DatasetEdit) {
+        let Some(entry) =
+            self.datasets.get(&added.name).filter(|entry| !entry.withdrawals.0.is_empty())
+        else {
+            return;
+        };
+        let present = entry.files_named(added.files.iter().map(|file| &file.name));
+        let left_out = added.files.iter().filter(|file| !present.contains_key(&file.name));
+        self.note_removed(&Vec::from_iter(left_out.cloned()));
+    }
+}

@@ -1,0 +1,82 @@
+//! Lists a data set's labels, each with her files and the outputs that have her.
+
+use crate::Client;
+use crate::error::Result;
+use serde::Serialize;
+use sluice_mapreduce::Registry;
+use sluice_protocol::{JobId, name_hash};
+use std::collections::{BTreeSet, HashMap};
+
+/// The labels of a data set and of its outputs.
+#[derive(Debug, Serialize)]
+pub struct Census {
+    /// In the order of their names.
+    pub samples: Vec<LabelledAs>,
+    /// The files whose labels are not known.
+    pub unknown_files: Vec<String>,
+    /// The outputs that may have any of them.
+    pub unlisted_outputs: Vec<Unlisted>,
+}
+
+/// All that has one label.
+#[derive(Debug, Default, Serialize)]
+pub struct LabelledAs {
+    /// The label.
+    pub sample: String,
+    /// Her files in the data set.
+    pub files: Vec<String>,
+    /// The outputs that name her, in ascending order.
+    pub outputs: Vec<JobId>,
+    /// Whether she is withdrawn.
+    pub withdrawn: bool,
+}
+
+/// An output whose labels are not listed.
+#[derive(Debug, Serialize)]
+pub struct Unlisted {
+    /// Its job.
+    pub job: JobId,
+    /// Why not.
+    pub why: String,
+}
+
+impl Client {
+    /// Lists the labels of a data set.
+    pub async fn census(&mut self, name: &str, registry: &Registry) -> Result<Census> {
+        let descendants = self.descendants(name, &BTreeSet::new()).await?;
+        let naming = self.naming(name, &descendants, registry).await?;
+        let (unknown_files, mut unlisted_outputs) = (naming.unknown(), Vec::new());
+        let mut all = HashMap::<String, LabelledAs>::new();
+        for file in naming.files {
+            for label in file.labels {
+                all.entry(label).or_default().files.push(file.name.clone());
+            }
+        }
+        let outputs = descendants.jobs.iter().filter(|job| job.is_committed);
+        for output in outputs.filter(|output| output.is_of_dataset != Some(false)) {
+            let listing = match output.is_of_dataset {
+                Some(_) => self.listing(output, registry).await?,
+                None => Err("an earlier release has not recorded its input".into()),
+            };
+            for label in listing.iter().flat_map(|labels| labels.names()) {
+                match all.get_mut(label) {
+                    Some(known) => known.outputs.push(output.job),
+                    None => all.entry(label.clone()).or_default().outputs.push(output.job),
+                }
+            }
+            unlisted_outputs.extend(listing.err().map(|why| Unlisted { job: output.job, why }));
+        }
+        let complete = |(sample, mut hers): (String, LabelledAs)| {
+            hers.files.sort_unstable();
+            hers.outputs.dedup();
+            LabelledAs {
+                withdrawn: descendants.withdrawn.contains(&name_hash(&sample)),
+                sample,
+                ..hers
+            }
+        };
+        let mut samples = Vec::from_iter(all.into_iter().map(complete));
+        samples.sort_unstable_by(|one, other| one.sample.cmp(&other.sample));
+        Ok(Census { samples, unknown_files, unlisted_outputs })
+    }
+}

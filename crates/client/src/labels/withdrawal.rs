@@ -1,0 +1,225 @@
+//! Withdraws labels from a data set, and finds the outputs that still have them.
+//!
+//! An output *holds* her if it was made from the data set and names her, or if it has counted all of a file
+//! of hers under whatever name. Any other output of the data set is passed over only if its own list of
+//! labels, or the time of its job, shows that it lacks her. The rest are reported as doubtful.
+
+use super::Listing;
+use super::naming::{NamedFile, Naming};
+use crate::error::{Error, Result};
+use crate::{Client, own_token};
+use serde::Serialize;
+use sluice_mapreduce::Registry;
+use sluice_protocol::{Consent, Descendant, Descendants, JobId, Request, name_hash};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+/// What a withdrawal has done, and has found.
+#[derive(Debug, Default, Serialize)]
+pub struct Withdrawal {
+    /// The files that it took out.
+    pub dropped_files: BTreeSet<String>,
+    /// Those that stay for their other labels.
+    pub kept_files: BTreeSet<String>,
+    /// The files whose labels are not known, and which it therefore left alone.
+    pub unknown_files: Vec<String>,
+    /// The files that declare one of the labels, but that the newest output gives to others.
+    pub renamed_files: Vec<String>,
+    /// The outputs and the running jobs that have any of the labels, or may.
+    pub outputs: Vec<Holder>,
+    /// How many outputs may too, of which the caller may be told nothing.
+    pub untraced_outputs: u32,
+}
+
+/// A job that has a withdrawn label, or may.
+#[derive(Debug, Serialize)]
+pub struct Holder {
+    /// The job.
+    pub job: JobId,
+    /// Its user.
+    pub user: String,
+    /// The labels.
+    pub samples: Vec<String>,
+    /// Why it cannot be told, unless it is certain.
+    pub doubt: Option<String>,
+    /// Whether the job has yet to end.
+    pub running: bool,
+    /// Whether its output has been removed since.
+    pub removed: bool,
+}
+
+/// What an output's own list says of the labels that are asked about.
+struct Sighting {
+    named: BTreeSet<String>,
+    /// Why it may have others of them.
+    doubt: Option<String>,
+    /// Whether it may have records under a name that the data set does not know.
+    has_strangers: bool,
+}
+
+impl Sighting {
+    /// `known` are the data set's labels.
+    fn new(listing: Listing, labels: &BTreeSet<String>, known: &HashSet<&String>) -> Sighting {
+        let names = match &listing {
+            Ok(listed) => listed.names(),
+            Err(why) => {
+                return Sighting {
+                    named: BTreeSet::new(),
+                    doubt: Some(why.clone()),
+                    has_strangers: true,
+                };
+            }
+        };
+        let named = BTreeSet::from_iter(
+            names.iter().copied().filter(|name| labels.contains(*name)).cloned(),
+        );
+        let is_foreign = named.is_empty() && !names.iter().any(|name| known.contains(name));
+        let has_strangers = names.iter().any(|name| !known.contains(name));
+        Sighting {
+            named,
+            has_strangers,
+            doubt: is_foreign.then(|| "it has other names for its samples".into()),
+        }
+    }
+
+    fn judge(self, job: &Descendant, labels: &BTreeSet<String>, heeds: bool) -> Option<Holder> {
+        let open = labels.iter().filter(|label| !(heeds && job.comes_after.contains(*label)));
+        let with_files =
+            BTreeSet::from_iter(open.clone().filter(|label| job.has_files_of.contains(*label)));
+        let is_counted =
+            |label: &&String| self.named.contains(*label) || self.has_strangers && !job.is_subset;
+        let by_name = self.named.iter().filter(|_| job.is_of_dataset == Some(true));
+        let certain =
+            BTreeSet::from_iter(with_files.iter().copied().filter(is_counted).chain(by_name));
+        let (samples, doubt) = match job.is_of_dataset {
+            _ if !certain.is_empty() => (certain, None),
+            _ if !with_files.is_empty() && (self.has_strangers || !job.is_subset) => {
+                (with_files, Some("it has read a file of hers".into()))
+            }
+            Some(false) if !self.named.is_empty() => {
+                (self.named.iter().collect(), Some("it has that name, but from other input".into()))
+            }
+            None if !self.named.is_empty() => (
+                self.named.iter().collect(),
+                Some("it has that name, and its input is not recorded".into()),
+            ),
+            Some(false) => return None,
+            Some(true) | None => (open.collect(), Some(self.doubt?)),
+        };
+        let samples = Vec::from_iter(samples.into_iter().cloned());
+        let (user, running) = (job.user.clone(), !job.is_committed);
+        (!samples.is_empty()).then_some(Holder {
+            job: job.job,
+            user,
+            samples,
+            doubt,
+            running,
+            removed: false,
+        })
+    }
+}
+
+impl Naming {
+    /// The request that withdraws these labels, and what it does to the files.
+    fn plan(&self, labels: &BTreeSet<String>, earlier: &BTreeSet<u64>) -> (Consent, Withdrawal) {
+        let mut done = Withdrawal { unknown_files: self.unknown(), ..Withdrawal::default() };
+        let mut files = BTreeMap::from_iter(labels.iter().map(|label| (label.clone(), Vec::new())));
+        let is_out = |label: &String| labels.contains(label) || earlier.contains(&name_hash(label));
+        for NamedFile { name, declared, labels: own } in &self.files {
+            let hers = Vec::from_iter(own.iter().filter(|label| labels.contains(*label)));
+            if hers.is_empty() {
+                done.renamed_files.extend(
+                    declared.iter().any(|label| labels.contains(label)).then(|| name.clone()),
+                );
+                continue;
+            }
+            hers.into_iter()
+                .for_each(|label| files.entry(label.clone()).or_default().push(name.clone()));
+            // The output lacks whoever was withdrawn at its time.
+            let hides_nobody = declared.len() <= own.len() || declared.iter().all(is_out);
+            match own.iter().all(is_out) && hides_nobody {
+                true => done.dropped_files.insert(name.clone()),
+                false => done.kept_files.insert(name.clone()),
+            };
+        }
+        (
+            Consent::Withdraw {
+                state: self.state,
+                labels: files,
+                dropped: done.dropped_files.clone(),
+            },
+            done,
+        )
+    }
+
+    fn no_such_label(&self, dataset: &str, label: &String) -> Error {
+        let declaring = self.files.iter().find(|file| file.declared.contains(label));
+        let advice = match (declaring.zip(self.job), self.unknown().len()) {
+            (Some((NamedFile { name, labels, .. }, job)), _) => {
+                format!(
+                    "{name} has that name in its header, but job-{job} calls it {}",
+                    labels.join(", ")
+                )
+            }
+            (None, 0) => format!("`sluice data ls {dataset} --samples` lists them"),
+            (None, unknown) => format!(
+                "the samples of {unknown} of its files are not known, so first run a job over it, or add those again"
+            ),
+        };
+        Error::Local(format!("{dataset} has no sample {label}, and nobody was withdrawn; {advice}"))
+    }
+}
+
+impl Client {
+    /// Withdraws labels from a data set, all or none. It may be repeated, to list their outputs again.
+    pub async fn withdraw(
+        &mut self,
+        name: &str,
+        labels: &BTreeSet<String>,
+        registry: &Registry,
+    ) -> Result<Withdrawal> {
+        let before = self.descendants(name, labels).await?;
+        let naming = self.naming(name, &before, registry).await?;
+        let known = HashSet::from_iter(naming.files.iter().flat_map(|file| &file.labels));
+        let is_missing = |label: &&String| {
+            !known.contains(label) && !before.withdrawn.contains(&name_hash(label))
+        };
+        if let Some(label) = self
+            .first_in_no_output(labels.iter().filter(is_missing).collect(), &before, registry)
+            .await?
+        {
+            return Err(naming.no_such_label(name, label));
+        }
+        let (consent, mut done) = naming.plan(labels, &before.withdrawn);
+        self.change(Request::Consent { name: name.into(), token: own_token(), consent }).await?;
+
+        let after = self.descendants(name, labels).await?;
+        done.untraced_outputs = after.untraced;
+        for job in after.jobs {
+            let sighting = Sighting::new(self.listing(&job, registry).await?, labels, &known);
+            done.outputs.extend(sighting.judge(
+                &job,
+                labels,
+                registry.labels_format(&job.kind).is_some(),
+            ));
+        }
+        Ok(done)
+    }
+
+    /// Somebody whose files were dropped can still be withdrawn, as long as an output has her.
+    async fn first_in_no_output<'a>(
+        &mut self,
+        mut labels: BTreeSet<&'a String>,
+        descendants: &Descendants,
+        registry: &Registry,
+    ) -> Result<Option<&'a String>> {
+        for job in descendants.jobs.iter().rev().filter(|job| job.is_of_dataset != Some(false)) {
+            if labels.is_empty() {
+                break;
+            }
+            let listing = self.listing(job, registry).await?;
+            let names = HashSet::<_>::from_iter(listing.iter().flat_map(|listed| listed.names()));
+            labels.retain(|label| !names.contains(*label));
+        }
+        Ok(labels.pop_first())
+    }
+}

@@ -1,0 +1,48 @@
+//! Turns a request to withdraw or readmit labels into an edit of their data set.
+
+use super::Leader;
+use super::requests::to_edit;
+use crate::cluster::RequestId;
+use crate::cluster::kept::Keeping;
+use sluice_catalog::bases::FileKeys;
+use sluice_catalog::{Change, Entry};
+use sluice_protocol::{Consent, DataFile, Edit, Refusal, Reread};
+use std::sync::Arc;
+
+/// Gives the keys by which ordinary outputs know files of this data set.
+pub(super) fn file_keys(entry: &Entry) -> impl Fn(&[&DataFile]) -> FileKeys {
+    |files| {
+        FileKeys::of(files.iter().map(|&file| {
+            let keeping = Keeping::in_catalog(&entry.owner, file, false);
+            (file, keeping.keys(file), Reread::default())
+        }))
+    }
+}
+
+impl Leader {
+    /// The edit, unless the same request has made it already.
+    pub(super) fn consent_change(
+        &self,
+        request_id: RequestId,
+        name: String,
+        token: String,
+        consent: &Consent,
+    ) -> Result<Option<Change>, Refusal> {
+        let meta = self.cluster.meta();
+        let remove = match consent {
+            Consent::Withdraw { dropped, .. } => dropped.iter().cloned().collect(),
+            Consent::Readmit(_) => Vec::new(),
+        };
+        let target = to_edit(meta, name, token, Edit { remove, replace: true }, consent)?;
+        if target.edited_before(&self.cluster, request_id)?.is_some() {
+            return Ok(None);
+        }
+        let entry = meta.entry(&target.name)?;
+        let (consent, marked) = entry.plan_consent(consent, file_keys(entry))?;
+        let mut change = target.change(marked);
+        if let Change::Edit(edit) = &mut change {
+            Arc::make_mut(edit).consent = Some(consent);
+        }
+        Ok(Some(change))
+    }
+}

@@ -1,0 +1,189 @@
+//! The labels of a data set, such as its samples: which files and outputs have each, and which are withdrawn.
+//!
+//! A *withdrawal* is an edit. It drops the files that have no other label, and marks those that do. A marked
+//! file counts as another file to the cohort stores, the kept runs and the bases, so all that was made of it
+//! is erased like a dropped file's. Every later job is given [`LabelRules`], by which its maps leave her out.
+//!
+//! The catalog keeps only the [`name_hash`] of a withdrawn label.
+
+use crate::{ContentHash, JobId, MemberId, name_hash};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a look at a file's two ends has shown, without any job's options.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Inspection {
+    /// Nothing: no job knows its format, or nobody has looked.
+    #[default]
+    Unknown,
+    /// It declares these labels.
+    Declares(Vec<String>),
+    /// Its end is missing.
+    Truncated,
+}
+
+/// What the catalog knows of a file's labels.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileLabels {
+    /// Those that it [declares](Inspection::Declares), or none if that is not known.
+    pub declared: Box<[String]>,
+    /// The hashes of those that were withdrawn from it, in ascending order.
+    pub withdrawn: Box<[u64]>,
+}
+
+impl From<&Inspection> for FileLabels {
+    fn from(inspection: &Inspection) -> FileLabels {
+        let declared = match inspection {
+            Inspection::Declares(labels) => labels[..].into(),
+            Inspection::Unknown | Inspection::Truncated => Box::default(),
+        };
+        FileLabels { declared, withdrawn: Box::default() }
+    }
+}
+
+impl FileLabels {
+    /// What stands for as much of the file's `content` as may be counted.
+    pub fn countable(&self, content: ContentHash) -> ContentHash {
+        let without = |content: ContentHash, label: &u64| {
+            ContentHash::of(&[&content.0[..], &label.to_le_bytes()].concat())
+        };
+        self.withdrawn.iter().fold(content, without)
+    }
+}
+
+/// Why a request that would add these truncated files is refused, if there are any.
+pub fn refuse_truncated<'a>(files: impl Iterator<Item = &'a str>) -> Result<(), String> {
+    let advice =
+        "nothing was added; restore from a good copy, or wait until the writing is complete";
+    match &Vec::from_iter(files)[..] {
+        [] => Ok(()),
+        [file] => Err(format!("{file} is truncated, so {advice}")),
+        all => Err(format!("{} files are truncated: {}; so {advice}", all.len(), all.join(", "))),
+    }
+}
+
+/// Which labels a job counts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LabelRules {
+    /// Whether its options choose only some. The leader fills the other fields in, whatever the client sent.
+    pub is_subset: bool,
+    /// Whether it runs on a cohort store. Its maps then serve all jobs, and must ignore that choice.
+    pub is_on_store: bool,
+    /// The hashes of the labels that are withdrawn from its data sets.
+    pub withdrawn: BTreeSet<u64>,
+    /// The [`FileLabels::withdrawn`] of each marked file, by the hash of its name. A job that cannot find
+    /// them there, because its options name that file's records otherwise, must fail.
+    pub marked_files: BTreeMap<u64, BTreeSet<u64>>,
+}
+
+impl LabelRules {
+    /// Whether this label is withdrawn.
+    pub fn withholds(&self, label: &str) -> bool {
+        !self.withdrawn.is_empty() && self.withdrawn.contains(&name_hash(label))
+    }
+
+    /// Only what a client may say.
+    pub fn as_submitted(&self) -> LabelRules {
+        LabelRules { is_subset: self.is_subset, ..LabelRules::default() }
+    }
+}
+
+/// A change to the labels that are withdrawn from a data set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Consent {
+    /// Leave some labels out from now on.
+    Withdraw {
+        /// The [`FilePage::state`] in which the files were looked up. Any other is refused.
+        state: ContentHash,
+        /// The labels, each with the names of her files.
+        labels: BTreeMap<String, Vec<String>>,
+        /// Those of the files that have no other label.
+        dropped: BTreeSet<String>,
+    },
+    /// Count these again. Their dropped files have to be added anew.
+    Readmit(BTreeSet<String>),
+}
+
+impl Consent {
+    /// The most labels in one request. Each gets an entry in the audit log.
+    pub const MAX_LABELS: usize = 1000;
+
+    /// The labels that it concerns.
+    pub fn labels(&self) -> Vec<&String> {
+        match self {
+            Consent::Withdraw { labels, .. } => labels.keys().collect(),
+            Consent::Readmit(labels) => labels.iter().collect(),
+        }
+    }
+}
+
+/// Some consecutive files of a data set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FilePage {
+    /// Stands for the whole list. Pages with different states do not belong together.
+    pub state: ContentHash,
+    /// How many files that has.
+    pub total: u32,
+    /// As many as the leader lists in a few milliseconds.
+    pub files: Vec<ListedFile>,
+}
+
+/// One file of a [`FilePage`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedFile {
+    /// Its name.
+    pub name: String,
+    /// Its [`FileLabels::declared`].
+    pub declared: Vec<String>,
+    /// What it is to the output that was asked about, if that is known to have it.
+    pub counted: Option<CountedAs>,
+}
+
+/// What a file is to an output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CountedAs {
+    /// This member of a version, which itself has the labels.
+    Member(MemberId),
+    /// It has given these labels to an ordinary output.
+    Labels(Vec<String>),
+}
+
+/// What the catalog knows of where a data set's records may have gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Descendants {
+    /// The data set's owner.
+    pub owner: String,
+    /// The hashes of its withdrawn labels.
+    pub withdrawn: BTreeSet<u64>,
+    /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data
+    /// set is also told of all others that have read it.
+    pub jobs: Vec<Descendant>,
+    /// How many further outputs, of other users, have no record of their input.
+    pub untraced: u32,
+}
+
+/// One output or unfinished job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Descendant {
+    /// The job.
+    pub job: JobId,
+    /// Its user.
+    pub user: String,
+    /// Its [kind](crate::Program::kind).
+    pub kind: String,
+    /// Whether it has its output yet.
+    pub is_committed: bool,
+    /// Whether the caller may read that.
+    pub is_readable: bool,
+    /// See [`LabelRules::is_subset`].
+    pub is_subset: bool,
+    /// Whether it is its data set's owner's or an operator's, and has counted all of that.
+    pub stands_for_dataset: bool,
+    /// Whether it has read the data set, directly or by way of other outputs. Earlier releases did not
+    /// always record that.
+    pub is_of_dataset: Option<bool>,
+    /// Those of the withdrawn labels that were asked about of whom it has read a file.
+    pub has_files_of: BTreeSet<String>,
+    /// Those that were withdrawn before it was accepted.
+    pub comes_after: BTreeSet<String>,
+}

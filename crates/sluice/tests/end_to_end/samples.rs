@@ -1,0 +1,147 @@
+//! A data set by its samples: subsets, withdrawals, and the files that it does not take.
+
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use serde_json::{Value, json};
+use sluice::local_cluster::Signal;
+
+/// Writes a file in which each of these samples has a read group, and an allele of her own.
+fn write_file(sandbox: &Sandbox, stem: &str, samples: &[&str]) {
+    let groups = String::from_iter(
+        (0..).zip(samples).map(|(id, sample)| format!("@RG\tID:{id}\tSM:{sample}\n")),
+    );
+    let tags = Vec::from_iter((0..samples.len()).map(|id| format!("\tRG:Z:{id}")));
+    let place = |sample: &str| stem.bytes().chain(sample.bytes()).map(u32::from).sum();
+    let reads = samples.iter().zip(&tags).map(|(sample, tag)| (place(sample), "G", &tag[..]));
+    write_reads(sandbox, &format!("cohort/{stem}.sam"), &groups, &Vec::from_iter(reads));
+}
+
+fn three_files() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_file(&sandbox, "one", &["S1"]);
+    write_file(&sandbox, "two", &["S2"]);
+    write_file(&sandbox, "mixed", &["S2", "S3"]);
+    sandbox
+}
+
+fn columns(sandbox: &Sandbox, job: &Value) -> String {
+    sandbox
+        .shell(&format!("sluice fetch {} | grep CHROM | cut -f 10- | xargs", job["job"]))
+        .trim()
+        .into()
+}
+
+fn holders(answer: &Value) -> Vec<(u64, bool)> {
+    let holder = |output: &Value| (output["job"].as_u64().unwrap(), output["doubt"].is_null());
+    answer["outputs"].as_array().unwrap().iter().map(holder).collect()
+}
+
+#[test]
+fn a_withdrawal_erases_her_pileups_also_from_a_shared_file_and_a_worker_that_was_down() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    // Only pileups have the name that the sheet gives her.
+    sandbox.write("sheet", "sample,file,read_group\nAda,one.sam,\nWilhelmina,two.sam,\nWilhelmina,mixed.sam,0\nCleo,mixed.sam,1\n");
+    let run = format!("run {VARIANTS} --sample-sheet sheet data:cohort");
+    sandbox.ok(&format!("{run} --stages 1"));
+    sandbox.ok(&format!("{run} --deliver changes"));
+    let others = sandbox.ok(&format!("{run} --samples Ada"));
+    let traces = || sandbox.shell("grep -rlsa Wilhelmina cluster/worker-*/ || true");
+    assert!(traces().contains("blobs"), "{}", traces());
+    let kept_runs = || sandbox.shell("find cluster -path '*/kept/*' -type f").lines().count();
+    assert!(kept_runs() >= 3);
+
+    sandbox.fails("data withdraw cohort S2", "job-2 calls it");
+    sandbox.signal("worker-3", Signal::KILL);
+    let answer = sandbox.ok("data withdraw cohort Wilhelmina --outputs");
+    assert_eq!(
+        (&answer["dropped_files"], &answer["kept_files"]),
+        (&json!(["two.sam"]), &json!(["mixed.sam"]))
+    );
+    assert_eq!(holders(&answer), [(1, true), (2, true)]);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.restart();
+    until("she is erased", || traces().is_empty() && kept_runs() == 1);
+    assert_eq!(columns(&sandbox, &others), "Ada");
+    assert!(sandbox.ok("audit").to_string().contains("withdrawal of Wilhelmina"));
+
+    assert!(sandbox.shell("sluice data add cohort cohort/*.sam 2>&1").contains("stay out"));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo");
+    sandbox.fails(&format!("run {VARIANTS} data:cohort"), "cannot tell which reads are hers");
+    sandbox.ok("data readmit cohort Wilhelmina");
+    sandbox.ok("data add cohort cohort/two.sam");
+    sandbox.ok(&format!("run {VARIANTS} -o back data:cohort"));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here cohort/*.sam"));
+    assert!(sandbox.vcf("back") == sandbox.vcf("here"));
+}
+
+#[test]
+fn a_withdrawal_names_what_it_may_not_remove_and_spares_a_namesake() {
+    let sandbox = three_files();
+    let [ada, eve] = ["ada", "eve"].map(|user| {
+        sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
+        format!("--credential cluster/credentials/client-{user}.pem")
+    });
+    sandbox.ok(&format!("{ada} data put cohort cohort/*.sam"));
+    write_file(&sandbox, "namesake", &["S2"]);
+    sandbox.ok(&format!("{ada} data put other cohort/namesake.sam"));
+    sandbox.ok(&format!("{ada} share data:cohort eve"));
+    sandbox.ok(&format!("{ada} run {VARIANTS} --pooled data:cohort"));
+    sandbox.ok(&format!("{ada} run {VARIANTS} data:other"));
+    sandbox.ok(&format!("{ada} run wordcount data:cohort"));
+    sandbox.ok(&format!("{eve} run {VARIANTS} data:cohort"));
+    sandbox.ok(&format!("{ada} run {VARIANTS} --samples S3 data:cohort"));
+
+    sandbox.fails(&format!("{eve} data withdraw cohort S2"), "only ada");
+    sandbox.fails(&format!("{ada} data withdraw cohort S1 S22"), "nobody was withdrawn");
+    let answer = sandbox.ok(&format!("{ada} data withdraw cohort S2"));
+    assert_eq!(holders(&answer), [(1, true), (2, false), (3, false), (4, true)]);
+    sandbox.ok(&format!("{eve} run {VARIANTS} --pooled data:cohort"));
+    sandbox.fails(&format!("{ada} data withdraw cohort S2 --outputs"), "job-4 (only eve");
+    assert_eq!(
+        holders(&sandbox.ok("data withdraw cohort S2 --outputs")),
+        [(2, false), (3, false), (4, true)]
+    );
+    let said = sandbox.shell("sluice data withdraw cohort S2");
+    assert!(said.contains("job-3 of ada may hold S2") && !said.contains("no output"), "{said}");
+}
+
+#[test]
+fn a_subset_comes_from_the_store_without_its_files_and_leaves_the_nights_alone() {
+    let sandbox = three_files();
+    sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
+    let run = format!("run {VARIANTS} --genotypes --overwrite");
+    sandbox.ok(&format!("{run} --deliver changes -o night data:cohort"));
+    sandbox.ok(&format!("{run} --cluster= -o here cohort/two.sam cohort/mixed.sam"));
+    sandbox.shell("rm cohort/*.sam; printf 'S3\\r\\nS2\\r\\n' > pair; : > empty");
+    sandbox.ok(&format!("{run} --samples-file pair -o pair.out data:cohort"));
+    assert!(sandbox.vcf("pair.out") == sandbox.vcf("here"));
+    sandbox.ok(&format!("{run} --deliver changes -o night data:cohort"));
+    assert_eq!(sandbox.shell("cat night/changes.tsv"), "#since\tjob-1\nsample\tchange\n");
+    sandbox.fails(
+        &format!("{run} --deliver changes --since 2 -o no data:cohort"),
+        "cannot be compared",
+    );
+    sandbox
+        .fails(&format!("{run} --deliver changes --samples S1 -o no data:cohort"), "whole cohort");
+    sandbox.fails(&format!("{run} --samples-file empty -o no data:cohort"), "names no sample");
+}
+
+#[test]
+fn truncated_files_and_unknown_samples_are_refused_and_all_are_named() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.cohort(3_000_000);
+    sandbox.ok("data put cohort cohort/*.bam");
+    sandbox.fails(&format!("run {VARIANTS} --samples Nemo,Nobody data:cohort"), "Nemo, Nobody");
+    let before = sandbox.ok("data ls cohort --samples");
+    sandbox.shell("mkdir new; set -- cohort/*.bam; head -c -28 $1 > new/a.bam; head -c 99 $2 > new/b.bam; : > new/c.bam; cp $3 new/whole.bam");
+    let new = sandbox.path("new").display().to_string();
+    for verb in ["add cohort", "put fresh"] {
+        sandbox.fails(&format!("data {verb} new/*.bam"), "3 files are truncated");
+    }
+    for words in ["add cohort --adopt", "adopt fresh"] {
+        sandbox.fails(&format!("data {words} {new}"), "truncated: a.bam, b.bam, c.bam;");
+    }
+    assert_eq!(sandbox.ok("data ls cohort --samples"), before);
+    assert_eq!(before["samples"].as_array().unwrap().len(), 5);
+}
