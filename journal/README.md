@@ -71,6 +71,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)
 - [Copies in two racks](racks.md), and [a third copy after the commit](third-copies.md)
+- [Stand-ins for adopted files](stand-ins.md)
 - [Admitting a scheduler that has no log](admitting-a-scheduler.md), and [checking a right at every use](rights-at-every-use.md)
 - [Reading old formats through migrations](migrations.md)
 

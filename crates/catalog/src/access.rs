@@ -234,6 +234,26 @@ impl MetaState {
         }
     }
 
+    /// Gives, for a file of this data set, the path of an adopted copy that its owner may not read.
+    pub fn closed_copy_finder<'a>(
+        &self,
+        entry: &crate::Entry,
+    ) -> impl FnMut(&'a DataFile) -> Option<&'a Path> + use<'a> {
+        let folders = Caller { user: entry.owner.clone(), is_operator: false }.folders(self);
+        // A data set may have 100,000 files, of which most lie beside the one before.
+        let mut last_open = None;
+        move |file| {
+            let folders = folders.as_ref().filter(|_| !file.by_operator)?;
+            file.adopted_copies().map(|(_, copy)| Path::new(&copy.path)).find(|path| {
+                if last_open != Some(path.parent()) {
+                    let is_open = path.parent().is_some_and(|parent| covers(folders, parent));
+                    last_open = is_open.then(|| path.parent());
+                }
+                last_open.is_none() && !covers(folders, path)
+            })
+        }
+    }
+
     /// Says so if a data set has adopted files in a folder that its owner may not read. An unfinished
     /// `job` is judged by the files that it was accepted with.
     fn closed_folder(&self, dataset: &Resource, job: Option<JobId>) -> Option<String> {
@@ -244,18 +264,7 @@ impl MetaState {
         if entry.totals().folders.keys().all(is_open) && entry.retired_files().next().is_none() {
             return None;
         }
-        let mut last_open = None;
-        let files = entry.files_for(job).into_iter().filter(|file| !file.by_operator);
-        let copies = files.flat_map(DataFile::adopted_copies);
-        let mut paths = copies.map(|(_, copy)| Path::new(&copy.path));
-        // A data set may have 100,000 files, of which most lie beside the one before.
-        let closed = paths.find(|path| {
-            if last_open != Some(path.parent()) {
-                let is_open = path.parent().is_some_and(|parent| covers(&folders, parent));
-                last_open = is_open.then(|| path.parent());
-            }
-            last_open.is_none() && !covers(&folders, path)
-        })?;
+        let closed = entry.files_for(job).into_iter().find_map(self.closed_copy_finder(entry))?;
         Some(format!(
             "{dataset} has adopted files in {folder}, which is not shared with its owner, {owner}; \
              drop them from it, or have an operator give her that folder with `sluice share`",

@@ -30,6 +30,7 @@ mod receipts;
 mod rereads;
 mod topics;
 pub mod withdrawals;
+mod stand_ins;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -42,6 +43,7 @@ pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
 pub use rereads::FilesReread;
+pub use stand_ins::{StandIn, StandIns};
 
 use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
@@ -106,6 +108,7 @@ pub struct MetaState {
     pub stores: BTreeMap<StoreId, Store>,
     pub store_room: StoreRoom,
     pub store_copies: Copies,
+    pub stand_ins: StandIns,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -305,6 +308,8 @@ pub enum Change {
     Store(StoreId, Arc<StoreChange>),
     /// Brings a job's checkpoint up to date, unless the job has ended.
     Checkpoint(JobId, Arc<checkpoint::CheckpointUpdate>),
+    /// Names blobs that stand in for copies of adopted files, and gives others up.
+    StandIns { added: Vec<StandIn>, dropped: BTreeSet<BlobId> },
 }
 
 impl Change {
@@ -528,6 +533,7 @@ impl MetaState {
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
+            Change::StandIns { added, dropped } => self.stand_ins.change(added, dropped),
             Change::Remove(name) => self.remove(name),
             Change::Expire(name) => self.expire(name),
             Change::Elapsed(span) => {

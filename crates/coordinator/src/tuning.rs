@@ -492,7 +492,10 @@ pub const SHORT_ABSENCE: Duration = Duration::from_secs(30);
 /// a drain relies on.
 pub const LOOK_EVERY: Duration = Duration::from_secs(300);
 pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
-/// About the largest order to do so.
+/// An adopted file gets a stand-in once it has been short of copies for this long, which a worker's
+/// restart does not take. A try that has failed is repeated after as long.
+pub const STAND_IN_GRACE: Duration = Duration::from_secs(10);
+/// About the largest order to look at adopted copies.
 pub const MAX_LOOK_BYTES: usize = 256 << 10;
 /// One step of the leader goes over so many files for that, which takes some tens of milliseconds.
 pub const LOOK_STEP_FILES: usize = 8192;

@@ -231,7 +231,7 @@ impl DataFile {
 pub enum Location {
     /// On storage that every worker mounts, or on S3.
     Shared(PlainFile),
-    /// As a whole file, on the local disk of each worker that is named. Sluice neither copies nor
+    /// As a whole file, on the local disk of each worker that is named. Sluice neither changes nor
     /// deletes it.
     Adopted(Vec<(String, PlainFile)>),
     /// In blocks that tile the file, each of which Sluice keeps on [`Dataset::copies`] machines.

@@ -376,6 +376,9 @@ pub struct DatasetSummary {
     /// How many of its files have copies that differ.
     #[serde(default)]
     pub differing_files: u64,
+    /// How many of its adopted files have a stand-in for a copy that is missing.
+    #[serde(default)]
+    pub stand_ins: u64,
     /// Tells it from any earlier or later data set of its name.
     #[serde(default)]
     pub id: String,

@@ -25,8 +25,8 @@
 //! itself.
 
 use crate::{
-    BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, Source, Time,
-    TransferId,
+    BlobId, ContentHash, ContentId, Failure, JobId, MapOutputId, Partition, PeerId, PlainFile,
+    Source, Time, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -67,6 +67,8 @@ pub enum Item {
     Remains((BlobId, u64, ContentHash)),
     /// A kept run, of which the receiver keeps a spare copy.
     KeptRun(crate::KeptRun),
+    /// All of the sender's `copy` of an adopted file, to be stored as a blob if it matches `hash`.
+    StandIn { copy: PlainFile, blob: BlobId, bytes: u64, hash: ContentHash },
 }
 
 impl Item {
@@ -75,6 +77,7 @@ impl Item {
         match self {
             Item::Blob { blob, .. }
             | Item::Upload { blob, .. }
+            | Item::StandIn { blob, .. }
             | Item::Remains((blob, ..))
             | Item::CompressedPart { blob, .. } => Some(*blob),
             _ => None,
@@ -88,6 +91,7 @@ impl Item {
             | Item::Blob { bytes, .. }
             | Item::CompressedPart { bytes, .. }
             | Item::Foreign { bytes, .. }
+            | Item::StandIn { bytes, .. }
             | Item::Filler { bytes } => *bytes,
             Item::Upload { extents, .. } => {
                 extents.iter().map(|extent| extent.end - extent.start).sum()
@@ -129,6 +133,8 @@ pub enum Purpose {
     ThirdCopy,
     /// A kept run gets a spare copy, in an idle slot.
     SpareRun,
+    /// An adopted file that has lost a copy gets a stand-in, in an idle slot.
+    StandIn,
 }
 
 /// Which end of a transfer a node is.

@@ -302,7 +302,10 @@ pub fn datasets(datasets: &[DatasetSummary]) -> String {
         let one_rack = dataset
             .lacks_second_rack
             .then(|| "some of it has all its copies in one rack, so they count as one".into());
-        let notes = [incomplete.clone(), differing, unproved, one_rack].into_iter().flatten();
+        let stand_ins = (dataset.stand_ins > 0)
+            .then(|| format!("files with a stand-in for a missing copy: {}", dataset.stand_ins));
+        let notes =
+            [incomplete.clone(), differing, unproved, stand_ins, one_rack].into_iter().flatten();
         let notes = notes.chain(dataset.absent.warning());
         let notes = notes.chain(dataset.stores.iter().map(crate::show_stores::note));
         notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))

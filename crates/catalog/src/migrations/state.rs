@@ -93,6 +93,7 @@ impl Migrate for MetaState {
             stores: BTreeMap::new(),
             store_room: Default::default(),
             store_copies: Default::default(),
+            stand_ins: Default::default(),
             replayed: None,
         }
     }

@@ -176,7 +176,15 @@ impl Cluster {
     }
 
     fn follow(&mut self, change: &Change, request_id: Option<RequestId>) {
+        if matches!(
+            change,
+            Change::Add { .. } | Change::Edit(_) | Change::Adoption(_) | Change::Share(_)
+        ) && self.is_any_worker_missing()
+        {
+            self.stand_ins.wake();
+        }
         match change {
+            Change::StandIns { dropped, .. } => self.follow_stand_ins(dropped),
             Change::Roster(sluice_catalog::RosterChange::Storage(worker, storage)) => {
                 tracing::info!(worker, ?storage, "a worker's storage is on the roster");
                 self.send_storage(worker)

@@ -6,6 +6,7 @@
 //! | was made for a job that this leader ran, and was not committed | deleted |
 //! | was made for a cohort store of a file or an output that has been removed, and was not committed | deleted, even after a cold start |
 //! | is a selection that an export has made for a client, under whichever leader | deleted |
+//! | is a [stand-in](super::stand_ins) that the catalog does not have | deleted |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
 //!
@@ -64,6 +65,11 @@ impl Cluster {
     /// A number for a try of an export, which is also the id of any blob that it makes.
     pub fn fresh_export_id(&mut self) -> u64 {
         FIRST_SELECTION | self.fresh_id()
+    }
+
+    /// The id of a stand-in. It is of the same kind, so no copy outlasts its use under any leader.
+    pub(super) fn fresh_stand_in_id(&mut self) -> BlobId {
+        BlobId(self.fresh_export_id())
     }
 
     /// Takes in the trash of a worker that joins, once its blobs are counted.

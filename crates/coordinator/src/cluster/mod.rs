@@ -21,6 +21,7 @@
 //! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
+//! | `stand_ins` | the copies that are made of adopted files whose own have run low |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `memos` | which memos the workers have been sent |
 //! | `expiry` | how old the outputs are |
@@ -59,6 +60,7 @@ mod roster;
 mod session_table;
 mod sessions;
 mod spare_runs;
+mod stand_ins;
 mod term;
 mod third_copies;
 pub(crate) mod workers;
@@ -154,6 +156,7 @@ pub(crate) struct Cluster {
     joins: joins::Joins,
     homes: homes::Homes,
     adopted: adopted::AdoptedCopies,
+    stand_ins: stand_ins::StandInUpkeep,
     examinations: examinations::Examinations,
     proofs: proofs::Proofs,
     ages: expiry::Ages,
@@ -224,6 +227,7 @@ impl Cluster {
             joins: Default::default(),
             homes: Default::default(),
             adopted: Default::default(),
+            stand_ins: Default::default(),
             examinations: Default::default(),
             proofs: Default::default(),
             ages: expiry::Ages::new(now),
@@ -239,6 +243,8 @@ impl Cluster {
         };
         cluster.recall_places();
         cluster.follow_stores();
+        cluster.follow_stand_ins(&Default::default());
+        cluster.stand_ins.wake();
         cluster.expect_workers();
         cluster.repair.review_soon(now);
         cluster

@@ -60,6 +60,7 @@ impl Cluster {
         }
         self.start_repairs();
         self.start_joins();
+        self.start_stand_ins();
         self.start_third_copies();
         self.advance_homes();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY

@@ -245,6 +245,7 @@ impl Cluster {
         if self.workers.is_worker(node) {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
+            self.stand_ins.wake();
             self.survey_places();
             self.repair.review_soon(self.now);
         }

@@ -16,7 +16,7 @@ use sluice_slots::{Flow, NodeId};
 use std::collections::VecDeque;
 
 /// How many blobs may be passed over each time, which bounds the leader's work.
-const MAX_PASSED_OVER: usize = 64;
+pub(super) const MAX_PASSED_OVER: usize = 64;
 
 #[derive(Default)]
 pub(super) struct ThirdCopies {
@@ -78,7 +78,9 @@ impl Cluster {
     }
 
     pub(super) fn idle_slots(&mut self) -> Option<IdleSlots> {
-        let none_waits = self.third_copies.waiting.is_empty() && !self.has_unhurried_shipments();
+        let none_waits = self.third_copies.waiting.is_empty()
+            && !self.stand_ins.has_waiting()
+            && !self.has_unhurried_shipments();
         let (now, table) = (self.now, &self.table);
         let serves_client = table.flows().any(|flow| matches!(flow, Flow::Request(..)));
         let is_idle = !serves_client && !table.flows().any(|flow| matches!(flow, Flow::Job(_)));

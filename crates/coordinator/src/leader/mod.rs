@@ -237,6 +237,7 @@ impl Leader {
             if self.full_disk.is_none() {
                 self.cluster.note_gone_workers();
                 self.cluster.note_draining_workers();
+                self.cluster.review_stand_ins();
             }
         }
     }

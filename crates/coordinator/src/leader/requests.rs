@@ -560,9 +560,12 @@ impl Leader {
         let count = |holders: &mut dyn Iterator<Item = _>| self.cluster.count_copies(holders);
         let fewest = |file: &DataFile| match &file.location {
             Location::Shared(_) => None,
-            Location::Adopted(_) => Some(count(&mut file.adopted_copies().filter_map(|copy| {
-                workers.find(&copy.0).filter(|id| self.cluster.counts_copy(*id, file, copy))
-            }))),
+            Location::Adopted(_) => {
+                let own = file.adopted_copies().filter_map(|copy| {
+                    workers.find(&copy.0).filter(|id| self.cluster.counts_copy(*id, file, copy))
+                });
+                Some(count(&mut own.chain(self.cluster.stand_in_holders(file).iter().copied())))
+            }
             Location::Blocks(blocks) => {
                 blocks.iter().map(|b| count(&mut replicas.holders(b.blob).iter().copied())).min()
             }
@@ -580,10 +583,10 @@ impl Leader {
             Some(_) => (&[][..], self.cluster.store_copies()),
             None => (&dataset.files[..], dataset.copies),
         };
-        // Adopted files are counted by their holders, unless some copies do not count.
+        // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
         let by_holders = totals.holders().map(|names| self.cluster.count_adopted_copies(names));
-        let by_holders = by_holders.collect::<Option<Vec<_>>>().filter(|_| totals.blocks == 0);
+        let by_holders = by_holders.collect::<Option<Vec<_>>>().filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
         let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
         let unsettled = if totals.unsettled > 0 { &dataset.files[..] } else { &[] };
@@ -598,7 +601,8 @@ impl Leader {
         let in_service = workers.ids().filter(|id| {
             !workers[*id].draining && self.cluster.meta().workers.contains(&workers[*id].name)
         });
-
+        let has_stand_in =
+            |file: &&DataFile| self.cluster.stand_in_holders(file).iter().any(|id| workers[*id].up);
         let machines = workers.machines(in_service);
         let wanted_copies = match totals.adopted > 0 {
             true => asked.confirmed_at(),
@@ -631,6 +635,7 @@ impl Leader {
             absent: entry.absent_for(None),
             unproved_copies: unproved().map(|it| it.copies.len() as u64).sum(),
             differing_files: unproved().filter(|it| !it.differing.is_empty()).count() as u64,
+            stand_ins: one_by_one.iter().filter(has_stand_in).count() as u64,
             id: entry.id(),
         }
     }

@@ -43,7 +43,7 @@ pub fn number(item: &Item) -> u64 {
         Item::Blob { blob, .. } | Item::Upload { blob, .. } | Item::CompressedPart { blob, .. } => {
             blob.0
         }
-        Item::Remains((blob, ..)) => blob.0,
+        Item::Remains((blob, ..)) | Item::StandIn { blob, .. } => blob.0,
         Item::KeptRun(run) => run.serial,
         Item::Segment { map_output, .. } => map_output.0,
         Item::RemoteRange { file, .. } => u64::from(*file),

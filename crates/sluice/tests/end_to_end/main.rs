@@ -43,5 +43,6 @@ mod samples;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
 mod sites;
+mod stand_ins;
 mod store_homes;
 mod verdicts;

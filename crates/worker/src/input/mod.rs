@@ -101,6 +101,19 @@ impl Input {
         Ok(Input { bytes, backing })
     }
 
+    /// This worker's copy of an adopted file, for no job. No link may have taken its place.
+    pub fn of_adopted_copy(
+        worker: &Worker,
+        copy: &PlainFile,
+        bytes: u64,
+        hash: ContentHash,
+    ) -> Result<Input> {
+        let host = worker.host.confined_to(&Some(vec![copy.path.clone()]));
+        let plain = Plain::open_adopted(&host, &worker.hashes, copy, bytes, hash)
+            .inspect_err(|_| crate::files::findings::suspect(&copy.path))?;
+        Ok(Input { bytes, backing: Backing::Plain(plain) })
+    }
+
     /// Some of this worker's blobs, one after another.
     pub fn of_blobs(store: &Store, blobs: &[BasePart]) -> Input {
         let mut end = 0u64;

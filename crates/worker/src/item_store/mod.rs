@@ -59,6 +59,10 @@ impl ItemStore for WorkerItemStore {
                     left: range.clone(),
                 }))
             }
+            Item::StandIn { ref copy, bytes, hash, .. } => Ok(Box::new(RemoteRangeOut {
+                input: Input::of_adopted_copy(worker, copy, bytes, hash)?,
+                left: 0..bytes,
+            })),
             Item::Remains((blob, bytes, _)) => Ok(Box::new(RemainsOut {
                 remains: Remains::open(&worker.store, blob, bytes)?,
                 offset: 0,
@@ -93,9 +97,9 @@ impl ItemStore for WorkerItemStore {
                     context,
                 }))
             }
-            Item::Blob { blob, hash, .. } | Item::Upload { blob, hash, .. } => {
-                Ok(blob_in(blob, hash)?)
-            }
+            Item::Blob { blob, hash, .. }
+            | Item::Upload { blob, hash, .. }
+            | Item::StandIn { blob, hash, .. } => Ok(blob_in(blob, hash)?),
             Item::KeptRun(run) => Ok(Box::new(SpareRunIn::create(worker, run)?)),
             Item::Remains((blob, bytes, hash)) => {
                 Ok(Box::new(RemainsIn(Joiner::create(&worker.store, blob, bytes, hash)?)))

@@ -267,8 +267,7 @@ impl MapStage {
     /// adopted file can tell later whether that has changed.
     pub(super) fn keep_as(&self, job: &JobCore, file: u32, source: &Source) -> Option<KeepAs> {
         let (data, keeping) = (self.locality.file(file), self.kept.keeping.get(file as usize)?);
-        let is_remote =
-            matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(_)));
+        let is_remote = matches!((&data.location, source), (Location::Adopted(_), Source::Blobs(held)) if held.is_empty());
         keeping.as_ref().filter(|_| !is_remote).map(|keeping| KeepAs {
             file: keeping.key(data, self.locality.identity(file)),
             is_for_all: keeping.is_for_all,

@@ -1,0 +1,107 @@
+//! An adopted file whose copies have run low gets a stand-in, for as long as it needs one.
+
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+use sluice_protocol::{JobReport, Purpose};
+
+const ADA: &str = "--credential cluster/credentials/client-ada.pem";
+
+/// Workers with roots of their own, in these racks. The first two have the file `a.sam`.
+fn cluster(racks: &[&str]) -> Sandbox {
+    let sandbox = Sandbox::with_cluster(&format!("--workers {} --threads 1", racks.len()));
+    write_reads(&sandbox, "reads/a.sam", "@RG\tID:g\tSM:a\n", &[(1000, "C", "\tRG:Z:g")]);
+    for (worker, rack) in (1..).zip(racks) {
+        sandbox.write(&format!("root-{worker}/reads/old.bai"), "");
+        sandbox.shell(&format!(
+            "sed -i \"s|^root = .*|root = ['$PWD/root-{worker}', '$PWD/cohort']\\nrack = '{rack}'|\" \
+             cluster/worker-{worker}.toml"
+        ));
+    }
+    sandbox.shell("cp reads/a.sam root-1/reads; cp reads/a.sam root-2/reads");
+    sandbox.reconfigure_workers("");
+    sandbox
+}
+
+/// The workers that have the file's text anywhere in their own folders.
+fn holders(sandbox: &Sandbox) -> String {
+    sandbox.shell("{ grep -rls '^@RG' cluster/worker-?/ || true; } | cut -c16 | tr -d '\\n'")
+}
+
+fn copies_and_stand_ins(sandbox: &Sandbox) -> [u64; 2] {
+    let all = sandbox.ok("data ls");
+    let reads = all["datasets"].as_array().unwrap().iter().find(|set| set["name"] == "reads");
+    ["copies", "stand_ins"].map(|key| reads.unwrap()[key].as_u64().unwrap())
+}
+
+#[track_caller]
+fn count(sandbox: &Sandbox, options: &str) -> JobReport {
+    let mut answer =
+        sandbox.ok(&format!("run {VARIANTS} --overwrite -o night {options} data:reads"));
+    sandbox.ok(&format!("run {VARIANTS} --overwrite --cluster= -o here reads"));
+    assert!(sandbox.vcf("night") == sandbox.vcf("here"));
+    serde_json::from_value(answer["report"].take()).unwrap()
+}
+
+#[test]
+fn a_file_outlives_both_of_its_holders_and_stays_the_same_file() {
+    let sandbox = cluster(&["x", "y", "y", "z"]);
+    sandbox.ok("data adopt reads reads");
+    sandbox.signal("worker-1", Signal::KILL);
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    assert_eq!(holders(&sandbox), "4", "it is not in another rack");
+
+    sandbox.signal("worker-2", Signal::KILL);
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    let first = count(&sandbox, "");
+    assert_eq!(first.reused_bytes, 0);
+    until("the stand-in has a second copy", || holders(&sandbox) == "34");
+
+    sandbox.restart();
+    until("it is dropped", || holders(&sandbox).is_empty());
+    assert_eq!(copies_and_stand_ins(&sandbox), [2, 0]);
+    let second = count(&sandbox, "");
+    assert_eq!(second.reused_bytes, second.input_bytes, "it was taken for another file");
+}
+
+#[test]
+fn a_lazily_adopted_file_keeps_its_stand_in_though_its_holder_returns_empty_and_a_copy_rots() {
+    let sandbox = cluster(&["x"; 3]);
+    count(&sandbox, "--adopt reads");
+    sandbox.signal("worker-1", Signal::KILL);
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    let (sent, blob) = (sandbox.moved(Purpose::StandIn), "$(grep -rl ^@RG cluster/worker-3/blobs)");
+    sandbox.shell("rm root-1/reads/a.sam");
+    sandbox.restart();
+    sandbox.signal("worker-2", Signal::KILL);
+    count(&sandbox, "--reuse none");
+    assert_eq!(sandbox.moved(Purpose::StandIn), sent);
+
+    sandbox.shell(&format!("printf X | dd of={blob} bs=1 seek=150 conv=notrunc 2>&1"));
+    let mut run = sandbox.start(&format!("run {VARIANTS} --reuse none -o late data:reads"));
+    until("the damage is found", || copies_and_stand_ins(&sandbox) == [0, 0]);
+    sandbox.restart();
+    run.ends();
+    assert!(sandbox.vcf("late") == sandbox.vcf("here"));
+    sandbox.ok("data rm reads");
+    until("nothing is left of it", || holders(&sandbox).is_empty());
+}
+
+#[test]
+fn a_stand_in_goes_with_its_file_and_with_the_right_to_it_even_from_a_worker_that_was_down() {
+    let sandbox = cluster(&["x"; 3]);
+    sandbox
+        .shell("for root in root-[12]; do sed s/SM:a/SM:b/ reads/a.sam >$root/reads/b.sam; done");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.shell("for root in root-?; do sluice share $PWD/$root/reads ada; done");
+    sandbox.ok(&format!("data adopt reads reads {ADA}"));
+    sandbox.signal("worker-1", Signal::KILL);
+    until("both have stand-ins", || copies_and_stand_ins(&sandbox) == [2, 2]);
+    sandbox.ok(&format!("data drop reads b.sam {ADA}"));
+    until("one is left", || holders(&sandbox) == "3");
+
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.shell("sluice unshare $PWD/root-2/reads ada");
+    sandbox.cluster().start_node("worker-3").unwrap();
+    until("none is left", || holders(&sandbox).is_empty());
+}
