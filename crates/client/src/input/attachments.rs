@@ -78,7 +78,9 @@ impl Client {
             if answers.len() < Copies::MIN.into() || 2 * having > answers.len() {
                 continue;
             }
-            let file = OnDemand { hash: *hash, dataset: OnDemand::dataset_of(&self.user, *hash) };
+            let holder = self.security.identity().filter(|holder| !holder.is_shared());
+            let user = holder.map_or(&self.user, |holder| &holder.name);
+            let file = OnDemand { hash: *hash, dataset: OnDemand::dataset_of(user, *hash) };
             if self.dataset(&file.dataset).await.is_err() {
                 self.supply(&file).await?;
             }

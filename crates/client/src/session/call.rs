@@ -60,7 +60,7 @@ pub struct Client {
     pub timeout: Duration,
     pub(crate) observer: Observer,
     dialer: Dialer,
-    security: Security,
+    pub(crate) security: Security,
     /// The id of the only cluster that it talks to. By default, the first that answers. A job's id
     /// means nothing to one founded since at the same address.
     pub cluster: Option<u128>,

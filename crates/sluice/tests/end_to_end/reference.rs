@@ -52,8 +52,11 @@ fn a_submitted_job_needs_no_client_though_every_worker_lacks_it() {
     let sandbox = Sandbox::new();
     let expected = sandbox.cohort(4_000_000);
     cluster(&sandbox, 4);
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.shell("sluice share $PWD/cohort ada");
+    let ada = "--credential cluster/credentials/client-ada.pem";
     let uploaded = [1, 2].map(|job| {
-        sandbox.ok(&format!("submit {VARIANTS} --reuse none cohort/*.bam"));
+        sandbox.ok(&format!("submit {VARIANTS} {ada} --reuse none cohort/*.bam"));
         until("the job has ended", || sandbox.status(job).state.is_final());
         sandbox.ok(&format!("fetch {job} -o out --overwrite"));
         assert!(sandbox.vcf("out") == expected);
