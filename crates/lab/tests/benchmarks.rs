@@ -86,6 +86,13 @@ fn workers_of_many_threads_count_shared_files_at_their_disks_speed() {
 }
 
 #[test]
+fn a_fast_port_is_measured_both_ways_and_its_bytes_arrive() {
+    let figures = bench("fast-port", "--port-rate 2Gbit --size 30MB");
+    assert_ascending(&figures, &["each_way_gbit_s"]);
+    assert!(2.0 * number(&figures, "session_cpu_s_per_gb") < number(&figures, "cpu_s_per_gb"));
+}
+
+#[test]
 fn both_of_two_nights_are_counted_right() {
     let figures = bench("second-night", &format!("{SMALL_CONGESTED} --replaced 2"));
     assert_ascending(&figures, &["map_bound_s", "bound_s", "delivered_s"]);

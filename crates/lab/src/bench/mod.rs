@@ -13,6 +13,7 @@ mod cost;
 mod cram;
 mod disturbed;
 mod exchange;
+mod fast_port;
 mod forecast;
 mod growing_cohort;
 mod human;
@@ -67,7 +68,8 @@ impl Figures {
     /// Fails if they show a broken promise, or lack a figure that could show one.
     fn require(&self, options: &Options) -> Result<()> {
         ensure!(self.0.get("correct") == Some(&Value::Bool(true)), "an answer was wrong");
-        let is_local = matches!(options.name, Name::Kernel | Name::Cram | Name::Human);
+        let is_local =
+            matches!(options.name, Name::Kernel | Name::Cram | Name::Human | Name::FastPort);
         if !is_local && options.policy.keeps_to_slots() {
             self.require_slots("peak_transfers", "slots")?;
             if self.0.contains_key("uplink_slots") && !options.unstated {
@@ -147,6 +149,7 @@ impl Options {
             Name::Forecast => forecast::run(&self, scratch),
             Name::Spark => spark::run(&self, scratch),
             Name::SparkPlugin => spark_plugin::run(&self, scratch),
+            Name::FastPort => fast_port::run(&self, scratch),
             Name::Slots => slots::run(&self),
             Name::Cram => cram::run(&self, scratch),
             Name::Human => human::run(&self, scratch),

@@ -99,6 +99,9 @@ pub enum Name {
     /// Three Spark queries with and without our slots, on a switch that Spark overruns and on one
     /// that it cannot.
     SparkPlugin,
+    /// What two workers carry on loopback, with ports that are said to have 25 Gbit/s: from memory one
+    /// way and both ways at once, and then 2 GB from disk to disk.
+    FastPort,
     /// The slot table alone, on one core: grants a second among 1,000 workers, with 120 slots.
     Slots,
 }
