@@ -21,6 +21,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::mem::take;
 use std::os::fd::AsFd;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -54,6 +55,8 @@ pub fn no_deadline() -> Time {
 /// the death of the process, it is reset: the bytes that the kernel still holds are never sent.
 pub struct Channel {
     tcp: TcpStream,
+    /// Where it was registered, which decides whom its packets wake.
+    thread: ThreadId,
     cipher: TransportState,
     /// The most that the kernel is handed at once, if that is limited.
     piece_bytes: Option<usize>,
@@ -86,7 +89,18 @@ impl Channel {
     fn new(tcp: TcpStream, handshake: HandshakeState, unsent: Vec<u8>) -> io::Result<Channel> {
         let cipher = handshake.into_transport_mode().map_err(rejected)?;
         let (sealed, opened) = Default::default();
-        Ok(Channel { tcp, cipher, piece_bytes: None, unsent, sealed, opened })
+        let thread = thread::current().id();
+        Ok(Channel { tcp, thread, cipher, piece_bytes: None, unsent, sealed, opened })
+    }
+
+    /// Has its packets wake the calling thread directly.
+    pub(crate) fn move_to_this_thread(self) -> io::Result<Channel> {
+        match thread::current().id() {
+            thread if thread == self.thread => Ok(self),
+            thread => {
+                Ok(Channel { tcp: TcpStream::from_std(self.tcp.into_std()?)?, thread, ..self })
+            }
+        }
     }
 
     /// The socket, for its addresses and options.

@@ -8,7 +8,9 @@ use crate::channel::Channel;
 use crate::connect;
 use crate::hand_off::HandOff;
 use crate::interrupted::{Interrupted, OpenRecord, Record};
+use crate::lanes::lane_for;
 use crate::lease::{Grantor, lease};
+use crate::packing::packed_bytes;
 use crate::pool::{ConnectionPool, MAX_INCOMING, within_file_limit};
 use crate::reports::Reports;
 use crate::socket::open_window;
@@ -47,7 +49,7 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    /// An exchange that runs on the current runtime. Without a listener it can only call, as
+    /// An exchange that runs on the current runtime, but for long transfers. Without a listener it can only call, as
     /// clients do.
     pub fn new(
         security: Security,
@@ -177,7 +179,8 @@ impl Exchange {
             pace: prepare.pace,
             store: self.store.clone(),
         };
-        let task = self.runtime.spawn(async move {
+        let lane = lane_for(prepare.end, packed_bytes(&prepare.items), &transfer.socket_limits);
+        let task = lane.as_ref().unwrap_or(&self.runtime).spawn(async move {
             let span = tracing::debug_span!("transfer", transfer = id.0, end = ?prepare.end);
             transfer.run(prepare.items, mode, lease).instrument(span).await;
             let is_open = transfer.stream.try_lock().is_ok_and(|stream| stream.is_open());

@@ -1,5 +1,8 @@
 //! Leases. A [`Grant`] value exists only after the leader has granted the transfer, and there is no
 //! other way to make one. A lease can be extended while it runs; once it has run out it stays so.
+//!
+//! It also ends the moment that its [`Grantor`] is dropped. So an aborted transfer begins no further
+//! read or write, even if its task is running on another thread just then.
 
 use crate::TransferError;
 use sluice_protocol::Time;
@@ -30,9 +33,15 @@ impl Grantor {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct PendingGrant(watch::Receiver<Option<Time>>);
 
 impl PendingGrant {
+    /// Whether the transfer has been aborted, or its session has ended.
+    pub fn is_withdrawn(&self) -> bool {
+        self.0.has_changed().is_err()
+    }
+
     /// Whether the lease has begun and ended.
     pub fn has_run_out(&self) -> bool {
         self.0.borrow().is_some_and(|end| end <= now())
@@ -52,7 +61,7 @@ pub(crate) struct Grant(watch::Receiver<Option<Time>>);
 impl Grant {
     /// When the lease ends, as things stand.
     pub fn end(&self) -> Time {
-        self.0.borrow().unwrap_or_default()
+        self.0.borrow().filter(|_| self.0.has_changed().is_ok()).unwrap_or_default()
     }
 
     /// Runs `work` for as long as the lease lasts, whatever it is waiting for.
@@ -93,6 +102,8 @@ mod tests {
         assert_eq!(grant.end(), hours(2));
         grantor.grant(hours(3));
         assert_eq!(grant.end(), hours(3));
+        drop(grantor);
+        assert!(grant.end() <= now() && lease.is_withdrawn());
     }
 
     #[tokio::test]

@@ -26,6 +26,7 @@
 //! | `interrupted` | the uploads that ended early, of which a new leader must hear |
 //! | `stream` | what each end keeps from one try to the next |
 //! | `packing` | items, as a stream of bytes |
+//! | `lanes` | the threads that take long transfers off the session's |
 //! | `disk` | the threads that make blocking calls, away from the socket |
 
 pub mod channel;
@@ -36,6 +37,7 @@ mod fence;
 mod hand_off;
 mod interrupted;
 mod item_store;
+mod lanes;
 mod lease;
 mod packing;
 mod pool;

@@ -89,6 +89,10 @@ impl DataSocket {
         set_option(&socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, payload_rate)
     }
 
+    pub fn move_to_this_thread(self) -> io::Result<DataSocket> {
+        self.0.move_to_this_thread().map(DataSocket)
+    }
+
     /// Names the next transfer of a kept connection.
     pub async fn call(&mut self, transfer: TransferId) -> io::Result<()> {
         SockRef::from(self.0.tcp()).set_tcp_quickack(false)?;

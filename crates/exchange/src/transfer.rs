@@ -86,11 +86,12 @@ impl Transfer {
         let stream = &mut *self.stream.lock().await;
         stream.carry(&items);
         let outcome = match self.end {
-            End::Sender => self.send(stream, items, mode, lease).await,
-            End::Receiver => self.receive(stream, items, mode, lease).await,
+            End::Sender => self.send(stream, items, mode, lease.clone()).await,
+            End::Receiver => self.receive(stream, items, mode, lease.clone()).await,
         };
         match outcome {
             Ok(()) => tracing::debug!("this end is done"),
+            Err(_) if lease.is_withdrawn() => {}
             Err(error) => self.report(error),
         }
     }
@@ -213,7 +214,7 @@ impl Transfer {
         lease: &PendingGrant,
     ) -> Result<(DataSocket, Grant), TransferError> {
         let kept = self.peer.and_then(|peer| self.pool.take(peer, self.socket_limits.reuse_delay));
-        if let Some(mut socket) = kept
+        if let Some(Ok(mut socket)) = kept.map(DataSocket::move_to_this_thread)
             && socket.call(self.id).await.is_ok()
         {
             match self.await_clearance(&mut socket, lease).await {
@@ -448,7 +449,8 @@ impl Transfer {
                 Ok(Channel::open(security.dial(&address).await?, self.id, &ticket).await?)
             }
             ConnectMode::Await(called) => {
-                called.await.map_err(|_| TransferError::Broken("aborted".into()))
+                let channel = called.await.map_err(|_| TransferError::Broken("aborted".into()))?;
+                Ok(channel.move_to_this_thread()?)
             }
         }
     }
