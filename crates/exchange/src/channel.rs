@@ -13,12 +13,14 @@
 //! ```
 
 use crate::fence::fenced;
+use crate::records::{Cipher, OVERHEAD_BYTES, RECORD_BYTES, TAG_BYTES, rejected};
 use sluice_protocol::{Ticket, Time, TransferId};
 use sluice_wire::now;
-use snow::{Builder, HandshakeState, TransportState};
+use snow::{Builder, HandshakeState};
 use socket2::SockRef;
+use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::mem::take;
 use std::os::fd::AsFd;
 use std::thread::{self, ThreadId};
@@ -32,15 +34,13 @@ const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// apart from the version of messages: see `docs/internals/versions.md`.
 const GREETING: [u8; 4] = *b"SLD\x04";
 const PROLOGUE_BYTES: usize = GREETING.len() + size_of::<TransferId>();
-const TAG_BYTES: usize = 16;
 const HANDSHAKE_BYTES: usize = 32 + TAG_BYTES;
-const LENGTH_BYTES: usize = size_of::<u16>();
 
-/// The most plaintext in one record. Only whole records outlast their connection.
-const RECORD_BYTES: usize = 16 << 10;
-
-/// The most that one system call reads or writes.
-pub(crate) const IO_BYTES: usize = 64 << 10;
+/// About the most that one system call reads or writes. It is still in the core's own cache when the
+/// cipher or the kernel comes to it.
+pub(crate) const IO_BYTES: usize = 256 << 10;
+/// How much is encrypted ahead for a port that takes only small pieces.
+const MIN_BATCH_BYTES: usize = 64 << 10;
 
 /// The time after which no system call may be made. It is asked anew before each one.
 pub trait Deadline: Fn() -> Time + Copy {}
@@ -57,15 +57,15 @@ pub struct Channel {
     tcp: TcpStream,
     /// Where it was registered, which decides whom its packets wake.
     thread: ThreadId,
-    cipher: TransportState,
+    cipher: Box<Cipher>,
     /// The most that the kernel is handed at once, if that is limited.
     piece_bytes: Option<usize>,
     /// Encrypted, and not yet written.
     unsent: Vec<u8>,
-    /// Read, and not yet decrypted.
-    sealed: Unread,
+    /// The beginning of a record.
+    sealed: Vec<u8>,
     /// Decrypted, and not yet asked for.
-    opened: Unread,
+    opened: VecDeque<u8>,
 }
 
 impl Channel {
@@ -87,7 +87,7 @@ impl Channel {
     }
 
     fn new(tcp: TcpStream, handshake: HandshakeState, unsent: Vec<u8>) -> io::Result<Channel> {
-        let cipher = handshake.into_transport_mode().map_err(rejected)?;
+        let cipher = Box::new(Cipher::new(handshake)?);
         let (sealed, opened) = Default::default();
         let thread = thread::current().id();
         Ok(Channel { tcp, thread, cipher, piece_bytes: None, unsent, sealed, opened })
@@ -118,13 +118,11 @@ impl Channel {
     /// Encrypts `bytes` and hands them to the kernel. If this is cancelled, the channel is
     /// unusable.
     pub async fn write(&mut self, bytes: &[u8], deadline: impl Deadline) -> io::Result<()> {
+        let batch_bytes = (self.piece_bytes.unwrap_or(0) / 2).clamp(MIN_BATCH_BYTES, IO_BYTES);
         let mut records = bytes.chunks(RECORD_BYTES).peekable();
         while let Some(record) = records.next() {
-            let start = self.unsent.len() + LENGTH_BYTES;
-            self.unsent.extend(((record.len() + TAG_BYTES) as u16).to_be_bytes());
-            self.unsent.resize(start + record.len() + TAG_BYTES, 0);
-            self.cipher.write_message(record, &mut self.unsent[start..]).map_err(rejected)?;
-            if self.unsent.len() >= IO_BYTES && records.peek().is_some() {
+            self.cipher.seal(record, &mut self.unsent)?;
+            if self.unsent.len() >= batch_bytes && records.peek().is_some() {
                 self.flush(deadline).await?;
             }
         }
@@ -155,26 +153,30 @@ impl Channel {
         Ok(())
     }
 
-    /// Reads at least one byte, and only bytes that are authentic. Cancelling loses nothing.
+    /// Reads at least one byte, and only bytes that are authentic. The rest of `buffer` may be overwritten.
+    /// Cancelling loses nothing.
     pub async fn read(&mut self, buffer: &mut [u8], deadline: impl Deadline) -> io::Result<usize> {
         loop {
             in_time(deadline)?;
-            if let opened @ [_, ..] = self.opened.take_up_to(buffer.len()) {
-                buffer[..opened.len()].copy_from_slice(opened);
-                return Ok(opened.len());
+            if !self.opened.is_empty() {
+                return self.opened.read(buffer);
             }
-            match self.sealed.take_record()? {
-                Some(record) if record.len() <= buffer.len() => {
-                    return self.cipher.read_message(record, buffer).map_err(rejected);
+            poll_fn(|cx| self.tcp.poll_read_ready(cx)).await?;
+            if buffer.len() >= MIN_BATCH_BYTES {
+                let room = buffer.len().min(IO_BYTES);
+                if let count @ 1.. = self.receive(&mut buffer[..room], deadline)? {
+                    return Ok(count);
                 }
-                Some(record) => {
-                    let opened = self.opened.compact();
-                    opened.resize(record.len(), 0);
-                    let outcome = self.cipher.read_message(record, opened).map_err(rejected);
-                    opened.truncate(*outcome.as_ref().unwrap_or(&0));
-                    outcome?;
-                }
-                None => self.fill(buffer.len(), deadline).await?,
+            } else {
+                // With their framing, the last records would not fit the buffer.
+                let mut room = Vec::from(take(&mut self.opened));
+                room.resize(
+                    self.sealed.len() + buffer.len().max(self.sealed.len()) + 4 * OVERHEAD_BYTES,
+                    0,
+                );
+                let count = self.receive(&mut room, deadline)?;
+                room.truncate(count);
+                self.opened = room.into();
             }
         }
     }
@@ -192,17 +194,20 @@ impl Channel {
         Ok(())
     }
 
-    /// Reads what the kernel has, with room for about `wanted_bytes`.
-    async fn fill(&mut self, wanted_bytes: usize, deadline: impl Deadline) -> io::Result<()> {
-        poll_fn(|cx| self.tcp.poll_read_ready(cx)).await?;
-        let sealed = self.sealed.compact();
-        sealed.reserve(wanted_bytes.min(IO_BYTES) + 4 * (LENGTH_BYTES + TAG_BYTES));
+    /// Reads what the kernel has into `room`, and decrypts it there. Returns how much that gave, which may
+    /// be nothing.
+    fn receive(&mut self, room: &mut [u8], deadline: impl Deadline) -> io::Result<usize> {
+        let begun = self.sealed.len();
         in_time(deadline)?;
-        match self.tcp.try_read_buf(sealed) {
-            Ok(0) => Err(hung_up()),
-            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-            _ => Ok(()),
-        }
+        let end = match self.tcp.try_read(&mut room[begun..]) {
+            Ok(0) => return Err(hung_up()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
+            count => begun + count?,
+        };
+        room[..begun].copy_from_slice(&self.sealed);
+        let (opened, next) = self.cipher.open_in_place(&mut room[..end])?;
+        room[next..end].clone_into(&mut self.sealed);
+        Ok(opened)
     }
 
     /// Waits, without reading, until the other end has sent something or has gone. Only the first
@@ -214,16 +219,16 @@ impl Channel {
         }
     }
 
-    /// How much has come of records that have not been read.
+    /// How much has come of a record that is not whole yet.
     pub(crate) fn sealed_bytes(&self) -> usize {
-        self.sealed.bytes.len() - self.sealed.start
+        self.sealed.len()
     }
 
     /// Frees the buffers of a connection that will be idle.
     pub(crate) fn shrink(&mut self) {
-        for buffer in [&mut self.unsent, self.sealed.compact(), self.opened.compact()] {
-            buffer.shrink_to_fit();
-        }
+        self.unsent.shrink_to_fit();
+        self.sealed.shrink_to_fit();
+        self.opened.shrink_to_fit();
     }
 }
 
@@ -259,41 +264,7 @@ impl Knock {
     }
 }
 
-/// A buffer that is consumed from the front.
-#[derive(Default)]
-struct Unread {
-    bytes: Vec<u8>,
-    start: usize,
-}
-
-impl Unread {
-    fn take_up_to(&mut self, count: usize) -> &[u8] {
-        let start = self.start;
-        self.start = self.bytes.len().min(start + count);
-        &self.bytes[start..self.start]
-    }
-
-    /// The next record's ciphertext, if all of it is here.
-    fn take_record(&mut self) -> io::Result<Option<&[u8]>> {
-        let Some((length, rest)) = self.bytes[self.start..].split_first_chunk() else {
-            return Ok(None);
-        };
-        let length = usize::from(u16::from_be_bytes(*length));
-        if !(TAG_BYTES + 1..=TAG_BYTES + RECORD_BYTES).contains(&length) {
-            return Err(rejected(snow::Error::Input));
-        }
-        let is_whole = rest.len() >= length;
-        Ok(is_whole.then(|| &self.take_up_to(LENGTH_BYTES + length)[LENGTH_BYTES..]))
-    }
-
-    /// Drops what has been consumed, and returns the rest.
-    fn compact(&mut self) -> &mut Vec<u8> {
-        self.bytes.drain(..take(&mut self.start));
-        &mut self.bytes
-    }
-}
-
-fn builder<'a>(prologue: &'a [u8], ticket: &'a Ticket) -> io::Result<Builder<'a>> {
+pub(crate) fn builder<'a>(prologue: &'a [u8], ticket: &'a Ticket) -> io::Result<Builder<'a>> {
     let build = || Builder::new(PROTOCOL.parse()?).prologue(prologue)?.psk(0, &ticket.0);
     build().map_err(rejected)
 }
@@ -301,10 +272,6 @@ fn builder<'a>(prologue: &'a [u8], ticket: &'a Ticket) -> io::Result<Builder<'a>
 fn in_time(deadline: impl Deadline) -> io::Result<()> {
     let is_in_time = now() < deadline();
     is_in_time.then_some(()).ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "time ran out"))
-}
-
-fn rejected(error: snow::Error) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, format!("forged, or damaged on the way ({error})"))
 }
 
 fn hung_up() -> io::Error {

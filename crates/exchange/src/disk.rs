@@ -11,17 +11,22 @@
 //! read so far.
 
 use crate::TransferError;
+use sluice_protocol::SocketLimits;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
-const CHUNK_BYTES: u64 = 256 << 10;
+/// Each chunk wakes a thread twice, so those of a fast port are larger. A full pipe of them is half of the
+/// send buffer at most.
+pub(crate) fn chunk_bytes(socket_limits: &SocketLimits) -> u64 {
+    let fitting = u64::from(socket_limits.send_buffer_bytes) / (2 * DEPTH as u64);
+    1 << fitting.clamp(256 << 10, 1 << 20).ilog2()
+}
 
 /// The most chunks that are with the disk.
 const DEPTH: usize = 8;
 
-/// A chunk is read in steps of this size, and what is there goes ahead once that has taken this
-/// long.
-const STEP_BYTES: usize = 32 << 10;
+/// A chunk is read in so many steps, and what is there goes ahead once that has taken this long.
+const STEPS: usize = 8;
 const READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What comes back from the other thread.
@@ -36,6 +41,7 @@ type IoTask = Box<dyn FnOnce() + Send>;
 pub(crate) struct Disk {
     /// The thread's work, until the first chunk starts it.
     task: Option<IoTask>,
+    chunk_bytes: u64,
     is_long: bool,
     to_disk: Sender<Vec<u8>>,
     from_disk: Receiver<IoResult>,
@@ -49,9 +55,10 @@ impl Disk {
     /// A sender's, which has `read` fill each chunk of a stream of `bytes`.
     pub fn reading(
         bytes: u64,
+        chunk_bytes: u64,
         mut read: impl FnMut(&mut [u8]) -> Result<(), TransferError> + Send + 'static,
     ) -> Disk {
-        Disk::new(bytes, move |mut chunk, back| {
+        Disk::new(bytes, chunk_bytes, move |mut chunk, back| {
             let (mut filled, mut since) = (0, Instant::now());
             while filled < chunk.len() {
                 if filled > 0 && since.elapsed() >= READ_TIMEOUT {
@@ -60,7 +67,7 @@ impl Disk {
                         .map_err(|_| TransferError::Broken("aborted".into()))?;
                     (filled, since) = (0, Instant::now());
                 }
-                let end = chunk.len().min(filled + STEP_BYTES);
+                let end = chunk.len().min(filled + chunk_bytes as usize / STEPS);
                 read(&mut chunk[filled..end])?;
                 filled = end;
             }
@@ -71,22 +78,24 @@ impl Disk {
     /// A receiver's, which has `write` empty each chunk.
     pub fn writing(
         bytes: u64,
+        chunk_bytes: u64,
         mut write: impl FnMut(&[u8]) -> Result<(), TransferError> + Send + 'static,
     ) -> Disk {
-        Disk::new(bytes, move |chunk, _| write(&chunk).map(|()| chunk))
+        Disk::new(bytes, chunk_bytes, move |chunk, _| write(&chunk).map(|()| chunk))
     }
 
     /// `work` is dropped on its own thread, after the last chunk, its first error, or the end of
     /// the transfer.
     fn new(
         bytes: u64,
+        chunk_bytes: u64,
         mut work: impl FnMut(Vec<u8>, &Sender<IoResult>) -> Result<Vec<u8>, TransferError>
         + Send
         + 'static,
     ) -> Disk {
         let (to_disk, mut chunks) = channel::<Vec<u8>>(DEPTH);
         let (done, from_disk) = channel(DEPTH);
-        let count = bytes.div_ceil(CHUNK_BYTES);
+        let count = bytes.div_ceil(chunk_bytes);
         let task = move || {
             for _ in 0..count {
                 let Some(chunk) = chunks.blocking_recv() else { return };
@@ -102,6 +111,7 @@ impl Disk {
         };
         Disk {
             task: Some(Box::new(task)),
+            chunk_bytes,
             is_long: count > 1,
             to_disk,
             from_disk,
@@ -127,12 +137,17 @@ impl Disk {
 
     /// Whether the next chunk is the last.
     pub fn wants_only_one(&self) -> bool {
-        self.left_bytes <= CHUNK_BYTES
+        self.left_bytes <= self.chunk_bytes
     }
 
     /// Gives a buffer, used or new, the length of the next chunk.
     pub fn fit(&self, mut buffer: Vec<u8>) -> Vec<u8> {
-        buffer.resize(self.left_bytes.min(CHUNK_BYTES) as usize, 0);
+        let bytes = self.left_bytes.min(self.chunk_bytes) as usize;
+        if buffer.capacity() < bytes {
+            // Fresh pages need no clearing.
+            return vec![0; bytes];
+        }
+        buffer.resize(bytes, 0);
         buffer
     }
 
@@ -180,9 +195,10 @@ mod tests {
 
     #[tokio::test]
     async fn what_a_slow_disk_has_read_does_not_wait_for_the_rest_of_its_chunk() {
+        const STEP_BYTES: usize = 32 << 10;
         let (release, released) = std::sync::mpsc::channel();
         let mut step = 0;
-        let mut disk = Disk::reading(3 * STEP_BYTES as u64, move |bytes| {
+        let mut disk = Disk::reading(3 * STEP_BYTES as u64, 256 << 10, move |bytes| {
             step += 1;
             match step {
                 1 => std::thread::sleep(READ_TIMEOUT),

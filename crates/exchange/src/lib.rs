@@ -15,7 +15,7 @@
 //! |---|---|
 //! | `exchange` | the table of transfers, and the orders that change it |
 //! | `connect` | how the two ends find each other |
-//! | `channel` | the handshake and the encryption |
+//! | `channel`, `records` | the handshake and the encryption |
 //! | `pool` | the connections that are kept between transfers |
 //! | `transfer` | what a sender and a receiver do, step by step |
 //! | `lease` | where a `Grant` value comes from, and when it ends |
@@ -42,6 +42,7 @@ mod lease;
 mod packing;
 mod pool;
 mod port_queue;
+mod records;
 mod reports;
 mod socket;
 mod stream;

@@ -4,10 +4,10 @@
 //! bytes of one single pass over the items, however many connections they cross, and every check
 //! that a store makes of a whole item still covers all of it.
 
-use crate::disk::Disk;
+use crate::disk::{Disk, chunk_bytes};
 use crate::packing::{Packer, Unpacker, packed_bytes};
 use crate::{ItemStore, TransferError};
-use sluice_protocol::Item;
+use sluice_protocol::{Item, SocketLimits};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
@@ -44,11 +44,11 @@ pub(crate) struct Outflow {
 }
 
 impl Outflow {
-    pub fn new(store: Arc<dyn ItemStore>, items: Vec<Item>) -> Outflow {
+    pub fn new(store: Arc<dyn ItemStore>, items: Vec<Item>, limits: &SocketLimits) -> Outflow {
         let bytes = packed_bytes(&items);
         let mut packer = Packer::new(store, items);
         Outflow {
-            disk: Disk::reading(bytes, move |chunk| packer.pack(chunk)),
+            disk: Disk::reading(bytes, chunk_bytes(limits), move |chunk| packer.pack(chunk)),
             recent: Recent::default(),
         }
     }
@@ -122,10 +122,10 @@ pub(crate) struct Inflow {
 }
 
 impl Inflow {
-    pub fn new(store: Arc<dyn ItemStore>, items: Vec<Item>) -> Inflow {
+    pub fn new(store: Arc<dyn ItemStore>, items: Vec<Item>, limits: &SocketLimits) -> Inflow {
         let bytes = packed_bytes(&items);
         let mut unpacker = Unpacker::new(store, items);
-        let disk = Disk::writing(bytes, move |chunk| unpacker.unpack(chunk));
+        let disk = Disk::writing(bytes, chunk_bytes(limits), move |chunk| unpacker.unpack(chunk));
         Inflow { disk, chunk: Vec::new(), filled: 0, received_bytes: 0 }
     }
 

@@ -105,7 +105,9 @@ impl Transfer {
     ) -> Result<(), TransferError> {
         // Only a client calls its sender.
         let is_download = matches!(mode, ConnectMode::Await(_));
-        let outflow = stream.outflow.get_or_insert_with(|| Outflow::new(self.store.clone(), items));
+        let outflow = stream
+            .outflow
+            .get_or_insert_with(|| Outflow::new(self.store.clone(), items, &self.socket_limits));
         let mut samples = self.report_timer();
         let preparing = async {
             if outflow.recent.new_bytes() == 0 {
@@ -261,7 +263,9 @@ impl Transfer {
     ) -> Result<(), TransferError> {
         let bytes = packed_bytes(&items);
         let item_bytes = items.iter().map(Item::bytes).fold(0, u64::saturating_add);
-        let inflow = stream.inflow.get_or_insert_with(|| Inflow::new(self.store.clone(), items));
+        let inflow = stream
+            .inflow
+            .get_or_insert_with(|| Inflow::new(self.store.clone(), items, &self.socket_limits));
         if self.resumes_at.is_some() {
             // The disk may be what broke the last try, and then another would be of no use yet.
             let mut samples = self.report_timer();

@@ -63,13 +63,17 @@ impl<W: Write> Writer<W> {
     /// Adds to the content. After an error the writer must be dropped.
     pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            let (now, later) = bytes.split_at(bytes.len().min(BATCH_BYTES - self.buffer.len()));
-            self.buffer.extend_from_slice(now);
-            self.bytes += now.len() as u64;
+            let (mut batch, later) =
+                bytes.split_at(bytes.len().min(BATCH_BYTES - self.buffer.len()));
+            self.bytes += batch.len() as u64;
             bytes = later;
-            if self.buffer.len() == BATCH_BYTES {
-                self.hash_buffer();
-                self.out.write_all(&self.buffer)?;
+            if batch.len() < BATCH_BYTES {
+                self.buffer.extend_from_slice(batch);
+                batch = &self.buffer;
+            }
+            if batch.len() == BATCH_BYTES {
+                self.chunk_hashes.extend(hashes_of(batch));
+                self.out.write_all(batch)?;
                 self.buffer.clear();
             }
         }
@@ -78,17 +82,17 @@ impl<W: Write> Writer<W> {
 
     /// Ends the file, without syncing it, and returns the hash of its content.
     pub fn finish(mut self) -> io::Result<(W, ContentHash)> {
-        self.hash_buffer();
+        self.chunk_hashes.extend(hashes_of(&self.buffer));
         let hash = ContentHash::from_chunk_hashes(&self.chunk_hashes, self.bytes);
         self.buffer.append(&mut self.chunk_hashes);
         self.buffer.extend(trailer(self.label, self.bytes, hash));
         self.out.write_all(&self.buffer)?;
         Ok((self.out, hash))
     }
+}
 
-    fn hash_buffer(&mut self) {
-        self.chunk_hashes.extend(self.buffer.chunks(CHUNK_BYTES).flat_map(ContentHash::of_chunk));
-    }
+fn hashes_of(content: &[u8]) -> impl Iterator<Item = u8> {
+    content.chunks(CHUNK_BYTES).flat_map(ContentHash::of_chunk)
 }
 
 /// Reads a checked file at any offset. It keeps the chunks that it read last, so small reads are
@@ -135,7 +139,7 @@ impl Reader {
     }
 
     /// Fills all of `buffer` with the content at `offset`. Asking for bytes past the end is not a
-    /// loss.
+    /// loss. After an error the buffer has no bytes that failed their check.
     pub fn read_exact_at(&mut self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         let end = offset.saturating_add(buffer.len() as u64);
         if end > self.bytes {
@@ -144,6 +148,14 @@ impl Reader {
         }
         while !buffer.is_empty() {
             if !(self.cached_at..self.cached_at + self.cached.len() as u64).contains(&offset) {
+                // Whole chunks need not pass through the cache.
+                let whole = (buffer.len() / CHUNK_BYTES * CHUNK_BYTES).min(BATCH_BYTES);
+                if whole > 0 && offset.is_multiple_of(CHUNK_BYTES as u64) {
+                    let (now, later) = buffer.split_at_mut(whole);
+                    self.read_chunks(offset, now).inspect_err(|_| now.fill(0))?;
+                    (offset, buffer) = (offset + whole as u64, later);
+                    continue;
+                }
                 self.load(offset, end)?;
             }
             let cached = &self.cached[(offset - self.cached_at) as usize..];
@@ -157,13 +169,20 @@ impl Reader {
 
     /// Reads and verifies the chunks that cover `offset..end`, or the first batch of them.
     fn load(&mut self, offset: u64, end: u64) -> io::Result<()> {
-        let first_chunk = offset / CHUNK_BYTES as u64;
-        let start = first_chunk * CHUNK_BYTES as u64;
+        let start = offset - offset % CHUNK_BYTES as u64;
         let end = end.next_multiple_of(CHUNK_BYTES as u64).min(self.bytes);
         // Taken, so that an error leaves nothing unverified behind for the next read.
         let mut content = std::mem::take(&mut self.cached);
         content.resize((end - start).min(BATCH_BYTES as u64) as usize, 0);
-        self.file.read_exact_at(&mut content, start)?;
+        self.read_chunks(start, &mut content)?;
+        (self.cached, self.cached_at) = (content, start);
+        Ok(())
+    }
+
+    /// Fills `content` with the chunks from `start` on, and verifies them.
+    fn read_chunks(&self, start: u64, content: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(content, start)?;
+        let first_chunk = start / CHUNK_BYTES as u64;
         let hashes = self.chunk_hashes[first_chunk as usize * HASH_BYTES..].chunks(HASH_BYTES);
         for ((at, chunk), hash) in
             (start..).step_by(CHUNK_BYTES).zip(content.chunks(CHUNK_BYTES)).zip(hashes)
@@ -172,7 +191,6 @@ impl Reader {
                 return Err(damaged(format!("the chunk at byte {at} is damaged")));
             }
         }
-        (self.cached, self.cached_at) = (content, start);
         Ok(())
     }
 }
