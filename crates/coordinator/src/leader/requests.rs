@@ -586,7 +586,9 @@ impl Leader {
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
         let by_holders = totals.holders().map(|names| self.cluster.count_adopted_copies(names));
-        let by_holders = by_holders.collect::<Option<Vec<_>>>().filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
+        let by_holders = by_holders
+            .collect::<Option<Vec<_>>>()
+            .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());
         let one_by_one = if by_holders.is_some() { &[] } else { own };
         let needed = one_by_one.iter().chain(options.iter().flat_map(|it| &it.dataset.files));
         let unsettled = if totals.unsettled > 0 { &dataset.files[..] } else { &[] };

@@ -114,7 +114,10 @@ impl SlotTable {
     fn give_way(&mut self, now: Time, id: TransferId, rest: Duration) {
         let mut batch = self.suspend(now, id);
         let until = self.grace_periods.last().map_or(now, |it| it.until);
-        batch.resume.iter_mut().for_each(|resume| resume.still += until + SHORT_DISK_PATIENCE - now);
+        batch
+            .resume
+            .iter_mut()
+            .for_each(|resume| resume.still += until + SHORT_DISK_PATIENCE - now);
         self.queue.rest(batch, until + rest);
     }
 

@@ -1,6 +1,6 @@
 //! Transfers that nobody waits for give way when a job begins.
 //!
-//! They are the third copies, and the flows of [`IDLE_PRIORITY`]. One may hold two ports for seconds, which is
+//! They are the third copies, the stand-ins, and the flows of [`IDLE_PRIORITY`]. One may hold two ports for seconds, which is
 //! as long as a small job takes. So they are suspended, and rest until no job is left or for [`YIELD_FOR`].
 //! That limit keeps them moving in a cluster that is never idle, and a repair may be waiting behind one.
 //!
@@ -14,7 +14,7 @@ use sluice_protocol::{Purpose, Time, TransferId};
 impl SlotTable {
     fn is_unhurried(&self, route: Route) -> bool {
         match route.purpose {
-            Purpose::ThirdCopy => true,
+            Purpose::ThirdCopy | Purpose::StandIn => true,
             // Jobs share the broadcast of an attachment, so one may be waiting for it.
             Purpose::Broadcast => false,
             _ => self.queue.priority_of(route.flow) == Some(IDLE_PRIORITY),
