@@ -28,9 +28,9 @@ pub mod migrations;
 mod profiles;
 mod receipts;
 mod rereads;
+mod stand_ins;
 mod topics;
 pub mod withdrawals;
-mod stand_ins;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
