@@ -85,8 +85,6 @@ pub const RIVAL_TIMEOUT_FACTOR: u32 = 2;
 pub const REVIEW_PAUSE_PER_WORKER: Duration = Duration::from_micros(40);
 /// One review starts about so many splits at most, and leaves the other idle workers to the next.
 pub const SPLITS_PER_REVIEW: u32 = 4096;
-/// In a job with more threads than that, a round trip of this length is taken for the leader's delay.
-pub const MAX_CROWDED_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// The pause after a search for duplicates among a job's files, which takes about 5 µs for each.
 pub const COMPARISON_PAUSE_PER_FILE: Duration = Duration::from_micros(250);
 /// A job flushes early only so often that it shuffles so many segments a second, at 2 µs each.
@@ -163,7 +161,7 @@ pub const MIN_SPLIT_BYTES: u64 = 96 << 10;
 /// If a user asks for smaller splits, and for more than so many in a file, their runs are not kept.
 /// They would push others' runs out, and be slower to use than the file is to map.
 pub const MAX_TINY_KEPT_RUNS: u64 = 1024;
-/// Larger splits lose too much when their worker dies.
+/// A split with more than this for each of its threads loses too much when its worker dies.
 pub const MAX_SPLIT_BYTES: u64 = 256 << 20;
 /// A worker's first split measures its speed, and is this fraction of an equal share.
 pub const FIRST_SPLITS_PER_SHARE: u64 = 32;
@@ -175,14 +173,22 @@ pub const SPLIT_PART_OF_TIME_LEFT: f64 = 0.5;
 pub const MIN_SPLITS_PER_THREAD: f64 = 20.0;
 /// A shorter split would mostly wait for the leader.
 pub const MIN_SPLIT_S: f64 = 0.05;
-/// Nor are splits so short that a job's threads would ask for more than this many a second.
-pub const MAX_SPLITS_A_SECOND: f64 = 20e3;
 /// A split is at most this many times the bytes on which the worker's speed was measured.
 pub const MAX_SPLIT_GROWTH: f64 = 4.0;
 /// An expedited job runs at another's expense, so its splits are large enough to be efficient...
 pub const EFFICIENT_SPLIT_BYTES: f64 = 512e3;
 /// ...as far as a thread can map that in this time.
 pub const EFFICIENT_SPLIT_S: f64 = 0.35;
+
+// Splits of several threads (`journal/gangs.md`).
+
+/// A worker's threads map so many large splits at a time. One goes on while the other is reported.
+pub const GANGS_PER_WORKER: u32 = 2;
+/// A worker that claims more threads is taken to have these.
+pub const MAX_THREADS: u32 = 1 << 14;
+/// A slice reads some kilobytes beyond its own. Where the disk is the limit, smaller slices lose more by
+/// that than their threads gain.
+pub const MIN_DISK_BOUND_SLICE_BYTES: u64 = 1 << 20;
 
 // Choosing the partition bounds (`journal/reducers-and-installments.md`).
 
@@ -309,9 +315,6 @@ pub const MAX_EARLY_SENDS: f64 = 24.0;
 
 /// A worker flushes at most so many times in a job.
 pub const MAX_FLUSHES_PER_WORKER: f64 = 100.0;
-/// A worker that has moved on from a wave, but still maps some of it, flushes once it has a run for
-/// so many of its threads.
-pub const THREADS_PER_FLUSHED_RUN: usize = 4;
 /// The shortest time between two flushes of a worker, in seconds.
 pub const MIN_FLUSH_INTERVAL_S: f64 = 0.1;
 /// The switch keeps at least this many seconds of work queued, to cover the time that a flush

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SAMPLE_SIZE: usize = 64;
 const MAX_CANDIDATES: usize = 16 * SAMPLE_SIZE;
-const MAX_ROWS: usize = 256;
+const MAX_ROWS: usize = SkewSample::MAX_ROWS;
 /// A prefix of a group divides keys as well as the group does, and samples travel in control
 /// messages. So this much is kept beyond what a group shares with the one before it...
 pub(crate) const KEY_BYTES: usize = 128;

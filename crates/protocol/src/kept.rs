@@ -186,6 +186,10 @@ impl Mapped {
         self.split.range.end = next.split.range.end;
         self.boundaries.next = next.boundaries.next;
         self.run_bytes = self.run_bytes.saturating_add(next.run_bytes);
+        self.cuts = self.cuts.saturating_add(next.cuts).saturating_add(1);
+        self.took = self.took.saturating_add(next.took);
+        self.reading = self.reading.saturating_add(next.reading);
+        self.held = self.held.max(next.held);
         self.watermark = match (self.watermark.take(), &next.watermark) {
             (Some(earlier), Some(later)) if later.is_empty() => Some(earlier),
             (Some(earlier), Some(later)) if earlier <= *later => Some(later.clone()),

@@ -25,6 +25,14 @@ impl Split {
         self.range.end.saturating_sub(self.range.start)
     }
 
+    /// The ranges for each of which the job's mapper is called, if the split is cut in so many places.
+    pub fn slices(&self, cuts: u16) -> impl Iterator<Item = Range<u64>> + use<> {
+        let (start, bytes, count) =
+            (self.range.start, u128::from(self.bytes()), u128::from(cuts) + 1);
+        let edge = move |nth| start + (bytes * nth / count) as u64;
+        (0..count).map(move |nth| edge(nth)..edge(nth + 1))
+    }
+
     /// Whether both begin at the same byte of the same file.
     pub fn starts_with(&self, other: &Split) -> bool {
         (self.file, self.range.start) == (other.file, other.range.start)
@@ -190,9 +198,29 @@ pub struct MapTask {
     pub wants_trial: bool,
     /// How to keep its run for later jobs, if at all.
     pub keep: Option<crate::KeepAs>,
+    /// How many of the worker's threads the leader counts for it.
+    pub threads: u32,
+    /// In how many places the worker cuts it, into equal [slices](Split::slices).
+    pub cuts: u16,
 }
 
 impl MapTask {
+    /// How many slices a split with so many threads may have under way. With two for each thread, those
+    /// of the worker's next split are waiting when a thread is done.
+    pub fn slices_for(threads: u32) -> u32 {
+        if threads > 1 { threads.saturating_mul(2) } else { 1 }
+    }
+
+    /// Whether it is more than one call of the mapper on one thread.
+    pub fn is_shared(&self) -> bool {
+        self.threads > 1 || self.cuts > 0
+    }
+
+    /// Why a job fails whose mapper does not begin at the record where it ended before.
+    pub fn does_not_join_up(name: &str, byte: u64) -> String {
+        format!("{name}: the records around byte {byte} do not join up; check the file")
+    }
+
     /// What to report of a failure of the job's code, which takes even a likely start for certain.
     pub fn excuse(&self, failure: Failure) -> Failure {
         match failure {
@@ -243,15 +271,19 @@ pub struct Mapped {
     pub content: ContentId,
     /// Where its records began and ended.
     pub boundaries: RecordBoundaries,
+    /// The [`MapTask::cuts`].
+    pub cuts: u16,
     /// The size of its run.
     pub run_bytes: u64,
     /// A group below which the rest of the file is claimed to have no records. It is empty if the
     /// split had nothing to say, and absent if the file is not ordered.
     pub watermark: Option<Vec<u8>>,
-    /// How long one thread took over it.
+    /// How long its threads took over it, added up.
     pub took: Duration,
-    /// How much of that it waited for its input.
+    /// How much of that they waited for its input.
     pub reading: Duration,
+    /// How long the worker had the order, waiting for a thread included.
+    pub held: Duration,
     /// Up to 64 groups of keys at equal steps through the run's bytes. Empty once the job has its
     /// partition bounds.
     pub sample: Vec<Vec<u8>>,
@@ -274,6 +306,11 @@ pub struct SkewSample {
     pub records: u64,
     /// The number of groups that they belong to.
     pub groups: u64,
+}
+
+impl SkewSample {
+    /// The most rows that it has.
+    pub const MAX_ROWS: usize = 256;
 }
 
 /// The runs of some attempts, merged and cut into one segment for each partition that has records.
@@ -300,6 +337,7 @@ pub struct FlushedSplit {
     pub split: Split,
     pub content: ContentId,
     pub boundaries: RecordBoundaries,
+    pub cuts: u16,
     pub watermark: Option<Vec<u8>>,
     pub labelling: Labelling,
     /// Whether it was not mapped, but taken from an earlier job's kept runs.

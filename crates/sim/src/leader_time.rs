@@ -72,8 +72,10 @@ impl LeaderTime {
         let began = thread_time();
         step();
         let took = thread_time() - began;
-        if took.as_secs_f64() > cost.longest_step_s.min(0.1) {
-            tracing::info!("at {} a step of the leader took {took:?}", now.0);
+        if took.as_secs_f64() > cost.longest_step_s.min(0.05) {
+            // By the host's clock, the step can be found in a profile.
+            let ended_us = sluice_wire::now().0;
+            tracing::info!(ended_us, "at {} a step of the leader took {took:?}", now.0);
         }
         cost.longest_step_s = cost.longest_step_s.max(took.as_secs_f64());
         cost.deciding_s += took.as_secs_f64();

@@ -320,8 +320,8 @@ impl World {
             StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         });
-        // A stage's map is shared among the worker's free threads, by partition.
-        let pieces = (task.partitions(&plan).len() as u32).min(self.worker(node).free_threads());
+        // A stage's map is shared among the worker's threads, by partition.
+        let pieces = self.worker(node).pieces(task.partitions(&plan).len());
         let is_timed = self.workload.is_timed();
         let base_bytes = task.base.part.filter(|_| is_timed).map_or(0, |part| part.bytes);
         let (fresh, kept) = match task.step {
@@ -336,7 +336,10 @@ impl World {
         let each = (own + of_base) / f64::from(pieces);
         let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
         let reading = self.queue_read(node, bytes as f64 * kept + base_bytes as f64);
-        let delay = delay.expect("a task has a partition").max(reading);
+        let (now, worker) = (self.now, self.worker(node));
+        let work = Duration::from_secs_f64((own + of_base) / worker.core_speed());
+        let shared = worker.time_when_shared(now, work, pieces);
+        let delay = delay.expect("a task has a partition").max(reading).max(shared);
         self.on(node, delay, move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, task));
         });

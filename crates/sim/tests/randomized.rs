@@ -167,6 +167,17 @@ fn every_promise_holds_when_kept_runs_and_the_log_make_up_for_losses() {
 }
 
 #[test]
+fn every_promise_holds_when_several_threads_map_a_split() {
+    let rare = [
+        "a slice was told its start",
+        "a split was used from two map outputs",
+        "file could not be split",
+        "kept run was reused",
+    ];
+    check_seeds(Variation::Gangs, 1_000, &rare);
+}
+
+#[test]
 fn equal_files_are_always_refused_and_others_of_their_length_never() {
     let rare = ["equal files were refused", "staged job committed", "leader killed"];
     check_all_seeds(Variation::EqualLengths, &rare);

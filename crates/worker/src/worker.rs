@@ -198,8 +198,11 @@ impl Worker {
         let step = if let Work::Stage(task) = &work { Some((task.stage, task.step)) } else { None };
         let (id, waited, began) = (work.id(), ordered.elapsed(), Instant::now());
         let span = tracing::info_span!("job", job = key.job.0);
-        let made = span.in_scope(|| (self.run_task)(self, key.job, work, thread));
+        let mut made = span.in_scope(|| (self.run_task)(self, key.job, work, thread));
         let (worker, took) = (self.clone(), began.elapsed());
+        if let Ok((Product::Run(run), _)) = &mut made {
+            run.mapped.held = waited + took;
+        }
         // The next task need not wait for the disk, and syncs that overlap share their flushes.
         let has_draft = matches!(made, Ok((_, Some(_))));
         let permit = has_draft.then(|| self.syncs.clone().try_acquire_owned().ok()).flatten();
@@ -233,7 +236,8 @@ fn ticket(context: &JobContext, work: &Work<Store>) -> Ticket {
 fn queue_for(work: &Work<Store>) -> Queue {
     match work {
         Work::Map(task) => match task.precedence {
-            Precedence::Preemptible | Precedence::NonPreemptible => Queue::Map,
+            Precedence::Preemptible => Queue::Map,
+            Precedence::NonPreemptible => Queue::Expedited,
             Precedence::Preempting => Queue::Preempting,
         },
         // A stage's map must not wait behind the reduces of earlier waves.

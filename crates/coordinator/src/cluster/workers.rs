@@ -39,7 +39,8 @@ pub(crate) struct WorkerInfo {
     pub(super) namesake: Option<((String, String), Time)>,
     pub(super) health: WorkerHealth,
     pub threads: u32,
-    /// Threads that have a split, and one more while a split preempts another.
+    /// The threads of its splits. Its last split may have more than were idle, and one that preempts
+    /// another has none of its own.
     pub mapping: u32,
     /// Partitions of all jobs that are placed here.
     pub partitions: u32,
@@ -111,6 +112,16 @@ impl WorkerInfo {
 
     pub fn has_idle_thread(&self) -> bool {
         self.mapping < self.threads
+    }
+
+    /// The most threads that one of its splits has.
+    pub fn gang(&self) -> u32 {
+        (self.threads / GANGS_PER_WORKER).max(1)
+    }
+
+    /// Whether it has more than it could have been given while a thread was idle.
+    pub fn is_overbooked(&self) -> bool {
+        self.mapping >= self.threads + self.gang()
     }
 
     /// Its speed at this kind of job, if it has done any.
@@ -192,7 +203,8 @@ impl WorkerRegistry {
         let worker = &mut self[id];
         (worker.up, worker.since, worker.port) = (true, Some(now), port);
         (worker.machine, worker.address) = (machine.to_owned(), inventory.address.clone());
-        (worker.threads, worker.free_bytes) = (inventory.threads.max(1), inventory.free_bytes);
+        (worker.threads, worker.free_bytes) =
+            (inventory.threads.clamp(1, MAX_THREADS), inventory.free_bytes);
         worker.calibration =
             if inventory.speed.is_finite() { inventory.speed.max(1.0) } else { 1.0 };
         // It may have come back as other hardware, or mended.
@@ -371,12 +383,12 @@ impl Cluster {
         self.workers[worker].partitions -= usage.partitions;
     }
 
-    /// Notes how long a worker took over a split, and how much of that it waited for the input.
+    /// Notes how long so many of a worker's threads took over a split, and how much of that they waited for the input.
     pub fn time_split(
         &mut self,
         worker: NodeId,
         kind: &str,
-        bytes: u64,
+        (bytes, threads): (u64, u32),
         took: Duration,
         reading: Duration,
     ) {
@@ -388,7 +400,7 @@ impl Cluster {
         self.note_reads(worker, Reads { bytes, waited: reading / self.workers[worker].threads });
         let worker = &mut self.workers[worker];
         // About four splits of each thread are remembered.
-        let keep = 1.0 - 0.25 / f64::from(worker.threads);
+        let keep = 1.0 - 0.25 * f64::from(threads) / f64::from(worker.threads);
         let took_s = took.as_secs_f64().max(1e-6);
         let throughput = worker.throughputs.entry(kind.to_owned()).or_default();
         throughput.bytes = throughput.bytes * keep + bytes as f64;

@@ -243,6 +243,7 @@ fn a_map_output_that_claims_bytes_twice_is_not_taken() {
     scenario.refusal(Request::Submit(spec(100)));
     let Input::File(file) = spec(100).inputs.remove(0) else { unreachable!() };
     let split = |attempt, range| FlushedSplit {
+        cuts: 0,
         content: file.identity().id(),
         labelling: Default::default(),
         attempt: AttemptId(attempt),

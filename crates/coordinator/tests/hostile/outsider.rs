@@ -22,6 +22,7 @@ pub fn answer(order: FromLeader, runs: &mut BTreeMap<AttemptId, FlushedSplit>) -
             runs.insert(
                 attempt,
                 FlushedSplit {
+                    cuts: 0,
                     attempt,
                     split: split.clone(),
                     content,

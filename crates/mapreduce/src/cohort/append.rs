@@ -26,8 +26,36 @@ pub struct FileRecords {
     pub file: u32,
     /// The segments of their runs, under the store's ranges.
     pub partitions: Vec<FlushInput>,
-    /// What goes into the ledger.
-    pub facts: FileFacts,
+    /// What goes into the ledger, unless another piece of the flush writes that.
+    pub facts: Option<FileFacts>,
+}
+
+impl FileRecords {
+    /// Divides a flush into pieces that have no range in common. `divide` groups neighbouring ranges, which
+    /// come with their sizes, and must give at least one group.
+    pub fn by_ranges(
+        mut files: Vec<FileRecords>,
+        divide: impl FnOnce(Vec<(u32, u64)>) -> Vec<Vec<(u32, u64)>>,
+    ) -> Vec<Vec<FileRecords>> {
+        let mut sizes = BTreeMap::<u32, u64>::new();
+        for input in files.iter().flat_map(|file| &file.partitions) {
+            *sizes.entry(input.partition).or_default() += input.bytes();
+        }
+        let piece = |ranges: Vec<(u32, u64)>| {
+            let last = ranges.last().map_or(LEDGER, |(range, _)| *range);
+            let take = |FileRecords { file, partitions, facts }: &mut FileRecords| {
+                let count = partitions.partition_point(|input| input.partition <= last);
+                let (partitions, facts) = (partitions.drain(..count).collect(), facts.take());
+                (count > 0 || facts.is_some()).then_some(FileRecords {
+                    file: *file,
+                    partitions,
+                    facts,
+                })
+            };
+            files.iter_mut().filter_map(take).collect()
+        };
+        divide(sizes.into_iter().collect()).into_iter().map(piece).collect()
+    }
 }
 
 /// Merges the runs of some files into one, in which each record names its file.
@@ -69,7 +97,7 @@ fn tag(
         tagged.extend_from_slice(value);
         writer.push(partition, key, &tagged)
     };
-    push(LEDGER, &[], &encode(&facts))?;
+    facts.map(|facts| push(LEDGER, &[], &encode(&facts))).transpose()?;
     for input in partitions {
         let (partition, mut records) = (input.partition, merge(job, sources(input), workspace)?);
         while let Some((key, value)) = records.next()? {

@@ -74,7 +74,7 @@ impl LocalStore {
             let identity = xxh3_64(&encode(&(name, file, &labels, &accumulators.premises)));
             members.push(Member { id: self.next_member + number, identity, labels });
             let facts = FileFacts { name: name.into(), notes: [result.note].into(), accumulators };
-            mapped.push(FileRecords { file: number, partitions, facts });
+            mapped.push(FileRecords { file: number, partitions, facts: Some(facts) });
             runs.push(result.run);
         }
         let output = flush(job, mapped, bounds, workspace)?;

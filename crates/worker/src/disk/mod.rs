@@ -43,7 +43,7 @@ pub struct RunFiles {
 }
 
 pub enum RunRecords {
-    Mapped(Run),
+    Mapped(Vec<Run>),
     Reused(Vec<ReusedRun>),
 }
 
@@ -72,12 +72,11 @@ impl Disk for Store {
     }
 
     fn join(mut first: RunFiles, next: RunFiles) -> RunFiles {
-        let (RunRecords::Reused(runs), RunRecords::Reused(more)) =
-            (&mut first.records, next.records)
-        else {
-            unreachable!("only kept runs are offered")
-        };
-        runs.extend(more);
+        match (&mut first.records, next.records) {
+            (RunRecords::Mapped(runs), RunRecords::Mapped(more)) => runs.extend(more),
+            (RunRecords::Reused(runs), RunRecords::Reused(more)) => runs.extend(more),
+            _ => unreachable!("an attempt is either mapped or reused"),
+        }
         first.notes.extend(next.notes);
         first
     }

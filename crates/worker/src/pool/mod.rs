@@ -277,8 +277,8 @@ impl TaskThread {
         Ok(self.executor.as_mut().expect("it has just been started"))
     }
 
-    /// Offers more work of the same task to the threads that are idle, or fall idle before the task
-    /// ends. It is stopped with the task.
+    /// Offers more work of the same task to the threads that are idle, or that end another task before this
+    /// one ends. It is stopped with the task.
     pub fn ask_for_help<W>(&self, work: impl IntoIterator<Item = W>)
     where
         W: FnOnce(&mut TaskThread) + Send + 'static,

@@ -3,7 +3,9 @@
 //! There are `threads + 2` places. Maps may take `threads` of them and so may reduces, but together
 //! they leave one free. So neither kind can starve the other, and a flush, which the switch is
 //! waiting for, never queues behind them. A map that preempts another is short, and may have that
-//! last place. Help with another task takes only a thread that would be idle.
+//! last place. Help with another task takes the place of a map.
+//!
+//! While a large job maps, slices of its splits are always waiting. So they come last.
 //!
 //! Tasks may never end, and must not keep out another user's. So for a user who has no task
 //! running, the places of long tasks count as free. That takes one task's memory beyond the budget
@@ -22,10 +24,15 @@ pub const LONG_TASK: Duration = Duration::from_secs(2);
 pub enum Queue {
     Flush,
     Preempting,
-    Map,
+    /// A small job's map.
+    Expedited,
     Reduce,
     Help,
+    Map,
 }
+
+/// How many tasks run, by [`Queue`].
+type Counts = [usize; 6];
 
 /// What the pool knows of a task.
 #[derive(Clone)]
@@ -117,23 +124,26 @@ impl<K: Copy + Ord, W, R> RunQueues<K, W, R> {
         Some((ticket, task))
     }
 
-    /// How many of the chosen tasks run, by [`Queue`].
-    fn count(&self, chosen: impl Fn(&&Running<R>) -> bool) -> [usize; 5] {
-        let mut counts = [0; 5];
+    /// How many of the chosen tasks run.
+    fn count(&self, chosen: impl Fn(&&Running<R>) -> bool) -> Counts {
+        let mut counts = Counts::default();
         self.running.iter().filter(chosen).for_each(|it| counts[it.ticket.queue as usize] += 1);
         counts
     }
 
-    fn has_room(&self, queue: Queue, running: [usize; 5]) -> bool {
-        let ([_, preempting, maps, reduces, _], threads) = (running, self.threads);
-        let all: usize = running.iter().sum();
+    fn has_room(&self, queue: Queue, running: Counts) -> bool {
+        let ([flushes, preempting, expedited, reduces, help, others], threads) =
+            (running, self.threads);
+        let (all, maps) = (running.iter().sum::<usize>(), expedited + others);
+        let leaves_one_free = maps + reduces + help <= threads;
         all < threads + SPARE_THREADS
             && match queue {
                 Queue::Flush => true,
                 Queue::Preempting => preempting + maps <= threads,
-                Queue::Map => maps < threads && maps + reduces <= threads,
-                Queue::Reduce => reduces < threads && maps + reduces <= threads,
-                Queue::Help => all < threads,
+                Queue::Expedited => expedited < threads && leaves_one_free,
+                Queue::Reduce => reduces < threads && leaves_one_free,
+                Queue::Help => help + flushes.max(preempting + maps + reduces) < threads,
+                Queue::Map => maps + help < threads && leaves_one_free,
             }
     }
 }
@@ -144,7 +154,7 @@ mod tests {
     use super::*;
 
     /// Submits tasks to a worker of two threads, each user's so long after those before, and
-    /// returns how many of each queue have started.
+    /// returns how many flushes, preempting maps, other maps, reduces and helpers have started.
     fn started(gap: Duration, submitted: &[(&str, &[Queue])]) -> [usize; 5] {
         let (mut queues, mut now) = (RunQueues::new(2), Instant::now());
         for (user, tasks) in submitted {
@@ -157,7 +167,8 @@ mod tests {
                 }
             }
         }
-        queues.count(|_| true)
+        let [flushes, preempting, expedited, reduces, help, maps] = queues.count(|_| true);
+        [flushes, preempting, expedited + maps, reduces, help]
     }
 
     #[test]
@@ -168,10 +179,17 @@ mod tests {
     }
 
     #[test]
-    fn help_takes_only_idle_threads() {
+    fn help_takes_only_the_places_of_maps() {
         let started = |tasks| started(Duration::ZERO, &[("ada", tasks)]);
         assert_eq!(started(&[Flush, Help, Help, Map]), [1, 0, 1, 0, 1]);
-        assert_eq!(started(&[Map, Flush, Help]), [1, 0, 1, 0, 0]);
+        assert_eq!(started(&[Map, Flush, Help, Map]), [1, 0, 1, 0, 1]);
+        assert_eq!(started(&[Map, Map, Flush, Help]), [1, 0, 2, 0, 0]);
+    }
+
+    #[test]
+    fn a_small_jobs_map_begins_while_slices_have_all_threads() {
+        let tasks = [Map, Map, Map, Expedited, Expedited, Flush];
+        assert_eq!(started(Duration::ZERO, &[("ada", &tasks)]), [1, 0, 3, 0, 0]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use super::running::RunningTasks;
 use super::segments::{Description, SegmentTable};
+use super::slices::SlicedMap;
 use super::{Audience, Disk, KeptRun, MappedRun, MergeInputs, Product, SegmentId, TaskKey};
 use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,8 @@ use std::sync::Arc;
 pub struct OpenJob<D: Disk> {
     pub(super) plan: Option<Arc<JobPlan>>,
     pub(super) running: RunningTasks,
+    /// The maps that several threads are at.
+    pub(super) sliced: BTreeMap<AttemptId, SlicedMap<D>>,
     /// The runs that wait to be flushed.
     pub(super) runs: BTreeMap<AttemptId, MappedRun<D>>,
     pub(super) user: Audience,
@@ -30,6 +33,8 @@ pub(super) struct RunningTask {
     pub reduces: Option<Partition>,
     /// The attempts that it maps or flushes.
     pub attempts: Vec<(AttemptId, Split)>,
+    /// Which slice of which attempt it maps, if not all of a split.
+    pub slice: Option<(AttemptId, usize)>,
     /// The session in which it was started.
     pub ordered_in: u64,
 }
@@ -55,6 +60,7 @@ impl<D: Disk> OpenJob<D> {
         OpenJob {
             plan: None,
             running: RunningTasks::default(),
+            sliced: BTreeMap::new(),
             runs: BTreeMap::new(),
             user,
             offers: VecDeque::new(),
@@ -94,12 +100,8 @@ impl<D: Disk> OpenJob<D> {
     pub fn busy_attempts(&self) -> Vec<(AttemptId, Split)> {
         let mut busy: Vec<_> = self.running.values().flat_map(|it| it.attempts.clone()).collect();
         busy.sort_by_key(|(attempt, _)| *attempt);
+        busy.dedup();
         busy
-    }
-
-    /// How many [those](Self::busy_attempts) are.
-    pub fn busy_attempt_count(&self) -> usize {
-        self.running.values().map(|task| task.attempts.len()).sum()
     }
 
     /// The map outputs that were made here, in ascending order.

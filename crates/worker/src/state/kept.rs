@@ -283,7 +283,7 @@ fn dropping<D: Disk>(runs: Vec<MappedRun<D>>) -> Option<Effect<D>> {
 }
 
 impl<D: Disk> MappedRun<D> {
-    fn join(mut self, next: MappedRun<D>) -> MappedRun<D> {
+    pub(super) fn join(mut self, next: MappedRun<D>) -> MappedRun<D> {
         self.mapped.join(&next.mapped);
         self.accumulators.absorb(&next.accumulators);
         self.accumulators.reads.absorb(&next.accumulators.reads);

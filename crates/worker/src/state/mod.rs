@@ -22,6 +22,7 @@ mod kept;
 mod outbox;
 mod running;
 mod segments;
+mod slices;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -65,7 +66,7 @@ pub trait Disk {
         Vec::from_iter(Self::segment(output, partition))
     }
 
-    /// One handle for the kept runs of two neighbouring splits.
+    /// One handle for the runs of two neighbouring splits or slices. Both were kept, or neither.
     fn join(first: Self::Run, next: Self::Run) -> Self::Run;
 
     /// The synced blobs, in ascending order.
@@ -208,7 +209,7 @@ impl<D: Disk> WorkerState<D> {
             FromLeader::RunStage(job, task) => self.start(job, Work::Stage(task)),
             FromLeader::Check(job, files) => self.start(job, Work::Check(files)),
             FromLeader::Sample(job, partition) => self.start(job, Work::Sample(partition)),
-            FromLeader::Map(job, task) => self.start(job, Work::Map(task)),
+            FromLeader::Map(job, task) => self.start_map(job, task),
             FromLeader::Abandon(job, attempt) => self.abandon(job, attempt),
             FromLeader::AbandonAll(all) => {
                 all.into_iter().for_each(|(job, it)| self.abandon(job, it))
@@ -239,6 +240,11 @@ impl<D: Disk> WorkerState<D> {
     pub fn finish(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
         let Some(job) = self.jobs.get_mut(&key.job) else { return self.discard(key, result) };
         let Some(task) = job.running.remove(&key) else { return self.discard(key, result) };
+        let whole = match task.slice {
+            Some(slice) => self.finish_slice(key.job, slice, result),
+            None => Some(result),
+        };
+        let (Some(result), Some(job)) = (whole, self.jobs.get_mut(&key.job)) else { return };
         match result {
             Ok(Product::Found(found)) => self.offer(key.job, found),
             Ok(product) => {
@@ -279,7 +285,8 @@ impl<D: Disk> WorkerState<D> {
 
     /// Stops a job's tasks, and drops all that is held for it except finished blobs.
     pub fn close(&mut self, job: JobId) {
-        let Some(job) = self.jobs.remove(&job) else { return };
+        let Some(mut job) = self.jobs.remove(&job) else { return };
+        job.sliced.values_mut().for_each(|map| self.discard_runs(map.take_runs()));
         self.effects.extend(job.running.keys().copied().map(Effect::Stop));
         self.effects.push_back(Effect::Drop(Garbage::Job(Box::new(job))));
     }
@@ -309,14 +316,23 @@ impl<D: Disk> WorkerState<D> {
         let Some(state) = self.jobs.get_mut(&job) else {
             return id.into_iter().for_each(|id| self.refuse(job, id, not_open(job)));
         };
-        if id.is_some_and(|id| state.knows(id)) {
-            return;
+        if !id.is_some_and(|id| state.knows(id)) {
+            self.run(job, work, None);
         }
+    }
+
+    /// Hands the driver a task of an open job, or one slice of a map.
+    fn run(&mut self, job: JobId, work: Work<D>, slice: Option<(AttemptId, usize)>) {
+        let state = self.jobs.get_mut(&job).expect("callers have looked it up");
         self.serial += 1;
         let makes_copy = matches!(&work, Work::Reduce(task) if task.expected.is_some());
         let key = TaskKey { job, serial: self.serial, makes_copy };
-        let (reduces, attempts) = (work.reduces(), work.attempts());
-        let task = RunningTask { id, reduces, attempts, ordered_in: self.session };
+        let attempts = match slice {
+            Some((attempt, _)) => vec![(attempt, state.sliced[&attempt].split().clone())],
+            None => work.attempts(),
+        };
+        let (id, reduces) = (work.id(), work.reduces());
+        let task = RunningTask { id, reduces, attempts, slice, ordered_in: self.session };
         state.running.insert(key, task);
         self.effects.push_back(Effect::Start(Task { key, work }));
     }
@@ -331,6 +347,9 @@ impl<D: Disk> WorkerState<D> {
         let Some(job) = self.jobs.get_mut(&job) else { return };
         let stopped = job.running.remove_where(|task| task.id == Some(TaskId::Map(attempt)));
         self.effects.extend(stopped.into_iter().map(Effect::Stop));
+        if let Some(mut map) = job.sliced.remove(&attempt) {
+            return self.discard_runs(map.take_runs());
+        }
         let Some(run) = job.runs.remove(&attempt) else { return };
         // It lost a race or guessed its start wrong, and so the input is mapped elsewhere too.
         self.drop_kept(if run.is_reused { &[] } else { &run.kept });
@@ -377,10 +396,7 @@ impl<D: Disk> WorkerState<D> {
     fn discard(&mut self, key: TaskKey, result: Result<Product<D>, Failure>) {
         let effect = match result {
             Ok(Product::Checked(_) | Product::Sampled(_)) | Err(_) => return,
-            Ok(Product::Run(run)) => {
-                self.effects.extend(run.kept.iter().map(|it| Effect::DeleteKept(vec![*it])));
-                Effect::Drop(Garbage::Runs(vec![*run]))
-            }
+            Ok(Product::Run(run)) => return self.discard_runs(vec![*run]),
             Ok(Product::Found(found)) => Effect::Drop(Garbage::Runs(found.runs)),
             Ok(Product::MapOutput(_, file) | Product::Staged(_, file)) => {
                 Effect::Drop(Garbage::Output(file))

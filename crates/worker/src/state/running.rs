@@ -3,14 +3,15 @@
 use super::TaskKey;
 use super::job::RunningTask;
 use sluice_protocol::TaskId;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 /// A job can have tens of thousands, so a new order is looked up without going over them.
 #[derive(Default)]
 pub(super) struct RunningTasks {
     tasks: BTreeMap<TaskKey, RunningTask>,
-    /// The id of each, and of every attempt that it flushes.
-    ids: HashSet<TaskId>,
+    /// The id of each, and of every attempt that it flushes, and how often it occurs. The slices of a split
+    /// have the same.
+    ids: HashMap<TaskId, u32>,
 }
 
 fn ids_of(task: &RunningTask) -> impl Iterator<Item = TaskId> {
@@ -19,13 +20,17 @@ fn ids_of(task: &RunningTask) -> impl Iterator<Item = TaskId> {
 
 impl RunningTasks {
     pub fn insert(&mut self, key: TaskKey, task: RunningTask) {
-        self.ids.extend(ids_of(&task));
+        ids_of(&task).for_each(|id| *self.ids.entry(id).or_default() += 1);
         self.tasks.insert(key, task);
     }
 
     pub fn remove(&mut self, key: &TaskKey) -> Option<RunningTask> {
         let task = self.tasks.remove(key)?;
-        ids_of(&task).for_each(|id| _ = self.ids.remove(&id));
+        for id in ids_of(&task) {
+            if let Some(count @ 2..) = self.ids.remove(&id) {
+                self.ids.insert(id, count - 1);
+            }
+        }
         Some(task)
     }
 
@@ -38,7 +43,7 @@ impl RunningTasks {
     }
 
     pub fn has(&self, id: TaskId) -> bool {
-        self.ids.contains(&id)
+        self.ids.contains_key(&id)
     }
 
     pub fn contains_key(&self, key: &TaskKey) -> bool {

@@ -146,7 +146,8 @@ impl<D: Disk> Flush<D> {
         let (mut all, mut of_files) = (Accumulators::default(), BTreeMap::new());
         let mut reads = BTreeMap::<_, FileReads>::new();
         for MappedRun { mapped, run, accumulators, is_reused, kept } in self.runs {
-            let Mapped { attempt, split, content, boundaries, watermark, run_bytes, .. } = mapped;
+            let Mapped { attempt, split, content, boundaries, cuts, watermark, run_bytes, .. } =
+                mapped;
             // A run that the job has lost and got back is still the map that it was.
             let is_reused = is_reused && kept.iter().all(|name| name.job != self.job);
             all.absorb(&accumulators);
@@ -165,6 +166,7 @@ impl<D: Disk> Flush<D> {
                 split,
                 content,
                 boundaries,
+                cuts,
                 watermark,
                 labelling,
                 is_reused,

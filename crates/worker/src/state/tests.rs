@@ -73,8 +73,10 @@ impl Driver {
         self.take_effects();
     }
 
-    fn map(&mut self, attempt: u64) {
-        let task = MapTask {
+    fn map_task(attempt: u64) -> MapTask {
+        MapTask {
+            threads: 1,
+            cuts: 0,
             wants_trial: false,
             is_unchecked: false,
             attempt: AttemptId(attempt),
@@ -87,8 +89,49 @@ impl Driver {
             likely_first: None,
             precedence: Precedence::NonPreemptible,
             keep: None,
-        };
-        self.obey(FromLeader::Map(JOB, task));
+        }
+    }
+
+    fn map(&mut self, attempt: u64) {
+        self.obey(FromLeader::Map(JOB, Self::map_task(attempt)));
+    }
+
+    /// Orders a split of six slices of ten bytes, of which four may be under way.
+    fn map_in_slices(&mut self, start: u64) {
+        let split = Split { file: 0, range: start..start + 60 };
+        self.obey(FromLeader::Map(
+            JOB,
+            MapTask { split, threads: 2, cuts: 5, ..Self::map_task(1) },
+        ));
+    }
+
+    /// Ends every map as `mapper` says, which is given its range and the start that it was told. Returns
+    /// how many there were.
+    fn run_maps(
+        &mut self,
+        mapper: impl Fn(&std::ops::Range<u64>, Option<u64>) -> Result<RecordBoundaries, Failure>,
+    ) -> usize {
+        let mut count = 0;
+        while let Some(Task { key, work: Work::Map(task) }) = self.tasks.pop_front() {
+            let found = mapper(&task.split.range, task.first.or(task.likely_first));
+            let result = found.map_err(|failure| task.excuse(failure)).map(|boundaries| {
+                let MapTask { attempt, split, .. } = task;
+                let mapped =
+                    Mapped { attempt, split, boundaries, run_bytes: 1, ..Mapped::default() };
+                let (accumulators, kept) = Default::default();
+                Product::Run(Box::new(MappedRun {
+                    mapped,
+                    run: (),
+                    accumulators,
+                    kept,
+                    is_reused: false,
+                }))
+            });
+            self.state.finish(key, result);
+            self.take_effects();
+            count += 1;
+        }
+        count
     }
 
     /// Maps these attempts to the end, and forgets the effects.
@@ -647,4 +690,64 @@ fn an_order_is_taken_without_going_over_the_running_tasks() {
         driver.reduce(blob);
         assert!(sluice_wire::thread_time() - began < std::time::Duration::from_secs(10));
     }
+}
+
+#[test]
+fn slices_are_reported_as_one_split_whichever_of_them_guess_wrong() {
+    for (wrong, harm) in
+        (0..32u64).flat_map(|bits| ["none", "spoils", "fails"].map(|harm| (bits << 1, harm)))
+    {
+        let mut worker = Driver::new();
+        worker.map_in_slices(0);
+        assert_eq!((worker.tasks.len(), worker.job().busy_attempts().len()), (4, 1));
+        let maps = worker.run_maps(|range, told| {
+            let first = told.unwrap_or(range.start + (wrong >> (range.start / 10) & 1));
+            match harm {
+                "fails" if first != range.start => Err(Failure::UncertainBoundary("no".into())),
+                "spoils" if first != range.start => {
+                    Ok(RecordBoundaries { first, next: range.end + 1 })
+                }
+                _ => Ok(RecordBoundaries { first, next: range.end }),
+            }
+        });
+        let [mapped] = &worker.inventory().1[0].mapped[..] else { panic!("{wrong:b}, {harm}") };
+        assert_eq!((&mapped.split.range, mapped.cuts, mapped.run_bytes), (&(0..60), 5, 6));
+        assert_eq!(mapped.boundaries, RecordBoundaries { first: 0, next: 60 });
+        let (least, most) = (6 + wrong.count_ones() as usize, 1 + 5 * 3);
+        assert!(maps == least || (harm == "spoils" && maps <= most), "{wrong:b}, {harm}: {maps}");
+    }
+}
+
+#[test]
+fn a_split_fails_if_a_slice_cannot_be_made_to_join_up() {
+    for (start, fails) in [(0, false), (0, true), (10, false), (10, true)] {
+        let mut worker = Driver::new();
+        worker.map_in_slices(start);
+        worker.run_maps(|range, told| match (range.start, told) {
+            (30, None) if fails => Err(Failure::UncertainBoundary("bad".into())),
+            (30, Some(_)) if fails => Err(Failure::Input("bad".into())),
+            (first, _) => {
+                Ok(RecordBoundaries { first: first + u64::from(first == 30), next: range.end })
+            }
+        });
+        assert_eq!(
+            worker.log.iter().filter(|line| line.contains("failed")).count(),
+            1,
+            "{:?}",
+            worker.log
+        );
+        let holdings = worker.inventory().1.remove(0);
+        assert!(holdings.mapped.is_empty() && holdings.busy.is_empty());
+    }
+}
+
+#[test]
+fn no_slice_outlives_its_split() {
+    let mut worker = Driver::new();
+    worker.map_in_slices(0);
+    worker.succeed();
+    worker.obey(FromLeader::Abandon(JOB, AttemptId(1)));
+    assert!(worker.tasks.iter().all(|task| !worker.job().is_running(task.key)));
+    assert_eq!(worker.run_maps(|_, _| Ok(RecordBoundaries::default())), 4);
+    assert!(worker.inventory().1[0].mapped.is_empty());
 }

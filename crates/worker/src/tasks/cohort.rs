@@ -1,5 +1,6 @@
 //! The worker's half of the tasks of a [cohort store](sluice_protocol::CohortSpec).
 
+use super::pieces::divide;
 use super::{Runner, segments_of};
 use crate::disk::RunRecords;
 use crate::executor::{Call, InputFile, PartPaths};
@@ -35,7 +36,7 @@ impl Runner<'_> {
             let file = files.entry(flushed.split.file).or_default();
             file.facts.absorb(FileFacts { name: run.file_name, notes: run.notes, accumulators });
             match run.records {
-                RunRecords::Mapped(run) => file.mapped.push(run),
+                RunRecords::Mapped(runs) => file.mapped.extend(runs),
                 RunRecords::Reused(runs) => file.reused.extend(runs),
             }
         }
@@ -43,10 +44,18 @@ impl Runner<'_> {
         for (file, FileRuns { facts, mut mapped, reused }) in files {
             mapped.extend(self.rewrite(output.id, &reused)?);
             let runs = self.partitioned(mapped, ranges)?;
-            inputs.push(FileRecords { file, partitions: FlushInput::of(&runs), facts });
+            inputs.push(FileRecords {
+                file,
+                partitions: FlushInput::of(&runs),
+                facts: Some(facts),
+            });
             in_use.extend(runs);
         }
-        let runs = vec![self.write(Call::FlushByFile(inputs))?];
+        let threads = self.worker.budget.threads;
+        let pieces =
+            FileRecords::by_ranges(inputs, |ranges| divide(ranges, |(_, bytes)| *bytes, threads));
+        let calls = pieces.into_iter().map(Call::FlushByFile);
+        let runs = self.share(calls, |runner, call| runner.write(call))?;
         Ok(Product::MapOutput(MapOutput { segments: segments_of(&runs), ..output }, runs))
     }
 

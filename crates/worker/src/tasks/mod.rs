@@ -156,6 +156,7 @@ impl Runner<'_> {
             watermark,
             sample,
             skew_sample,
+            ..Mapped::default()
         };
         let kept = keep.zip(contents).and_then(|(keep, (key, contents))| {
             let trailer = Trailer::new(contents, &mapped, &accumulators, input.stamp());
@@ -164,7 +165,7 @@ impl Runner<'_> {
         Ok(Product::Run(Box::new(MappedRun {
             mapped,
             run: RunFiles {
-                records: RunRecords::Mapped(run),
+                records: RunRecords::Mapped(vec![run]),
                 file_name: name.clone(),
                 notes: [note].into(),
             },
@@ -216,7 +217,7 @@ impl Runner<'_> {
         let (mut mapped, mut reused) = (Vec::new(), Vec::new());
         for file in files {
             match file.records {
-                RunRecords::Mapped(run) => mapped.push(run),
+                RunRecords::Mapped(runs) => mapped.extend(runs),
                 RunRecords::Reused(runs) => reused.extend(runs),
             }
         }
@@ -242,8 +243,11 @@ impl Runner<'_> {
         let (mut runs, others): (Vec<_>, Vec<_>) =
             runs.into_iter().partition(|run| run.is_partitioned_by(bounds));
         if !others.is_empty() {
-            let extents = others.iter().flat_map(Run::extents).collect();
-            runs.push(self.write(Call::Repartition(extents))?);
+            let groups = divide(others, Run::bytes, self.worker.budget.threads);
+            let extents = groups.iter().map(|runs| runs.iter().flat_map(Run::extents).collect());
+            runs.extend(
+                self.share(extents.map(Call::Repartition), |runner, call| runner.write(call))?,
+            );
         }
         Ok(runs)
     }
@@ -411,7 +415,7 @@ impl Runner<'_> {
         Ok((runs, all_read))
     }
 
-    /// Makes some calls, on this thread and on any that are idle. Returns their results in order.
+    /// Makes some calls, on this thread and on others. Returns their results in order.
     fn share<T: Send + 'static>(
         &mut self,
         calls: impl IntoIterator<Item = Call>,

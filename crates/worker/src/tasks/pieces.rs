@@ -1,7 +1,7 @@
-//! Divides a task's partitions into pieces for idle threads.
+//! Divides a task's partitions into pieces for the worker's threads.
 //!
-//! A job ends with a flush and a stage's map on every worker, when its other threads have nothing
-//! left to do. Both treat each partition apart from the others, so any thread can take a few.
+//! A worker gets one flush or stage map at a time, however many threads it has. Both treat each partition
+//! apart from the others, so any thread can take a few.
 
 /// A smaller piece takes a few milliseconds, and would spend too much of that on its call and file.
 const MIN_PIECE_BYTES: u64 = 256 << 10;

@@ -152,6 +152,8 @@ impl Rig {
 pub fn task_over(attempt: u64, path: &Path) -> MapTask {
     let metadata = path.metadata().unwrap();
     MapTask {
+        threads: 1,
+        cuts: 0,
         wants_trial: false,
         is_unchecked: false,
         attempt: AttemptId(attempt),

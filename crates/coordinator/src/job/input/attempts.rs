@@ -5,6 +5,7 @@
 //! A large job has tens of thousands of attempts, nearly all of which are going as expected. So those
 //! that hold a thread are in one queue by their deadlines, and a tick looks only at its head.
 
+use crate::cluster::workers::WorkerInfo;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{AttemptId, MapOutputId, Split, Time, Wave};
 use sluice_slots::NodeId;
@@ -14,6 +15,8 @@ use std::ops::{Index, Range};
 pub(in crate::job) struct Attempt {
     pub worker: NodeId,
     pub split: Split,
+    /// How many of its worker's threads map it.
+    pub threads: u32,
     /// The wave in which the split was expected to begin.
     pub wave: Wave,
     pub state: AttemptState,
@@ -50,6 +53,7 @@ impl Attempt {
         Attempt {
             worker,
             split,
+            threads: 1,
             wave: 0,
             state,
             needs: Vec::new(),
@@ -72,6 +76,16 @@ impl Attempt {
         matches!(self.state, AttemptState::Fetching(_) | AttemptState::Mapping(_))
     }
 
+    /// The threads that it has now.
+    pub fn held_threads(&self) -> u32 {
+        if self.holds_thread() { self.threads } else { 0 }
+    }
+
+    /// The part of its worker that maps it.
+    pub fn part_of(&self, worker: &WorkerInfo) -> f64 {
+        f64::from(self.threads) / f64::from(worker.threads)
+    }
+
     pub fn mapping_since(&self) -> Option<Time> {
         if let AttemptState::Mapping(since) = self.state { Some(since) } else { None }
     }
@@ -84,11 +98,13 @@ pub(in crate::job) struct AttemptTable {
     /// Those that hold a thread, by their ages and by their deadlines.
     running: BTreeSet<AttemptId>,
     deadlines: BTreeSet<(Time, AttemptId)>,
+    threads: u32,
 }
 
 #[derive(Default)]
 struct WorkerAttempts {
     running: Vec<AttemptId>,
+    threads: u32,
     flushing: BTreeSet<AttemptId>,
     /// In the order in which they were mapped.
     unflushed: Vec<AttemptId>,
@@ -102,6 +118,8 @@ impl AttemptTable {
         let worker = self.by_worker.entry(attempt.worker).or_default();
         if attempt.holds_thread() {
             worker.running.push(id);
+            worker.threads += attempt.threads;
+            self.threads += attempt.threads;
             self.running.insert(id);
             self.deadlines.insert((attempt.deadline(), id));
         } else if let AttemptState::Mapped(run_bytes) = attempt.state {
@@ -122,6 +140,8 @@ impl AttemptTable {
         let worker = self.by_worker.entry(attempt.worker).or_default();
         if attempt.holds_thread() {
             worker.running.retain(|running| *running != id);
+            worker.threads -= attempt.threads;
+            self.threads -= attempt.threads;
             self.running.remove(&id);
             self.deadlines.remove(&(attempt.deadline(), id));
         } else if let AttemptState::Mapped(run_bytes) = attempt.state {
@@ -194,25 +214,19 @@ impl AttemptTable {
         oldest_first(self.iter().filter(|(_, attempt)| chosen(attempt)).map(|(id, _)| id))
     }
 
-    /// How many attempts hold a thread.
+    /// How many threads the attempts hold.
     pub fn running(&self) -> u32 {
-        self.running.len() as u32
+        self.threads
     }
 
     pub fn running_on(&self, worker: NodeId) -> u32 {
-        self.by_worker.get(&worker).map_or(0, |it| it.running.len() as u32)
+        self.by_worker.get(&worker).map_or(0, |own| own.threads)
     }
 
-    /// When each of the attempts that a worker is mapping began.
-    pub fn starts_on(&self, worker: NodeId) -> impl Iterator<Item = Time> {
-        let running = self.by_worker.get(&worker).into_iter().flat_map(|it| &it.running);
-        running.filter_map(|id| self[*id].mapping_since())
-    }
-
-    /// The wave of each attempt that holds one of a worker's threads.
-    pub fn waves_on(&self, worker: NodeId) -> impl Iterator<Item = Wave> {
+    /// The attempts that hold a worker's threads.
+    pub fn iter_running_on(&self, worker: NodeId) -> impl Iterator<Item = &Attempt> {
         let running = self.by_worker.get(&worker).into_iter().flat_map(|own| &own.running);
-        running.map(|id| self[*id].wave)
+        running.map(|id| &self[*id])
     }
 
     /// The attempts whose runs wait on a worker to be flushed.
@@ -244,11 +258,16 @@ impl AttemptTable {
             );
             assert!(own.unflushed.iter().all(|id| matches!(state(*id), Some(Mapped(_)))));
             assert!(own.flushing.iter().all(|id| matches!(state(*id), Some(Flushing(_)))));
+            assert_eq!(
+                own.threads,
+                self.iter_running_on(worker).map(Attempt::held_threads).sum::<u32>()
+            );
             running += own.running.len();
             all += own.running.len() + own.unflushed.len() + own.flushing.len();
         }
         assert_eq!([self.running.len(), self.deadlines.len()], [running; 2]);
         assert_eq!(self.attempts.len(), all);
+        assert_eq!(self.threads, self.by_worker.values().map(|own| own.threads).sum::<u32>());
         for (id, attempt) in self.iter() {
             assert!(!attempt.holds_thread() || self.deadlines.contains(&(attempt.deadline(), id)));
             let Some(rival) = attempt.rival.map(|rival| &self[rival]) else { continue };

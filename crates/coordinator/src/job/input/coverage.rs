@@ -25,7 +25,8 @@ pub(in crate::job) struct InputCoverage {
 pub(in crate::job) enum Claim {
     /// An attempt is at work on it, or it is held back because it kills workers.
     Open,
-    Mapped(RecordBoundaries),
+    /// With these boundaries, and so many [cuts](sluice_protocol::MapTask::cuts).
+    Mapped(RecordBoundaries, u16),
     /// Its mapper failed, perhaps only because it guessed its start wrong.
     Uncertain,
 }
@@ -35,6 +36,7 @@ pub(in crate::job) enum Claim {
 pub(in crate::job) struct LostSplit {
     pub of: MapOutputId,
     pub boundaries: RecordBoundaries,
+    pub cuts: u16,
 }
 
 struct File {
@@ -221,21 +223,21 @@ impl InputCoverage {
         file.claims.insert(non_empty(&split.range), claim);
         match claim {
             Claim::Open => file.open_claims += 1,
-            Claim::Mapped(_) => self.mapped_bytes += split.bytes(),
+            Claim::Mapped(..) => self.mapped_bytes += split.bytes(),
             Claim::Uncertain => {}
         }
     }
 
     /// Claims a split as mapped, in place of any claim on it.
-    pub fn set_mapped(&mut self, split: &Split, boundaries: RecordBoundaries) {
+    pub fn set_mapped(&mut self, split: &Split, boundaries: RecordBoundaries, cuts: u16) {
         self.remove_claim(split);
-        self.claim(split, Claim::Mapped(boundaries));
+        self.claim(split, Claim::Mapped(boundaries, cuts));
     }
 
     /// Frees a split, so that it is mapped again, and says whether it was claimed.
     pub fn release(&mut self, split: &Split) -> bool {
         let claim = self.remove_claim(split);
-        if let Some(Claim::Mapped(_)) = claim {
+        if let Some(Claim::Mapped(..)) = claim {
             self.remapped_bytes += split.bytes();
         }
         claim.is_some()
@@ -247,7 +249,7 @@ impl InputCoverage {
         let claim = file.claims.remove(split.range.start)?;
         match claim {
             Claim::Open => file.open_claims -= 1,
-            Claim::Mapped(_) => self.mapped_bytes -= split.bytes(),
+            Claim::Mapped(..) => self.mapped_bytes -= split.bytes(),
             Claim::Uncertain => {}
         }
         Some(claim)
@@ -263,7 +265,7 @@ impl InputCoverage {
         }
         let mut next = None;
         let seam = |(range, claim): (Range<u64>, &Claim)| {
-            let found = if let Claim::Mapped(found) = claim { Some(found) } else { None };
+            let found = if let Claim::Mapped(found, _) = claim { Some(found) } else { None };
             let told = std::mem::replace(&mut next, found.map(|found| found.next));
             let is_broken = found.is_none_or(|found| told.is_some_and(|it| it != found.first));
             Seam { range, told, is_broken }
@@ -309,10 +311,10 @@ impl InputCoverage {
 
     /// Notes that a mapped split is to be mapped again as it is.
     pub fn mark_lost(&mut self, split: &Split, of: MapOutputId) {
-        let Some(Claim::Mapped(boundaries)) = self.claim_on(split) else {
+        let Some(Claim::Mapped(boundaries, cuts)) = self.claim_on(split) else {
             panic!("{split:?} is in map output {of}, and is not mapped")
         };
-        let lost = (split.range.end, LostSplit { of, boundaries });
+        let lost = (split.range.end, LostSplit { of, boundaries, cuts });
         self.files[split.file as usize].lost.insert(split.range.start, lost);
     }
 
@@ -324,6 +326,12 @@ impl InputCoverage {
     pub fn lost(&self, split: &Split) -> Option<LostSplit> {
         let (end, lost) = self.files.get(split.file as usize)?.lost.get(&split.range.start)?;
         (*end == split.range.end).then_some(*lost)
+    }
+
+    /// The slices of the lost split that begins where this one does.
+    pub fn lost_slices_from(&self, split: &Split) -> Option<impl Iterator<Item = Range<u64>>> {
+        let (end, lost) = self.files.get(split.file as usize)?.lost.get(&split.range.start)?;
+        Some(Split { file: split.file, range: split.range.start..*end }.slices(lost.cuts))
     }
 
     /// The map output of some lost split that overlaps this one, and is not the same.
@@ -398,7 +406,7 @@ impl InputCoverage {
             let before = open;
             for (range, claim) in file.claims.tiles() {
                 match claim {
-                    Claim::Mapped(_) => {
+                    Claim::Mapped(..) => {
                         mapped += 1;
                         mapped_bytes += range.end.min(file.bytes) - range.start;
                     }
@@ -433,11 +441,11 @@ mod tests {
     #[test]
     fn a_file_is_verified_when_its_splits_join_up() {
         let mut input = one_file(100);
-        input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 });
+        input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 }, 0);
         input.claim(&split(50..100), Claim::Open);
         assert_eq!((input.verify(0), input.is_verified()), (vec![], false));
 
-        input.set_mapped(&split(50..100), RecordBoundaries { first: 53, next: 100 });
+        input.set_mapped(&split(50..100), RecordBoundaries { first: 53, next: 100 }, 0);
         assert_eq!((input.verify(0), input.is_verified()), (vec![], true));
         assert_eq!(input.check(), (0, 2));
 
@@ -450,8 +458,8 @@ mod tests {
     #[test]
     fn a_wrong_guess_is_named_and_its_true_start_is_then_known() {
         let mut input = one_file(100);
-        input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 });
-        input.set_mapped(&split(50..100), RecordBoundaries { first: 51, next: 100 });
+        input.set_mapped(&split(0..50), RecordBoundaries { first: 0, next: 53 }, 0);
+        input.set_mapped(&split(50..100), RecordBoundaries { first: 51, next: 100 }, 0);
         assert_eq!(input.verify(0), [split(50..100)]);
         assert_eq!(input.known_start(&split(50..100)), Some(53));
         assert!(!input.is_divisible(&split(50..100)));
@@ -468,7 +476,7 @@ mod tests {
                 let guess = start + u64::from(guesses_wrong.contains(&(start / 10)));
                 let first = input.known_start(split).or(input.likely_start(split)).unwrap_or(guess);
                 let next = end + u64::from(spoils && first != start);
-                input.set_mapped(split, RecordBoundaries { first, next });
+                input.set_mapped(split, RecordBoundaries { first, next }, 0);
             }
             splits = input.verify(0);
             splits.iter().for_each(|split| _ = input.release(split));

@@ -17,18 +17,26 @@ impl MapStage {
         cx.job.faults.has_mapped(worker);
         self.readers.has_read(split.file, worker);
         let age = attempt.mapping_since().map(|since| cx.now() - since);
-        let lost = self.input.lost(split);
-        if let Some(lost) = lost.filter(|lost| lost.boundaries != mapped.boundaries) {
+        let (lost, threads) = (self.input.lost(split), attempt.threads);
+        if let Some(lost) =
+            lost.filter(|lost| (lost.boundaries, lost.cuts) != (mapped.boundaries, mapped.cuts))
+        {
             return self.stop_recomputing(cx, lost.of);
         }
         let is_overdue =
             |it: &&Attempt| policy::speculation::is_overdue(&self.view(cx.job, cx.cluster), it);
         if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(is_overdue) {
             let age = loser.mapping_since().map(|since| cx.now() - since).unwrap_or_default();
-            cx.cluster.retime(loser.worker, cx.job.kind(), split.bytes(), age);
+            cx.cluster.retime(
+                loser.worker,
+                cx.job.kind(),
+                split.bytes() / u64::from(loser.threads),
+                age,
+            );
         }
         let hangs = |it: &&Attempt| {
-            let limit = MIN_TASK_TIMEOUT.max(mapped.took.saturating_mul(TASK_TIMEOUT_FACTOR));
+            let limit =
+                MIN_TASK_TIMEOUT.max((mapped.took / threads).saturating_mul(TASK_TIMEOUT_FACTOR));
             it.mapping_since().is_some_and(|since| cx.now() - since > limit)
         };
         if let Some(loser) = attempt.rival.map(|rival| &self.attempts[rival]).filter(hangs) {
@@ -42,7 +50,7 @@ impl MapStage {
             cx.cluster.time_split(
                 worker,
                 cx.job.kind(),
-                split.bytes(),
+                (split.bytes(), threads),
                 mapped.took,
                 mapped.reading,
             );
@@ -52,7 +60,7 @@ impl MapStage {
             cx.job.trace.mapped_whole_file(split.bytes(), mapped.took);
         }
         self.measured.add(worker, &mapped, age);
-        self.input.set_mapped(split, mapped.boundaries);
+        self.input.set_mapped(split, mapped.boundaries, mapped.cuts);
         if lost.is_none() {
             self.order.mapped(split, mapped.watermark.clone(), false);
         }
@@ -84,9 +92,7 @@ impl MapStage {
             "a split guessed its first record wrong"
         );
         if self.input.count_failure(split) >= MAX_TRIES {
-            cx.job.fail(format!(
-                "{name}: the records around byte {at} do not join up; check the file"
-            ));
+            cx.job.fail(MapTask::does_not_join_up(name, at));
         } else {
             wrong.iter().for_each(|split| self.revoke(cx, split));
         }
@@ -137,7 +143,8 @@ impl MapStage {
                 self.abandon(cx, id);
                 self.other_file(cx, split.file, worker, &reason);
             }
-            Failure::Indivisible if split.range != (0..file_bytes) => {
+            // A whole file may have been cut by its worker.
+            Failure::Indivisible if !self.input.is_indivisible(split.file) => {
                 self.shares.invalidate();
                 for split in self.input.make_indivisible(split.file) {
                     self.revoke(cx, &split);
@@ -186,7 +193,7 @@ impl MapStage {
                 && !cx.job.crew.shuns(id)
         };
         let workers = cx.cluster.workers().schedulable_for(cx.now(), &cx.job.program);
-        let best = workers.filter(|(id, it)| is_fit(*id) && it.mapping <= it.threads).min_by_key(
+        let best = workers.filter(|(id, it)| is_fit(*id) && !it.is_overbooked()).min_by_key(
             |&(id, it)| {
                 let (faults, is_remote) = (&cx.job.faults, !view.is_local(&split, id));
                 (

@@ -4,7 +4,7 @@
 //! unclaimed input ──► attempt ──► run ──flush──► map output
 //! ```
 //!
-//! A worker maps one split for each thread into a sorted *run*. From time to time it is told to
+//! A worker maps each split, on one thread or on several, into a sorted *run*. From time to time it is told to
 //! *flush* its runs, which merges them into one *map output* with a segment for each partition.
 //! Attempts and map outputs together claim each byte of the input at most once, and whatever is
 //! given up frees its claim to be mapped again.
@@ -273,7 +273,12 @@ impl MapStage {
         self.input.claim(&split, Claim::Open);
         self.shares.invalidate();
         let state = AttemptState::Mapping(cx.now());
-        self.insert(cx, id, Attempt { state, ..Attempt::new(worker, split) });
+        // The worker does not say how many threads it has given it. A whole file may have to do with one.
+        let threads = match split.bytes() < self.locality.file(split.file).bytes {
+            true => policy::split_size::threads(&self.view(cx.job, cx.cluster), worker, &split),
+            false => 1,
+        };
+        self.insert(cx, id, Attempt { state, threads, ..Attempt::new(worker, split) });
     }
 
     /// Frees a claimed split, undoing whatever has become of it.
@@ -319,19 +324,19 @@ impl MapStage {
     /// busy threads, which spans all jobs.
     fn insert(&mut self, cx: &mut Context, id: AttemptId, attempt: Attempt) {
         cx.enlist(attempt.worker);
-        cx.cluster.occupy(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
+        cx.cluster.occupy(attempt.worker, Usage::threads(attempt.held_threads()));
         self.attempts.insert(id, attempt);
     }
 
     fn remove(&mut self, cx: &mut Context, id: AttemptId) -> Attempt {
         let attempt = self.attempts.remove(id);
-        cx.cluster.vacate(attempt.worker, Usage::threads(u32::from(attempt.holds_thread())));
+        cx.cluster.vacate(attempt.worker, Usage::threads(attempt.held_threads()));
         if let Some(since) = attempt.mapping_since() {
             let span = cx.job.elapsed_s(since)..cx.job.elapsed_s(cx.cluster.now());
             cx.job.trace.attempt_ended(
                 attempt.worker,
                 span,
-                cx.cluster.workers()[attempt.worker].threads,
+                attempt.part_of(&cx.cluster.workers()[attempt.worker]),
             );
         }
         attempt
@@ -355,13 +360,13 @@ impl MapStage {
                 Some(Claim::Open) if attempt.holds_thread() => {
                     open += usize::from(attempt.rival.is_none_or(|rival| id < rival))
                 }
-                Some(Claim::Mapped(_)) if !attempt.holds_thread() => mapped += 1,
+                Some(Claim::Mapped(..)) if !attempt.holds_thread() => mapped += 1,
                 claim => panic!("attempt {id} is {:?}, but its claim is {claim:?}", attempt.state),
             }
         }
         for split in self.outputs.values().flat_map(|output| &output.splits) {
             assert!(
-                matches!(self.input.claim_on(split), Some(Claim::Mapped(_))),
+                matches!(self.input.claim_on(split), Some(Claim::Mapped(..))),
                 "{split:?} is not claimed"
             );
             mapped += 1;
@@ -371,7 +376,7 @@ impl MapStage {
         let lost = self.lost.iter().flat_map(|(id, it)| it.splits.iter().map(move |it| (*id, it)));
         for (id, split) in lost {
             assert_eq!(self.input.lost(split).map(|it| it.of), Some(id));
-            mapped += usize::from(!matches!(self.input.claim_on(split), Some(Claim::Mapped(_))));
+            mapped += usize::from(!matches!(self.input.claim_on(split), Some(Claim::Mapped(..))));
         }
         assert_eq!(self.order.check(), mapped);
     }

@@ -33,9 +33,9 @@ impl MapStage {
             is_remainder,
         } = self.lineage(id);
         let describe = |(at, split): (usize, &Split)| {
-            let boundaries = match (self.input.lost(split), self.input.claim_on(split)) {
-                (Some(lost), _) => lost.boundaries,
-                (_, Some(Claim::Mapped(boundaries))) => boundaries,
+            let (boundaries, cuts) = match (self.input.lost(split), self.input.claim_on(split)) {
+                (Some(lost), _) => (lost.boundaries, lost.cuts),
+                (_, Some(Claim::Mapped(boundaries, cuts))) => (boundaries, cuts),
                 _ => panic!("{split:?} is in map output {id}, and is not mapped"),
             };
             FlushedSplit {
@@ -44,6 +44,7 @@ impl MapStage {
                 split: split.clone(),
                 content: self.locality.identity(split.file).id(),
                 boundaries,
+                cuts,
                 watermark: self.order.watermark(split),
                 // Its replacements will tell these.
                 labelling: if is_remainder { Default::default() } else { labellings[at].1.clone() },

@@ -170,10 +170,10 @@ impl MapStage {
         self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
         let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
-        let take = |FlushedSplit { split, boundaries, watermark, labelling, .. }| {
+        let take = |FlushedSplit { split, boundaries, cuts, watermark, labelling, .. }| {
             cx.compare_with_base(split.file, &labelling);
             labellings.push((split.file, labelling));
-            self.input.set_mapped(&split, boundaries);
+            self.input.set_mapped(&split, boundaries, cuts);
             self.order.mapped(&split, watermark, true);
             split
         };

@@ -33,8 +33,8 @@ impl MapStage {
     /// first and last record as before.
     pub(super) fn replaced_by(&self, splits: &[FlushedSplit]) -> Option<MapOutputId> {
         let of = self.input.lost(&splits.first()?.split)?.of;
-        let is_same = |FlushedSplit { split, boundaries, .. }: &FlushedSplit| {
-            self.input.lost(split) == Some(LostSplit { of, boundaries: *boundaries })
+        let is_same = |FlushedSplit { split, boundaries, cuts, .. }: &FlushedSplit| {
+            self.input.lost(split) == Some(LostSplit { of, boundaries: *boundaries, cuts: *cuts })
         };
         splits.iter().all(is_same).then_some(of)
     }

@@ -411,14 +411,14 @@ impl MapStage {
                 sample.add(mapped, file_bytes, &cx.job.spec.bound_hints);
             }
         }
-        for (Mapped { split, boundaries, run_bytes, watermark, .. }, is_own) in
+        for (Mapped { split, boundaries, cuts, run_bytes, watermark, .. }, is_own) in
             splits.into_iter().flatten()
         {
             // Only a faulty worker offers a byte twice.
             if self.input.is_free(&split) {
                 let (id, state) =
                     (AttemptId(cx.cluster.fresh_id()), AttemptState::Mapped(run_bytes));
-                self.input.set_mapped(&split, boundaries);
+                self.input.set_mapped(&split, boundaries, cuts);
                 if let Some(lost) = self.input.lost(&split) {
                     replacements.entry(lost.of).or_default().push(id);
                 } else {
@@ -447,25 +447,27 @@ impl MapStage {
         self.flush_reused(cx);
     }
 
-    /// The splits that some runs can stand for. A lost split has to be exactly as it was. The job's own
+    /// The splits that some runs can stand for. A lost split needs exactly its slices. The job's own
     /// runs are not joined otherwise, so that each can be recomputed if it is lost again.
     fn splits_of(&self, runs: Vec<Mapped>, are_own: bool) -> Vec<Mapped> {
-        let belong_together = |last: &Split, next: &Split| {
-            !are_own && !self.touches_lost(last) && !self.touches_lost(next)
-        };
+        let belong_together =
+            |last: &Mapped, next: &Split| match self.input.lost_slices_from(&last.split) {
+                Some(mut slices) => {
+                    slices.nth(usize::from(last.cuts) + 1).as_ref() == Some(&next.range)
+                }
+                None => !are_own && !self.touches_lost(&last.split) && !self.touches_lost(next),
+            };
         let mut joined = Vec::<Mapped>::new();
         for run in runs.into_iter().filter(|run| self.can_reuse(run)) {
             match joined.last_mut() {
-                Some(last)
-                    if last.is_followed_by(&run) && belong_together(&last.split, &run.split) =>
-                {
+                Some(last) if last.is_followed_by(&run) && belong_together(last, &run.split) => {
                     last.join(&run)
                 }
                 _ => joined.push(run),
             }
         }
         joined.retain(|mapped| match self.input.lost(&mapped.split) {
-            Some(lost) => lost.boundaries == mapped.boundaries,
+            Some(lost) => (lost.boundaries, lost.cuts) == (mapped.boundaries, mapped.cuts),
             None => self.input.cuts_lost(&mapped.split).is_none(),
         });
         joined

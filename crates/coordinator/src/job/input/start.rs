@@ -31,10 +31,12 @@ impl MapStage {
                         .update_running(straggler, |it| it.raced_by.push((helper, cx.now())));
                     let split = self.attempts[straggler].split.clone();
                     let (id, needs) = (AttemptId(cx.cluster.fresh_id()), vec![split.range.clone()]);
+                    let threads =
+                        self.attempts[straggler].threads.min(cx.cluster.workers()[helper].gang());
                     self.insert(
                         cx,
                         id,
-                        Attempt { rival: Some(straggler), ..Attempt::new(helper, split) },
+                        Attempt { rival: Some(straggler), threads, ..Attempt::new(helper, split) },
                     );
                     self.supply(cx, id, needs);
                 }
@@ -71,7 +73,8 @@ impl MapStage {
             false => with_margins(&split.range, self.locality.file(split.file).bytes),
         };
         let id = AttemptId(cx.cluster.fresh_id());
-        self.insert(cx, id, Attempt { wave, ..Attempt::new(worker, split) });
+        let threads = policy::split_size::threads(&self.view(cx.job, cx.cluster), worker, &split);
+        self.insert(cx, id, Attempt { wave, threads, ..Attempt::new(worker, split) });
         cx.job.workers.entry(worker).and_modify(|it| it.wave = wave);
         self.supply(cx, id, needs);
     }
@@ -133,18 +136,20 @@ impl MapStage {
             // With one split more than it has threads, two workers cannot wait for each other.
             let excess =
                 |id: &NodeId| i64::from(workers[*id].mapping) - i64::from(workers[*id].threads);
-            match fetchers.min_by_key(excess).map(|worker| (worker, excess(&worker))) {
-                None if self.relay(cx, id, &self.attempts[id].needs) => {}
-                None => self.abandon(cx, id),
-                Some((_, 1..)) => {}
-                Some((worker, _)) => {
+            let best = fetchers.min_by_key(|id| (workers[*id].is_overbooked(), excess(id)));
+            match best {
+                Some(worker) if workers[worker].is_overbooked() => {}
+                Some(worker) => {
+                    let threads = attempt.threads.min(workers[worker].gang());
                     let (mut attempt, again) =
                         (self.remove(cx, id), AttemptId(cx.cluster.fresh_id()));
                     cx.cluster.send(attempt.worker, FromLeader::Abandon(cx.job.id, id));
                     let needs = std::mem::take(&mut attempt.needs);
-                    self.insert(cx, again, Attempt { worker, ..attempt });
+                    self.insert(cx, again, Attempt { worker, threads, ..attempt });
                     self.supply(cx, again, needs);
                 }
+                None if self.relay(cx, id, &self.attempts[id].needs) => {}
+                None => self.abandon(cx, id),
             }
         }
     }
@@ -189,7 +194,7 @@ impl MapStage {
             attempt.state = AttemptState::Mapping(cx.now());
             (attempt.was_told_start, attempt.expected_by) = (first.is_some(), expected_by);
         });
-        let Attempt { worker, split, needs, .. } = &self.attempts[id];
+        let Attempt { worker, split, needs, threads, .. } = &self.attempts[id];
         let file = self.locality.file(split.file);
         let source = self.locality.source(cx.cluster.replicas(), split.file, needs, *worker);
         let least_bytes = (file.bytes / MAX_TINY_KEPT_RUNS).min(MIN_SPLIT_BYTES);
@@ -209,7 +214,18 @@ impl MapStage {
             wants_trial: (self.sample.as_ref()).is_some_and(|it| {
                 policy::partitioning::wants_trial(&self.view(cx.job, cx.cluster), it)
             }),
-            precedence: policy::fair_share::precedence(cx.job.rank, &cx.cluster.workers()[*worker]),
+            precedence: policy::fair_share::precedence(
+                cx.job.rank,
+                &cx.cluster.workers()[*worker],
+                *threads,
+            ),
+            threads: *threads,
+            cuts: policy::split_size::cuts(
+                &self.view(cx.job, cx.cluster),
+                *worker,
+                split,
+                *threads,
+            ),
         };
         cx.cluster.send(*worker, FromLeader::Map(cx.job.id, task));
     }

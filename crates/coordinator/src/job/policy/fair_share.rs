@@ -118,7 +118,12 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
                     && small.job.rank.work_s * SMALL_JOB_RATIO < large.job.rank.work_s
                     && large.attempts.running_on(id) > 0
             };
-            worker.mapping == worker.threads
+            // Threads beyond the worker's own are those of a preempting split, or of its last gang.
+            let is_here =
+                |other: &MapView| other.job.rank.is_expedited && other.attempts.running_on(id) > 0;
+            let is_preempted = worker.mapping > worker.threads && jobs.iter().any(is_here);
+            !is_preempted
+                && !worker.is_overbooked()
                 && !is_slow_for(small.job, worker)
                 && jobs.iter().any(may_preempt)
         });
@@ -129,9 +134,10 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
                 && here.clone().any(|it| threads_of(&it.job.spec.user) > threads_of(user))
         };
         let has_only_long_splits = || {
-            let starts = jobs.iter().flat_map(|job| job.attempts.starts_on(id));
-            starts.filter(|began| cluster.now() - *began > LONG_SPLIT).count()
-                >= worker.threads as usize
+            let attempts = jobs.iter().flat_map(|job| job.attempts.iter_running_on(id));
+            let is_long = |began| cluster.now() - began > LONG_SPLIT;
+            let long = attempts.filter(|attempt| attempt.mapping_since().is_some_and(is_long));
+            long.map(|attempt| attempt.threads).sum::<u32>() >= worker.threads
         };
         let mut shut_out = jobs.iter().filter(is_shut_out).peekable();
         let is_due = shut_out.peek().is_some() && has_only_long_splits();
@@ -140,11 +146,11 @@ pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) 
     chosen.map(|it| it.job.id)
 }
 
-/// How a split that is already counted among a worker's stands to the worker's other splits.
-pub(in crate::job) fn precedence(rank: Rank, worker: &WorkerInfo) -> Precedence {
+/// How a split whose threads are already counted among a worker's stands to the worker's other splits.
+pub(in crate::job) fn precedence(rank: Rank, worker: &WorkerInfo, threads: u32) -> Precedence {
     match rank.is_expedited {
         false => Precedence::Preemptible,
-        true if worker.mapping > worker.threads => Precedence::Preempting,
+        true if worker.mapping >= worker.threads + threads => Precedence::Preempting,
         true => Precedence::NonPreemptible,
     }
 }

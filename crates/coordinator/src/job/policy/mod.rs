@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`assignment`] | how fast and how soon each worker can map, and which input it takes next |
 //! | [`copies`] | which copy of a file is mapped, if its copies are not proved equal |
-//! | [`split_size`] | how much of that input goes into one split |
+//! | [`split_size`] | how much of that input goes into one split, and how many threads map it |
 //! | [`partitioning`] | the plan: its stages, its waves and its partition bounds |
 //! | [`base`] | whether the job builds on an earlier output |
 //! | [`direct`] | which waves leave the stages, and are shuffled as in one stage |
@@ -83,8 +83,7 @@ pub(super) struct Measured {
 impl Measured {
     /// Takes in the report of a map that was ordered so long ago.
     pub fn add(&mut self, worker: NodeId, mapped: &Mapped, age: Option<Duration>) {
-        let tried = mapped.trial.as_ref().map_or(Duration::ZERO, |trial| trial.took);
-        let round_trip = age.and_then(|age| age.checked_sub(mapped.took.saturating_add(tried)));
+        let round_trip = age.and_then(|age| age.checked_sub(mapped.held));
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         let (bytes, took_s) = self.by_worker.entry(worker).or_default();
         *bytes += mapped.split.bytes() as f64;
@@ -225,7 +224,7 @@ impl JobView for MapView<'_> {
     }
 
     fn best_split_bytes(&self, worker: NodeId) -> u64 {
-        split_size::for_thread(self, worker)
+        split_size::for_worker(self, worker)
     }
 
     fn to_feed_the_switch(&self, workers: Vec<NodeId>) -> Vec<NodeId> {

@@ -58,6 +58,16 @@ impl Fixture {
     }
 
     fn add_worker_at(&mut self, speed: u64, rack: Option<&str>, port_rate: Option<u64>) {
+        self.add_worker_with(1, speed, rack, port_rate);
+    }
+
+    fn add_worker_with(
+        &mut self,
+        threads: u32,
+        speed: u64,
+        rack: Option<&str>,
+        port_rate: Option<u64>,
+    ) {
         let name = format!("w{}", self.cluster.workers().len());
         let inventory = Inventory {
             rack: rack.map(String::from),
@@ -70,7 +80,7 @@ impl Fixture {
             epochs: Vec::new(),
             kept: Vec::new(),
             address: name.clone(),
-            threads: 1,
+            threads,
             speed: speed as f64,
             free_bytes: u64::MAX,
             blobs: Vec::new(),
@@ -104,7 +114,7 @@ impl Fixture {
     /// Has a worker's speed measured at 1 MB a second, over so many seconds.
     fn time(&mut self, worker: NodeId, seconds: u64) {
         let took = Duration::from_secs(seconds);
-        self.cluster.time_split(worker, KIND, seconds * MB, took, Duration::ZERO);
+        self.cluster.time_split(worker, KIND, (seconds * MB, 1), took, Duration::ZERO);
     }
 
     /// Gives every worker an unflushed run of this size, and the job its plan.
@@ -188,7 +198,7 @@ fn plan(partitions: u8, reducers: u32) -> JobPlan {
 
 /// The size of the first worker's next split, to the nearest MB.
 fn split_mb(fixture: &Fixture) -> u64 {
-    (split_size::for_thread(&fixture.view(), NodeId(0)) + MB / 2) / MB
+    (split_size::for_worker(&fixture.view(), NodeId(0)) + MB / 2) / MB
 }
 
 #[test]
@@ -199,6 +209,22 @@ fn splits_start_small_and_grow_only_as_the_speed_is_proven() {
     assert_eq!(split_mb(&fixture), 4);
     fixture.time(NodeId(0), 100);
     assert_eq!(split_mb(&fixture), 32);
+}
+
+#[test]
+fn a_split_has_threads_by_its_size_and_at_most_half_of_its_workers() {
+    let (mut fixture, large) = (Fixture::new(64_000 * MB, &[1]), NodeId(1));
+    fixture.add_worker_with(64, 64 * MB, None, None);
+    fixture.cluster.time_split(large, KIND, (64 * MB, 32), Duration::from_secs(64), Duration::ZERO);
+    fixture.plan_at(0, 64_000 * MB);
+    let view = &fixture.view();
+    assert_eq!(split_size::for_worker(view, large), 32 * 4 * MB);
+    let shape = |megabytes| {
+        let split = &Split { file: 0, range: 0..megabytes * MB };
+        let threads = split_size::threads(view, large, split);
+        (threads, split_size::cuts(view, large, split, threads))
+    };
+    assert_eq!([1, 5, 12, 128, 170].map(shape), [(1, 0), (1, 0), (3, 5), (32, 63), (32, 63)]);
 }
 
 #[test]

@@ -79,8 +79,8 @@ fn mapping_shares(job: &RunningJob, view: &MapView) -> Vec<(Blame, f64)> {
     for (_, attempt) in view.attempts.watched(view.now()) {
         let (lacking_input, raced) = hindered.entry(attempt.worker).or_default();
         match attempt.mapping_since() {
-            Some(_) => *raced += u32::from(attempt.rival.is_some()),
-            None => *lacking_input += 1,
+            Some(_) => *raced += attempt.rival.map_or(0, |_| attempt.threads),
+            None => *lacking_input += attempt.threads,
         }
     }
     for (id, mapper) in (0..).map(NodeId).zip(&view.shares.schedule().mappers) {

@@ -99,8 +99,8 @@ impl Trace {
         self.whole_file_speed = Some(speed.max(self.whole_file_speed.unwrap_or(1.0)));
     }
 
-    pub fn attempt_ended(&mut self, worker: NodeId, span: Range<f64>, threads: u32) {
-        self.track(worker).map.add(span, 1.0 / f64::from(threads));
+    pub fn attempt_ended(&mut self, worker: NodeId, span: Range<f64>, part_of_worker: f64) {
+        self.track(worker).map.add(span, part_of_worker);
     }
 
     /// The bytes of all segments that any stage has had for a partition.
@@ -201,7 +201,7 @@ impl Trace {
             if let Some(since) = attempt.mapping_since() {
                 let (track, worker) =
                     (entry(&mut tracks, attempt.worker.0), &view.cluster.workers()[attempt.worker]);
-                track.map.add(view.job.elapsed_s(since)..now_s, 1.0 / f64::from(worker.threads));
+                track.map.add(view.job.elapsed_s(since)..now_s, attempt.part_of(worker));
                 track.took_part = true;
             }
         }

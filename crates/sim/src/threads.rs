@@ -1,0 +1,83 @@
+//! How a modelled worker's maps share its threads with each other, and with its other tasks.
+//!
+//! Slices wait for a thread in the order of their arrival, as in the real pool. A task that is shared gets
+//! each further thread only when a slice ends. `journal/gangs.md` compares this with real workers.
+
+use crate::worker::Worker;
+use crate::world::World;
+use sluice_protocol::{MapTask, Precedence, Time};
+use sluice_worker::state::TaskKey;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct MapThreads {
+    pub running: BTreeMap<TaskKey, RunningMap>,
+    /// Each with the time of its order.
+    waiting: VecDeque<(TaskKey, MapTask, Time)>,
+}
+
+pub(crate) struct RunningMap {
+    /// When it would end if nothing took its core.
+    pub due: Time,
+    /// If it can be preempted, how long it has yet to pause for the maps that did.
+    pub pause: Option<Duration>,
+}
+
+impl Worker {
+    /// How many of its threads are mapping.
+    pub fn maps(&self) -> u32 {
+        self.map_threads.running.len() as u32
+    }
+
+    /// Into how many pieces it divides a task over so many partitions.
+    pub fn pieces(&self, partitions: usize) -> u32 {
+        (partitions as u32).clamp(1, self.threads)
+    }
+
+    /// How long a task takes that is so much work for one thread, and has so many equal pieces.
+    pub fn time_when_shared(&self, now: Time, work: Duration, pieces: u32) -> Duration {
+        let running = self.map_threads.running.values();
+        let mut free = Vec::from_iter(running.map(|map| map.due.max(now) - now));
+        free.resize((free.len() + 1).max(self.threads as usize), Duration::ZERO);
+        free.sort_unstable();
+        free.truncate(self.threads as usize);
+        let take_piece = |_| {
+            let first = free.iter_mut().min().expect("it has a thread");
+            *first += work / pieces;
+            *first
+        };
+        (0..pieces).map(take_piece).max().unwrap_or_default()
+    }
+}
+
+impl World {
+    pub fn order_map(&mut self, node: usize, key: TaskKey, task: MapTask) {
+        let (now, waiting) = (self.now, &mut self.worker(node).map_threads.waiting);
+        match task.precedence {
+            Precedence::Preemptible if task.is_shared() || !waiting.is_empty() => {
+                waiting.push_back((key, task, now))
+            }
+            _ if task.is_shared() => waiting.push_front((key, task, now)),
+            _ => return self.start_map(node, key, task, now),
+        }
+        self.start_waiting_maps(node);
+    }
+
+    /// A task has ended or been stopped.
+    pub fn free_thread(&mut self, node: usize, key: TaskKey) {
+        if self.worker(node).map_threads.running.remove(&key).is_some() {
+            self.start_waiting_maps(node);
+        }
+    }
+
+    fn start_waiting_maps(&mut self, node: usize) {
+        while self.worker(node).maps() < self.worker(node).threads
+            && let Some((key, task, ordered)) = self.worker(node).map_threads.waiting.pop_front()
+        {
+            if self.is_running(node, key) {
+                self.start_map(node, key, task, ordered);
+            }
+        }
+    }
+}
