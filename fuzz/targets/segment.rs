@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [mode, width, bytes @ ..] = input else { return };
     let segment =
         if mode & 1 == 0 { bytes.to_vec() } else { one_block(bytes, mode & 2 != 0, *width) };
-    let extent = Extent { path: FOLDER.join("segment"), offset: 0, bytes: segment.len() as u64 };
+    let extent = Extent::new(FOLDER.join("segment"), 0, segment.len() as u64);
     std::fs::write(&extent.path, segment).unwrap();
     let job = open(if mode & 4 == 0 { &SORT } else { &WORDCOUNT });
     let _ = part(&*job, &Accumulators::default(), [extent.clone(), extent].into_iter());

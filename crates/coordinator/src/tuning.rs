@@ -189,6 +189,8 @@ pub const MAX_THREADS: u32 = 1 << 14;
 /// A slice reads some kilobytes beyond its own. Where the disk is the limit, smaller slices lose more by
 /// that than their threads gain.
 pub const MIN_DISK_BOUND_SLICE_BYTES: u64 = 1 << 20;
+/// The strips of a part are joined on one thread, so a reduce gains little from more threads than these.
+pub const THREADS_PER_SHARED_REDUCE: u32 = 16;
 
 // Choosing the partition bounds (`journal/reducers-and-installments.md`).
 
@@ -277,10 +279,12 @@ pub const SAMPLED_PART_WITHOUT_TRIAL: f64 = 0.2;
 pub const MIN_PART_S: f64 = 0.06;
 /// ...that have segments of at least this size...
 pub const MIN_SEGMENT_BYTES: f64 = 240.0;
-/// ...and into at most one for each thread of a usual worker, within these bounds.
+/// ...and into no more than keep the threads of a usual worker busy, within these bounds.
 pub const MAX_PARTS_PER_WAVE: (u32, u32) = (4, 16);
-/// Nor are ranges divided beyond so many partitions in all, since the leader follows every segment.
+/// Nor are ranges divided beyond so many partitions in all, or beyond so many pairs of a mapper and a
+/// partition, since the leader follows every segment.
 pub const MAX_STAGED_PARTITIONS: u32 = 2048;
+pub const MAX_STAGED_SEGMENTS: u32 = 400_000;
 /// Besides following events, the leader goes over all waves this often in the time of the maps, or
 /// at every tick if that is less often.
 pub const WAVE_CHECKS_PER_JOB: f64 = 2000.0;

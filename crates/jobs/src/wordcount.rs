@@ -31,6 +31,8 @@ fn find_space(bytes: &[u8]) -> Option<usize> {
     bytes.iter().position(is_space)
 }
 
+impl SharesReduces for Wordcount {}
+
 impl Job for Wordcount {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut table = Table::new(out, split.workspace.memory_bytes);
@@ -52,6 +54,10 @@ impl Job for Wordcount {
 
     fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
         counts::add(value, other)
+    }
+
+    fn shares_reduces(&self) -> Option<&dyn SharesReduces> {
+        Some(self)
     }
 
     fn reduce(

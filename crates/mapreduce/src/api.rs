@@ -266,6 +266,14 @@ pub trait Job: Send + Sync {
         None
     }
 
+    /// For a job whose partitions can each be reduced by several threads.
+    // It lets a large machine use all of its threads on a few partitions. It is off since a reducer may
+    // count on seeing all of its partition. Provide it if each group is reduced by itself, and that takes
+    // far longer than copying its output. See journal/gangs.md.
+    fn shares_reduces(&self) -> Option<&dyn crate::SharesReduces> {
+        None
+    }
+
     /// For a job whose runs workers should keep, so that later jobs need not map the same files.
     // With this and a base, a night of `variants` with 2% new samples took 2.75 s after one of
     // 27.19 s (medians of three, in the lab). It is off since a job that does not name all that its
@@ -456,7 +464,7 @@ pub trait Emit {
 
 /// What a reducer is to make.
 pub struct PartitionContext<'a> {
-    /// Its number, which no other partition of the job has. The numbers follow the keys, except
+    /// Its number, which no other partition of the job has, though its strips share it. The numbers follow the keys, except
     /// for the pieces of a partition that was divided while the job ran.
     pub index: u32,
     /// Its keys, for a job that has output for keys that no mapper emitted.

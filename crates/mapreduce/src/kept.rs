@@ -81,7 +81,7 @@ struct KeptSegment {
 
 impl KeptSegment {
     fn extent(&self, path: &Path) -> Extent {
-        Extent { path: path.into(), offset: self.offset, bytes: self.segment.bytes }
+        Extent::new(path.into(), self.offset, self.segment.bytes)
     }
 }
 

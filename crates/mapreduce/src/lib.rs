@@ -38,6 +38,7 @@ mod sample;
 mod segment;
 mod sorter;
 mod stages;
+mod strips;
 mod tasks;
 mod temp_folder;
 mod trial;
@@ -69,6 +70,9 @@ pub use sluice_protocol::{Inspection, LabelRules, name_hash};
 pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,
+};
+pub use strips::{
+    Excerpt, Landmark, PartStrip, SharesReduces, join_strips, landmarks, write_strip,
 };
 pub use tasks::{
     FlushInput, MapResult, catching_panics, flush, map, merge_ahead, merge_partitions, reduce,

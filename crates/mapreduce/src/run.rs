@@ -1,7 +1,7 @@
 //! Runs: temporary files of sorted records, with one segment for each partition that has any.
 
 use crate::segment::{self, SegmentWriter};
-use crate::{PartitionBounds, RecordTotals, Records, Result, disk};
+use crate::{Excerpt, PartitionBounds, RecordTotals, Records, Result, disk};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::Segment;
 use std::fs::File;
@@ -20,6 +20,15 @@ pub struct Extent {
     pub offset: u64,
     /// The segment's size.
     pub bytes: u64,
+    /// Which of its records to read, if not all.
+    pub excerpt: Option<Box<Excerpt>>,
+}
+
+impl Extent {
+    /// All of the segment that has so many bytes at this offset.
+    pub fn new(path: PathBuf, offset: u64, bytes: u64) -> Extent {
+        Extent { path, offset, bytes, excerpt: None }
+    }
 }
 
 /// A file of segments, deleted on drop.
@@ -96,14 +105,7 @@ impl Run {
         let index =
             self.segments.binary_search_by_key(&partition, |segment| segment.partition).ok()?;
         let segment = self.segments[index];
-        Some((
-            segment,
-            Extent {
-                path: self.path.to_path_buf(),
-                offset: self.offsets[index],
-                bytes: segment.bytes,
-            },
-        ))
+        Some((segment, Extent::new(self.path.to_path_buf(), self.offsets[index], segment.bytes)))
     }
 
     /// Where its segments lie.

@@ -111,6 +111,8 @@ impl Width {
 pub struct SegmentReader {
     /// Where the blocks lie that are still to be read.
     unread: Range<u64>,
+    /// Where the block begins that was read last.
+    block: Option<u64>,
     width: u8,
     widest_seen: u8,
     crc: u32,
@@ -123,8 +125,10 @@ pub struct SegmentReader {
 impl SegmentReader {
     /// A reader that stands before the first record of an extent of that width.
     pub fn new(extent: &Extent, Width(width): Width) -> Self {
+        let skipped_bytes = extent.excerpt.as_ref().map_or(0, |excerpt| excerpt.skipped_bytes);
         SegmentReader {
-            unread: extent.offset..extent.offset + (extent.bytes - 1),
+            unread: extent.offset + skipped_bytes..extent.offset + (extent.bytes - 1),
+            block: None,
             width,
             widest_seen: 0,
             crc: 0,
@@ -140,9 +144,25 @@ impl SegmentReader {
         (&self.key, &self.records[self.value.clone()])
     }
 
+    /// Where in the file the block of that record begins.
+    pub fn block(&self) -> u64 {
+        self.block.expect("it stands at a record")
+    }
+
     /// Moves to the next record of the extent that the reader was opened on, if there is one.
     #[inline]
     pub fn advance(&mut self, extent: &Extent) -> io::Result<bool> {
+        let Some(excerpt) = &extent.excerpt else { return self.advance_in_segment(extent) };
+        while self.advance_in_segment(extent)? {
+            if excerpt.keys.start.as_ref().is_none_or(|start| *start <= self.key) {
+                return Ok(excerpt.keys.end.as_ref().is_none_or(|end| self.key < *end));
+            }
+        }
+        Ok(false)
+    }
+
+    #[inline]
+    fn advance_in_segment(&mut self, extent: &Extent) -> io::Result<bool> {
         while self.value.end == self.records.len() {
             if self.ended {
                 return Ok(false);
@@ -156,6 +176,12 @@ impl SegmentReader {
 
     fn read_block(&mut self, extent: &Extent) -> io::Result<()> {
         let file = File::open(&extent.path)?;
+        if self.block.replace(self.unread.start).is_none() && self.unread.start > extent.offset {
+            // The chain of checksums goes on from that of the block before.
+            let mut crc = [0; CRC_BYTES];
+            file.read_exact_at(&mut crc, self.unread.start - CRC_BYTES as u64)?;
+            (self.crc, self.widest_seen) = (u32::from_le_bytes(crc), self.width);
+        }
         let left = self.unread.end - self.unread.start;
         let head = &mut [0; MAX_VARINT_BYTES][..left.min(MAX_VARINT_BYTES as u64) as usize];
         file.read_exact_at(head, self.unread.start)?;

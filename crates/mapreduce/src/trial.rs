@@ -12,7 +12,7 @@ use sluice_protocol::{StepCost, Trial, TrialPass};
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 /// A trial takes a few milliseconds over so many bytes of records.
@@ -29,7 +29,7 @@ pub fn trial(
     workspace: &Workspace,
 ) -> Result<Option<Trial>> {
     catching_panics(|| {
-        let (began, workspace) = (Instant::now(), &half_of(workspace));
+        let workspace = &half_of(workspace);
         let mut sample = sample(job, run, workspace)?;
         if let (Some(staged), Some((first, _))) = (job.staged(), sample.0.first())
             && let Some(end) = staged.trial_end(job.group(first))?
@@ -57,7 +57,7 @@ pub fn trial(
             labels,
             plain: plain?,
             dense: dense?,
-            took: began.elapsed(),
+            shares_reduces: job.shares_reduces().is_some(),
         }))
     })
 }

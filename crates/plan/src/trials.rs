@@ -97,6 +97,11 @@ impl Trials {
         self.runs.push(Span { file, ends, middle, depth, width });
     }
 
+    /// Whether the job is known to share each reduce among a worker's threads.
+    pub fn shares_reduces(&self) -> bool {
+        self.trials.iter().any(|(trial, ..)| trial.shares_reduces)
+    }
+
     /// How many trials it has.
     pub fn count(&self) -> usize {
         self.trials.len()
@@ -232,7 +237,7 @@ mod tests {
     fn trials(runs: impl Iterator<Item = (Range<u8>, u64)>) -> Trials {
         let (mut trials, hints) = (Trials::default(), Vec::from_iter((0..100).map(|it| vec![it])));
         for (file, (keys, labels)) in (0..).zip(runs) {
-            let (plain, dense, took) = (pass(10), pass(200), Duration::ZERO);
+            let (plain, dense) = (pass(10), pass(200));
             let ends = Some([vec![keys.start], vec![keys.end]]);
             let mapped = Mapped {
                 split: Split { file, range: 0..10 },
@@ -240,7 +245,13 @@ mod tests {
                 watermark: Some(Vec::new()),
                 sample: vec![vec![keys.start.midpoint(keys.end)]],
                 skew_sample: SkewSample { ends, ..SkewSample::default() },
-                trial: Some(Box::new(Trial { sample_bytes: 1000, labels, plain, dense, took })),
+                trial: Some(Box::new(Trial {
+                    sample_bytes: 1000,
+                    labels,
+                    plain,
+                    dense,
+                    shares_reduces: false,
+                })),
                 ..Mapped::default()
             };
             trials.add(&mapped, 100, &hints);

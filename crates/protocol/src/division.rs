@@ -58,7 +58,7 @@ impl KeyRange {
     }
 
     /// The range that has this index among those between some cuts.
-    fn between(self, cuts: &[Vec<u8>], index: usize) -> KeyRange {
+    pub fn between(self, cuts: &[Vec<u8>], index: usize) -> KeyRange {
         let start = index.checked_sub(1).map(|before| cuts[before].clone());
         KeyRange { start: start.or(self.start), end: cuts.get(index).cloned().or(self.end) }
     }

@@ -18,8 +18,8 @@ pub struct Trial {
     pub plain: TrialPass,
     /// The pass over several copies of them. Its figures are those of one copy.
     pub dense: TrialPass,
-    /// How long all of it delayed the map's report.
-    pub took: Duration,
+    /// Whether all of a worker's threads can take part in one reduce of the job.
+    pub shares_reduces: bool,
 }
 
 /// What each step of both plans took. The stages before the last are added up.

@@ -15,6 +15,8 @@ pub(crate) const AHEAD: &str = "ahead";
 /// The work of writing out the rendering of a part's byte, as the bytes that a core would map instead.
 /// Reading it back is charged the same, since that too reads and hashes it.
 const WRITING_WORK: f64 = 0.9;
+/// A part is rendered in blocks of about this size, which any thread can take.
+const RENDERED_BLOCK_BYTES: f64 = 256e3;
 
 /// How a client gets its output.
 #[derive(Clone, Default)]
@@ -158,7 +160,8 @@ impl World {
         let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
         let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
         let writing = self.storage_time(node, written_bytes * RENDERED_PER_PART_BYTE);
-        self.queue_task(node, Lanes::Threads, work).max(reading).max(writing)
+        let pieces = self.worker(node).pieces((rendered_bytes / RENDERED_BLOCK_BYTES) as usize);
+        self.queue_shared(node, Lanes::Threads, work, pieces).max(reading).max(writing)
     }
 
     fn delivery_to(&mut self, Secret(path): &Secret) -> &mut Delivery {

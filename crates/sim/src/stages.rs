@@ -117,7 +117,7 @@ impl Workload {
             labels: mapped.split.file.into(),
             plain: pass(OWN_ROWS, SCANNING_PART),
             dense: TrialPass { rows: dense.rows, early_reduce: dense.early_reduce, ..costlier },
-            took: Duration::ZERO,
+            shares_reduces: true,
         }))
     }
 }
@@ -320,8 +320,13 @@ impl World {
             StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,
             StageStep::Reduce(_) => work.speedups.early_reduce,
         });
-        // A stage's map is shared among the worker's threads, by partition.
-        let pieces = self.worker(node).pieces(task.partitions(&plan).len());
+        // A stage's map is shared among the worker's threads by partition, and a reduce by strip.
+        let (pieces, cutting) = match task.step {
+            StageStep::Reduce(_) if task.base.part.is_none() => {
+                self.strips(node, key.job, bytes, task.inputs.len())
+            }
+            _ => (self.worker(node).pieces(task.partitions(&plan).len()), 0.0),
+        };
         let is_timed = self.workload.is_timed();
         let base_bytes = task.base.part.filter(|_| is_timed).map_or(0, |part| part.bytes);
         let (fresh, kept) = match task.step {
@@ -333,14 +338,9 @@ impl World {
         let own = bytes as f64 * (fresh + (1.0 - fresh) * SETTLED_WORK_PART) / speedup;
         let of_base =
             work.map_or(0.0, |it| base_bytes as f64 * BASE_ROWS_WORK_PART / it.speedups.output);
-        let each = (own + of_base) / f64::from(pieces);
-        let delay = (0..pieces).map(|_| self.queue_task(node, Lanes::AllCores, each)).max();
+        let delay = self.queue_shared(node, Lanes::AllCores, own + of_base + cutting, pieces);
         let reading = self.queue_read(node, bytes as f64 * kept + base_bytes as f64);
-        let (now, worker) = (self.now, self.worker(node));
-        let work = Duration::from_secs_f64((own + of_base) / worker.core_speed());
-        let shared = worker.time_when_shared(now, work, pieces);
-        let delay = delay.expect("a task has a partition").max(reading).max(shared);
-        self.on(node, delay, move |world| {
+        self.on(node, delay.max(reading), move |world| {
             world.finish(node, key, |world| world.run_stage_task(node, key.job, &plan, task));
         });
     }

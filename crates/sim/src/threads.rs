@@ -3,12 +3,20 @@
 //! Slices wait for a thread in the order of their arrival, as in the real pool. A task that is shared gets
 //! each further thread only when a slice ends. `journal/gangs.md` compares this with real workers.
 
-use crate::worker::Worker;
+use crate::stages::MAP_SPEED;
+use crate::worker::{Lanes, Worker};
 use crate::world::World;
-use sluice_protocol::{MapTask, Precedence, Time};
+use sluice_protocol::{JobId, MapTask, Precedence, Time};
 use sluice_worker::state::TaskKey;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+/// The work of reading a byte of a segment without reducing it, as the bytes that a core would map instead.
+const SCANNING_WORK: f64 = MAP_SPEED / 500e6;
+/// The same for joining a byte of a part's strips.
+pub(crate) const JOINING_WORK: f64 = MAP_SPEED / 500e6;
+/// What a strip reads of each segment beyond its own records.
+const STRIP_OVERLAP_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct MapThreads {
@@ -52,6 +60,27 @@ impl Worker {
 }
 
 impl World {
+    /// Into how many strips a worker cuts a partition of this size, and the work that this adds.
+    pub fn strips(&mut self, node: usize, job: JobId, bytes: u64, segments: usize) -> (u32, f64) {
+        let threads = self.worker(node).threads as usize;
+        match self.job(node, job).strips(threads, bytes, segments) as u64 {
+            1 => (1, 0.0),
+            strips => {
+                let overlap = bytes.min(segments as u64 * STRIP_OVERLAP_BYTES);
+                (strips as u32, (bytes + strips * overlap) as f64 * SCANNING_WORK)
+            }
+        }
+    }
+
+    /// As [`World::queue_task`], for a task that has so many equal pieces.
+    pub fn queue_shared(&mut self, node: usize, lanes: Lanes, bytes: f64, pieces: u32) -> Duration {
+        let queued =
+            (0..pieces).map(|_| self.queue_task(node, lanes, bytes / f64::from(pieces))).max();
+        let (now, worker) = (self.now, self.worker(node));
+        let work = Duration::from_secs_f64(bytes / worker.core_speed());
+        queued.expect("a task has a piece").max(worker.time_when_shared(now, work, pieces))
+    }
+
     pub fn order_map(&mut self, node: usize, key: TaskKey, task: MapTask) {
         let (now, waiting) = (self.now, &mut self.worker(node).map_threads.waiting);
         match task.precedence {

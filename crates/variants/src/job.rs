@@ -12,9 +12,9 @@ use crate::{Variants, pileup, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::cohort::{Schema, Summarizes};
 use sluice_mapreduce::{
-    Cautions, ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat,
+    Cautions, ContentHash, Emit, Host, InputSplit, Job, Legend, Names, OutputFormat, PartBytes,
     PartitionContext, RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence,
-    SkewSplitter, Staged,
+    SharesReduces, SkewSplitter, Staged,
 };
 use std::hash::BuildHasher;
 use std::io::Write;
@@ -57,6 +57,12 @@ impl Counting {
         let regions = self.options.prepared.0.regions.clone().unwrap_or_else(whole);
         let step = regions.windows().count().div_ceil(count).max(1);
         regions.windows().step_by(step).collect()
+    }
+}
+
+impl SharesReduces for Counting {
+    fn join(&self, strips: &[PartBytes<'_>], out: &mut dyn Write) -> std::io::Result<()> {
+        crate::output::Part::join(strips, out)
     }
 }
 
@@ -161,6 +167,10 @@ impl Job for Counting {
 
     fn cautions(&self) -> Cautions {
         self.options.cautions()
+    }
+
+    fn shares_reduces(&self) -> Option<&dyn SharesReduces> {
+        Some(self)
     }
 
     fn reduce(

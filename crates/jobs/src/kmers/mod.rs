@@ -55,6 +55,8 @@ impl JobFactory for Kmers {
     }
 }
 
+impl SharesReduces for Kmers {}
+
 impl Job for Kmers {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut counter = Counter::new(self.k.into(), out, split.workspace.memory_bytes);
@@ -100,6 +102,10 @@ impl Job for Kmers {
 
     fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
         counts::add(value, other)
+    }
+
+    fn shares_reduces(&self) -> Option<&dyn SharesReduces> {
+        Some(self)
     }
 
     fn reduce(

@@ -20,7 +20,7 @@ fn segment(pairs: &[Pair]) -> Vec<u8> {
 fn read(bench: &Bench, segment: &[u8]) -> Result<RecordTotals> {
     let path = bench.folder.path().join("segment");
     std::fs::write(&path, segment).unwrap();
-    let extent = Extent { path, offset: 0, bytes: segment.len() as u64 };
+    let extent = Extent::new(path, 0, segment.len() as u64);
     let (peak, outcome) = peak_bytes(|| bench.reduce(&JOB, vec![extent], &mut std::io::sink()));
     assert!(peak < 512 << 10, "{peak}");
     outcome

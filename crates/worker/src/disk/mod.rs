@@ -30,7 +30,7 @@ pub struct SegmentLocation {
 
 impl From<&SegmentLocation> for Extent {
     fn from(SegmentLocation { path, offset, bytes }: &SegmentLocation) -> Extent {
-        Extent { path: path.to_path_buf(), offset: *offset, bytes: *bytes }
+        Extent::new(path.to_path_buf(), *offset, *bytes)
     }
 }
 
@@ -66,8 +66,11 @@ impl Disk for Store {
     }
 
     fn segments(output: &Vec<Run>, partition: Partition) -> Vec<SegmentLocation> {
-        let locate =
-            |Extent { path, offset, bytes }| SegmentLocation { path: path.into(), offset, bytes };
+        let locate = |Extent { path, offset, bytes, .. }| SegmentLocation {
+            path: path.into(),
+            offset,
+            bytes,
+        };
         output.iter().filter_map(|run| run.extent(partition)).map(locate).collect()
     }
 

@@ -140,6 +140,13 @@ impl OpenJob {
         };
         let detach = |(run, read): (Run, RecordTotals)| (run.detach(), read);
         let keys = || code.reusable().map_or(&[][..], Reusable::keys);
+        let finish = |is_staged,
+                      about: &PartitionContext,
+                      input: &StageInput,
+                      out: &mut dyn Write| match is_staged {
+            true => stage_finish(code, about, input, out),
+            false => reduce(code, about, &input.segments, out),
+        };
         match call {
             Call::Check(file) => self.answer(worker, || {
                 let file = SplitFile::new(file, worker);
@@ -234,12 +241,25 @@ impl OpenJob {
                     let base = OpenBase::new(base, worker);
                     let about = about(input.partition, &input.keys, labels);
                     let about = PartitionContext { base: base.get(), ..about };
-                    PartFile::make(part, input.partition, worker, |out| match is_staged {
-                        true => stage_finish(code, &about, input, out),
-                        false => reduce(code, &about, &input.segments, out),
+                    PartFile::make(part, input.partition, worker, |out| {
+                        finish(is_staged, &about, input, out)
                     })
                 })
             }
+            Call::Landmarks { segments, step_bytes } => {
+                self.answer(worker, || landmarks(code, &segments, step_bytes))
+            }
+            Call::ReduceStrip { is_staged, ref input, ref labels } => self.answer(worker, || {
+                let about = about(input.partition, &input.keys, labels);
+                let PartStrip { file, checksum, read } =
+                    write_strip(workspace, |out| finish(is_staged, &about, input, out))?;
+                Ok(PartStrip { file: file.detach(), checksum, read })
+            }),
+            Call::JoinStrips { strips, part } => self.answer(worker, || {
+                PartFile::make(part, 0, worker, |out| {
+                    join_strips(code, &strips, out).map(|()| RecordTotals::default())
+                })
+            }),
             Call::ReduceRange { step, ref input, blobs, part } => self.answer(worker, || {
                 let (file, mut review) = (SplitFile::new(blobs, worker), None);
                 let blobs = PartBytes { file: &file, bytes: file.bytes };

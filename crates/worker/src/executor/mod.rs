@@ -132,6 +132,12 @@ pub enum Call {
         base: BaseFile,
         part: PartPaths,
     },
+    /// `Vec<Vec<Landmark>>`
+    Landmarks { segments: Vec<(MapOutputId, Extent)>, step_bytes: u64 },
+    /// `PartStrip<DetachedRun>`
+    ReduceStrip { is_staged: bool, input: StageInput, labels: Arc<BTreeSet<String>> },
+    /// `Part`, without its partition, totals and digest. Each strip's file comes with its checksum.
+    JoinStrips { strips: Vec<(PathBuf, u64)>, part: PartPaths },
     /// `(Part, Option<Review>)`
     ReduceRange { step: CohortStep, input: StageInput, blobs: InputFile, part: PartPaths },
 }
@@ -157,7 +163,7 @@ pub struct InputFile {
 }
 
 /// What a reduce takes from the job's base. Its part is the file that the call reads.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct BaseFile {
     pub settled: BTreeSet<String>,
     pub part: Option<InputFile>,

@@ -8,6 +8,15 @@ use sluice_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+/// A smaller strip of a partition would spend too much on its call and its file...
+const MIN_STRIP_BYTES: u64 = 512 << 10;
+/// ...or on the blocks at its ends, which it reads in every segment and shares with its neighbours.
+const MIN_STRIP_BYTES_PER_SEGMENT: u64 = 16 << 10;
+/// Bytes only roughly tell a strip's work. With more than one each, threads end at about one time.
+const STRIPS_PER_THREAD: usize = 2;
+/// The executor that joins the strips has all of their files open.
+const MAX_STRIPS: usize = 256;
+
 /// One open job. Dropping it drops the handles of all its files.
 pub struct OpenJob<D: Disk> {
     pub(super) plan: Option<Arc<JobPlan>>,
@@ -94,6 +103,17 @@ impl<D: Disk> OpenJob<D> {
     /// Whether any reduce has been ordered. From then on a pre-merge would only delay the job.
     pub fn has_begun_reducing(&self) -> bool {
         !self.parts.is_empty() || self.unfinished_blobs().next().is_some()
+    }
+
+    /// Into how many strips a worker of so many threads should cut a partition of this size. The job's
+    /// reduces share the threads equally, and one that gets a single thread is not cut.
+    pub fn strips(&self, threads: usize, bytes: u64, segments: usize) -> usize {
+        let reduces = self.running.values().filter(|task| task.reduces.is_some()).take(threads);
+        let useful = bytes / MIN_STRIP_BYTES.max(segments as u64 * MIN_STRIP_BYTES_PER_SEGMENT);
+        match threads / reduces.count().max(1) {
+            ..=1 => 1,
+            own => (useful as usize).clamp(1, (own * STRIPS_PER_THREAD).min(MAX_STRIPS)),
+        }
     }
 
     /// The attempts that are being mapped or flushed, in ascending order.

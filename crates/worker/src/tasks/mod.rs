@@ -4,6 +4,7 @@
 mod cohort;
 pub(crate) mod pieces;
 mod reuse;
+mod strips;
 
 use crate::disk::attachments::with_options;
 use crate::disk::context::JobContext;
@@ -276,10 +277,13 @@ impl Runner<'_> {
         let part = PartPaths { blob, draft: draft.path().into(), compressed };
         let reduced = match cohort {
             Some(task) => self.reduce_range(*task, input, part),
-            None => {
-                let call = |base| Call::Reduce { is_staged, input, labels, base, part };
-                self.call_with_base(base, Some(store), call)
-            }
+            None => self.strips(&input, &base).and_then(|strips| match strips {
+                Some(strips) => self.part_of_strips(strips, is_staged, &labels, part),
+                None => {
+                    let call = |base| Call::Reduce { is_staged, input, labels, base, part };
+                    self.call_with_base(base, Some(store), call)
+                }
+            }),
         };
         let mut part: Part =
             reduced.inspect_err(|failure| self.forget_damaged(&inputs, partition, failure))?;
@@ -400,6 +404,9 @@ impl Runner<'_> {
             }
             StageStep::Forward(_) => {
                 self.share(in_pieces(inputs).map(Call::StageForward), |it, call| it.merge(call))?
+            }
+            StageStep::Reduce(_) if let Some(strips) = self.strips(&inputs[0], &task.base)? => {
+                vec![self.broadcast_of_strips(stage, strips)?]
             }
             StageStep::Reduce(_) => {
                 let call = |base| Call::StageReduce { stage, input: inputs.remove(0), base };

@@ -44,6 +44,15 @@ struct Manifest {
     groups: Vec<String>,
 }
 
+impl Manifest {
+    /// Ends a part.
+    fn write(&self, out: &mut dyn io::Write) -> io::Result<()> {
+        let manifest = zstd::bulk::compress(&serde_json::to_vec(self)?, 0)?;
+        let length = (manifest.len() as u64).to_le_bytes();
+        out.write_all(&[&manifest[..], &length, MAGIC].concat())
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct BlockEntry {
     annex_bytes: u64,

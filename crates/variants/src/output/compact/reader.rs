@@ -33,6 +33,25 @@ impl<'a> Part<'a> {
         Ok(Part { bytes, manifest })
     }
 
+    /// Writes one part that has the rows of several. Only the first may have text.
+    pub fn join(parts: &[PartBytes<'_>], out: &mut dyn io::Write) -> io::Result<()> {
+        let mut joined: Option<Manifest> = None;
+        for &part in parts {
+            let manifest = Part::open(part)?.manifest;
+            let bytes =
+                manifest.text_bytes + manifest.blocks.iter().map(BlockEntry::bytes).sum::<u64>();
+            io::copy(&mut PartBytes { bytes, ..part }.reader(0), out)?;
+            match &mut joined {
+                None => joined = Some(manifest),
+                Some(first) if manifest.text_bytes == 0 && manifest.samples == first.samples => {
+                    first.blocks.extend(manifest.blocks)
+                }
+                Some(_) => return Err(damaged()),
+            }
+        }
+        joined.ok_or_else(damaged)?.write(out)
+    }
+
     /// Its blocks, which follow the text.
     fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
         self.manifest.blocks.iter().scan(self.manifest.text_bytes, |next, entry| {

@@ -2,7 +2,7 @@
 
 use super::block::{Body, RowHead, Sums};
 use super::counts::Encoder;
-use super::{BlockEntry, MAGIC, Manifest, Span};
+use super::{BlockEntry, Manifest, Span};
 use crate::output::select::Places;
 use crate::output::table::{Row, Table};
 use crate::output::{Counts, Style};
@@ -155,8 +155,6 @@ impl<W: Write> Writer<W> {
 
     pub fn finish(mut self) -> io::Result<()> {
         self.end_block()?;
-        let manifest = zstd::bulk::compress(&serde_json::to_vec(&self.manifest)?, 0)?;
-        let length = (manifest.len() as u64).to_le_bytes();
-        self.out.write_all(&[&manifest[..], &length, MAGIC].concat())
+        self.manifest.write(&mut self.out)
     }
 }
