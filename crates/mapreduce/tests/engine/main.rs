@@ -6,5 +6,6 @@ mod local;
 mod memory;
 mod pairs;
 mod stages;
+mod strips;
 mod tasks;
 mod typed;

@@ -32,6 +32,8 @@ pub fn encode<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Vec<u8> {
     pairs.into_iter().fold(Vec::new(), |bytes, pair| postcard::to_extend(pair, bytes).unwrap())
 }
 
+impl SharesReduces for Pairs {}
+
 impl Job for Pairs {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut reader = Reader::new(split, 0);
@@ -46,6 +48,10 @@ impl Job for Pairs {
     fn combine(&self, _: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {
         add(value, other);
         Ok(())
+    }
+
+    fn shares_reduces(&self) -> Option<&dyn SharesReduces> {
+        Some(self)
     }
 
     fn reduce(

@@ -52,6 +52,21 @@ fn with_the_options_that_change_counts_and_rows() {
     }
 }
 
+/// Their splits are cut into slices, and their one partition into strips.
+#[test]
+fn on_workers_of_many_threads() {
+    let sandbox = Sandbox::new();
+    let expected = sandbox.cohort(40_000_000);
+    let counters = same(&sandbox, &expected, "cohort/*.bam")["counters"].take();
+    sandbox.up("--workers 2 --threads 8 --memory 512MiB --schedulers 1");
+    sandbox.ok("data put cohort --block-size 3MB cohort/*.bam");
+    for plan in ["--stages 1 --reducers 1 data:cohort", "--stages 2 --waves 3 cohort/*.bam"] {
+        assert_eq!(same(&sandbox, &expected, plan)["counters"], counters);
+    }
+    let again = sandbox.ok(&format!("run {VARIANTS} -o again --stages 1 data:cohort"));
+    assert!(again["report"]["reused_bytes"].as_u64() > Some(0) && sandbox.vcf("again") == expected);
+}
+
 #[test]
 fn on_40_workers() {
     let sandbox = Sandbox::new();

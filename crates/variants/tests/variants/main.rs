@@ -24,4 +24,5 @@ mod sites;
 mod splitting;
 mod staged;
 mod store;
+mod strips;
 mod tables;

@@ -76,13 +76,21 @@ fn run_stages(
     let alleles = map_stage(0, &[]);
     let broadcasts = Vec::from_iter(partitions.clone().map(|index| {
         let partition = PartitionContext { index, keys: &bounds.keys_of(index), ..*first };
-        stage_reduce(job, 0, &partition, &input((index, bounds), &alleles, None)).unwrap().0
+        let input = input((index, bounds), &alleles, None);
+        let (broadcast, _) = stage_reduce(job, 0, &partition, &input).unwrap();
+        if workers.len() > 1 {
+            crate::strips::check_broadcast(job, &partition, &input, &broadcast);
+        }
+        broadcast
     }));
     let answers = map_stage(1, &broadcasts);
     let parts = partitions.clone().zip(&broadcasts).map(|(index, broadcast)| {
         let (input, mut part) = (input((index, bounds), &answers, Some(broadcast)), Vec::new());
         let partition = PartitionContext { index, keys: &input.keys, ..*first };
         stage_finish(job, &partition, &input, &mut part).unwrap();
+        if workers.len() > 1 {
+            crate::strips::check_part(job, &partition, &input, &part);
+        }
         part
     });
     let parts = parts.collect();

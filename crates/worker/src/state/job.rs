@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// A smaller strip of a partition would spend too much on its call and its file...
-const MIN_STRIP_BYTES: u64 = 512 << 10;
+const MIN_STRIP_BYTES: u64 = 256 << 10;
 /// ...or on the blocks at its ends, which it reads in every segment and shares with its neighbours.
 const MIN_STRIP_BYTES_PER_SEGMENT: u64 = 16 << 10;
 /// Bytes only roughly tell a strip's work. With more than one each, threads end at about one time.
