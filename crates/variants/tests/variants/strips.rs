@@ -1,7 +1,7 @@
 //! A reduce that is cut into strips gives the same as one that is not.
 
 use sluice_mapreduce::*;
-use std::io::{Read, Write};
+use std::io::Read;
 
 fn strips(job: &dyn Job, input: &StageInput) -> Vec<StageInput> {
     input.strips(&landmarks(job, &input.segments, 64).unwrap(), 3)
