@@ -17,6 +17,9 @@ pub(crate) const AHEAD: &str = "ahead";
 const WRITING_WORK: f64 = 0.9;
 /// A part is rendered in blocks of about this size, which any thread can take.
 const RENDERED_BLOCK_BYTES: f64 = 256e3;
+/// A range is read back by one thread for so many bytes, but by no more than so many.
+const READ_BACK_BYTES: f64 = 8e6;
+const READ_BACK_THREADS: f64 = 8.0;
 
 /// How a client gets its output.
 #[derive(Clone, Default)]
@@ -160,7 +163,11 @@ impl World {
         let reading = Duration::from_secs_f64(rendered_bytes / worker.speed);
         let work = rendered_bytes * rendering_work + written_bytes * WRITING_WORK;
         let writing = self.storage_time(node, written_bytes * RENDERED_PER_PART_BYTE);
-        let pieces = self.worker(node).pieces((rendered_bytes / RENDERED_BLOCK_BYTES) as usize);
+        let pieces = match reads_back {
+            true => (bytes * RENDERED_PER_PART_BYTE / READ_BACK_BYTES).min(READ_BACK_THREADS),
+            false => rendered_bytes / RENDERED_BLOCK_BYTES,
+        };
+        let pieces = self.worker(node).pieces(pieces as usize);
         self.queue_shared(node, Lanes::Threads, work, pieces).max(reading).max(writing)
     }
 

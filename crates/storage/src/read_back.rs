@@ -11,8 +11,12 @@ use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES, ReadBack, Rendering, Storag
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::thread::Builder;
 
 const STRETCH_BYTES: u64 = 64 * HASH_CHUNK_BYTES as u64;
+/// A further thread has at least so many stretches to read, and so many threads fill a fast link.
+const MIN_STRETCHES_PER_THREAD: u64 = 2;
+const MAX_THREADS: u64 = 8;
 /// How much of each end of a range [`ReadBack::ends`] covers.
 const END_BYTES: usize = 64;
 
@@ -95,12 +99,29 @@ impl WrittenRange<'_> {
         })
     }
 
-    /// Reads all of it on this thread, and returns `None` unless it is what was expected.
-    pub fn check(&self, gate: &dyn Gate) -> Result<Option<ReadBack>> {
-        let mut buffer = Vec::new();
-        let stretches = self.stretches().map(|number| self.read(number, gate, &mut buffer));
-        let stretches = stretches.collect::<Result<Option<Vec<_>>>>()?;
-        Ok(stretches.and_then(|stretches| self.judge(&stretches)))
+    /// Reads all of it on up to so many threads, and returns `None` unless it is what was expected.
+    pub fn check(&self, gate: &dyn Gate, threads: usize) -> Result<Option<ReadBack>> {
+        let count = self.stretches().end;
+        let threads = (count / MIN_STRETCHES_PER_THREAD).min(threads as u64).clamp(1, MAX_THREADS);
+        let read_share = &|nth: u64| {
+            let (mut buffer, share) =
+                (Vec::new(), count * nth / threads..count * (nth + 1) / threads);
+            share
+                .map(|number| self.read(number, gate, &mut buffer))
+                .collect::<Result<Option<Vec<_>>>>()
+        };
+        let shares: Option<Vec<_>> = std::thread::scope(|scope| {
+            let spawn = |nth| (nth, Builder::new().spawn_scoped(scope, move || read_share(nth)));
+            let helpers = Vec::from_iter((1..threads).map(spawn));
+            let others = helpers.into_iter().map(|(nth, helper)| match helper {
+                Ok(helper) => {
+                    helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+                }
+                Err(_) => read_share(nth),
+            });
+            [read_share(0)].into_iter().chain(others).collect::<Result<_>>()
+        })?;
+        Ok(shares.and_then(|shares| self.judge(&Vec::from_iter(shares.into_iter().flatten()))))
     }
 
     /// Whether its ends are here as another machine has found them. That shows that both see the same
@@ -125,4 +146,21 @@ pub fn crc_of(content: &[u8]) -> u64 {
 pub fn crc_of_joined(pieces: impl IntoIterator<Item = (u64, u64)>) -> u64 {
     let join = |before, (crc, bytes)| crc_fast::checksum_combine(Crc64Nvme, before, crc, bytes);
     pieces.into_iter().filter(|(_, bytes)| *bytes > 0).fold(crc_of(&[]), join)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn several_threads_find_what_one_does() {
+        let content = Vec::from_iter((0..=250).cycle().take(6 * STRETCH_BYTES as usize + 7));
+        let file = &tempfile::tempfile().unwrap();
+        file.write_all_at(&content, 3).unwrap();
+        let range = WrittenRange { file, start: 3, expected: Rendering::of(&content) };
+        let check = |threads| range.check(&crate::OpenGate, threads).unwrap();
+        assert!(check(1).is_some() && check(1) == check(3));
+        file.write_all_at(&[255], 5 * STRETCH_BYTES).unwrap();
+        assert!(check(3).is_none());
+    }
 }

@@ -51,7 +51,7 @@ impl Exporter<'_> {
                 Ok(Exported::Written(self.write(target, offset, ends_file, expected)?))
             }
             &ExportStep::Check { ref file, offset, expected } => {
-                Ok(check(self.writer, file, offset, expected)?)
+                Ok(check(self.writer, file, offset, expected, 1)?)
             }
         }
         .map_err(failure_of)
@@ -111,9 +111,10 @@ pub fn check(
     file: &Secret,
     start: u64,
     expected: Rendering,
+    threads: usize,
 ) -> Result<Exported> {
     let file = &open_staged(file.0.as_ref(), reader.host, StorageAccess::Read)?;
-    WrittenRange { file, start, expected }.check(reader.gate).map(Exported::Checked)
+    WrittenRange { file, start, expected }.check(reader.gate, threads).map(Exported::Checked)
 }
 
 /// The failure of a part whose rendering is not the one for which its place was chosen.

@@ -79,7 +79,7 @@ mod tests {
             std::fs::write(&theirs, content).unwrap();
             let expected = Rendering::of(content);
             let range = WrittenRange { file: theirs.as_file(), start: 0, expected };
-            Piece { expected, read_back: Some(range.check(&OpenGate).unwrap().unwrap()) }
+            Piece { expected, read_back: Some(range.check(&OpenGate, 1).unwrap().unwrap()) }
         };
         (contents.concat(), contents.iter().map(piece).collect())
     }
