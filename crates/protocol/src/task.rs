@@ -138,16 +138,23 @@ impl Accumulators {
         )
     }
 
+    /// Adds only the counters of another mapper.
+    pub fn add_counters(&mut self, other: &Accumulators) {
+        for (name, count) in &other.counters {
+            match self.counters.get_mut(name) {
+                Some(sum) => *sum = sum.saturating_add(*count),
+                None => _ = self.counters.insert(name.clone(), *count),
+            }
+        }
+        self.has_foreign_counters |= other.has_foreign_counters;
+    }
+
     /// Adds what another mapper learned.
     pub fn absorb(&mut self, other: &Accumulators) {
-        for (name, count) in &other.counters {
-            let sum = self.counters.entry(name.clone()).or_default();
-            *sum = sum.saturating_add(*count);
-        }
+        self.add_counters(other);
         self.labels.extend(other.labels.iter().cloned());
         self.premises.extend(&other.premises);
         self.marks.extend(&other.marks);
-        self.has_foreign_counters |= other.has_foreign_counters;
     }
 }
 

@@ -312,9 +312,9 @@ impl World {
     pub(crate) fn start_stage_task(&mut self, node: usize, key: TaskKey, task: StageTask) {
         let (plan, work) = (self.plan(node, key.job), self.workload.staged);
         let size = |id, partition| self.checker.bytes_in(id, &plan, partition).unwrap_or(0);
-        let of_partition =
-            |partition| task.inputs.iter().map(|id| size(id, partition)).sum::<u64>();
-        let bytes = task.partitions(&plan).map(of_partition).sum::<u64>();
+        let of_input =
+            |id| task.partitions(&plan).map(|partition| size(id, partition)).sum::<u64>();
+        let bytes = task.inputs.iter().map(of_input).sum::<u64>();
         let speedup = work.map_or(self.workload.merge_speedup, |work| match task.step {
             StageStep::Map(_) if task.stage + 1 == work.stages => work.speedups.last_map,
             StageStep::Map(_) | StageStep::Forward(_) => work.speedups.early_map,

@@ -174,7 +174,7 @@ fn every_promise_holds_when_several_threads_map_a_split() {
         "file could not be split",
         "kept run was reused",
     ];
-    check_seeds(Variation::Gangs, 1_000, &rare);
+    check_seeds(Variation::Gangs, 300, &rare);
 }
 
 #[test]

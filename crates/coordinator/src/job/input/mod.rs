@@ -207,7 +207,7 @@ impl MapStage {
     /// The counters of all map outputs, unless they are not exact.
     pub fn counters(&self) -> BTreeMap<String, u64> {
         let mut all = Accumulators::default();
-        self.outputs.values().for_each(|output| all.absorb(&output.accumulators));
+        self.outputs.values().for_each(|output| all.add_counters(&output.accumulators));
         if all.has_foreign_counters { BTreeMap::new() } else { all.counters }
     }
 

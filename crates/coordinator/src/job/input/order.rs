@@ -10,7 +10,7 @@
 //! time, and nothing else.
 
 use sluice_protocol::{JobPlan, Partition, PartitionBounds, Split};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The position of input that has to be mapped before any wave can close.
@@ -29,6 +29,8 @@ struct File {
     bytes: u64,
     /// The mapped splits, by their starts.
     splits: BTreeMap<u64, MappedSplit>,
+    /// The starts of those that have a watermark. In a job of narrow regions, few have.
+    marked: BTreeSet<u64>,
     /// Some split of it gave no watermark, or a lower one than a split before it.
     is_unordered: bool,
     /// The end of its flushed prefix, if it has one.
@@ -48,8 +50,7 @@ struct MappedSplit {
 impl File {
     /// The last split before an offset that has a watermark.
     fn marked_before(&self, offset: u64) -> Option<&MappedSplit> {
-        let mut earlier = self.splits.range(..offset).rev().map(|(_, split)| split);
-        earlier.find(|split| !split.watermark.is_empty())
+        self.marked.range(..offset).next_back().map(|start| &self.splits[start])
     }
 
     /// The end of the flushed prefix, which is known to reach this far.
@@ -106,13 +107,19 @@ impl InputOrder {
         file.is_unordered |= watermark.as_ref().is_none_or(goes_back);
         let watermark = watermark.unwrap_or_default();
         let partition = self.plan.as_ref().map_or(0, |it| it.bounds.partition_of(&watermark));
+        match watermark.is_empty() {
+            true => file.marked.remove(&split.range.start),
+            false => file.marked.insert(split.range.start),
+        };
         let mapped = MappedSplit { end: split.range.end, watermark, partition, is_flushed };
         file.splits.insert(split.range.start, mapped);
         self.update_front(split);
     }
 
     pub fn release(&mut self, split: &Split) {
-        self.files[split.file as usize].splits.remove(&split.range.start);
+        let file = &mut self.files[split.file as usize];
+        file.splits.remove(&split.range.start);
+        file.marked.remove(&split.range.start);
         self.update_front(split);
     }
 

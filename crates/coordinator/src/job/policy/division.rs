@@ -106,6 +106,22 @@ impl<'a> Scales<'a> {
         entries.filter(|entry| !entry.is_divided).map(|entry| entry.bytes as f64).sum()
     }
 
+    /// What an average partition of a wave was planned to get, if the wave is still being filled. Its lowest
+    /// keys come first, and would otherwise stand out.
+    fn planned_bytes(&self, wave: Wave) -> f64 {
+        let (plan, stage) = (self.stage.plan(), self.stage);
+        let is_filling = plan.waves > 1 && wave < plan.waves && !stage.is_complete(wave);
+        let Some(load) = self.view.job.expected.filter(|_| is_filling) else { return 0.0 };
+        let bytes = match stage.is_direct(wave) {
+            true => load.map_output_bytes,
+            false if self.earlier.is_empty() => load.early_bytes,
+            false => return 0.0,
+        };
+        let partitions = plan.partitions_of(wave);
+        bytes * (plan.start_of(partitions.end) - plan.start_of(partitions.start))
+            / partitions.len() as f64
+    }
+
     fn weigh(
         &self,
         partition: Partition,
@@ -115,6 +131,7 @@ impl<'a> Scales<'a> {
         let (plan, entry) = (self.stage.plan(), &self.stage.partitions()[partition]);
         let (wave, others_bytes) = (plan.wave_of(partition), wave_bytes - entry.bytes as f64);
         let usual_bytes = others_bytes / (plan.partitions_of(wave).len() - 1).max(1) as f64;
+        let usual_bytes = usual_bytes.max(self.planned_bytes(wave));
         let (limit, excess) =
             (self.view.job.spec.partition_bytes, self.excess(partition, usual_bytes, part_bytes));
         let stands_out = limit.map_or(excess.is_some(), |limit| entry.bytes > limit);
@@ -190,8 +207,7 @@ impl<'a> Scales<'a> {
         let MapView { job, cluster, .. } = *self.view;
         let stranded = self.stranded.get_or_init(|| {
             let can_send = |holder: NodeId| cluster.workers()[holder].can_work(cluster.now());
-            let outputs = self.stage.view(job, cluster).outputs.iter();
-            outputs.filter(|(_, holder, _)| !holder.is_some_and(can_send)).map(|it| it.0).collect()
+            self.stage.view(job, cluster).outputs.stranded(can_send)
         });
         stranded.iter().all(|id| entry.segment(*id).is_none())
     }

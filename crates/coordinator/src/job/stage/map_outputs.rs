@@ -9,6 +9,8 @@ pub(in crate::job) struct MapOutputTracker {
     outputs: BTreeMap<MapOutputId, Tracked>,
     /// Those that each worker holds. No entry is empty.
     held: BTreeMap<NodeId, BTreeSet<MapOutputId>>,
+    /// Those that their makers do not hold.
+    strays: BTreeSet<MapOutputId>,
 }
 
 struct Tracked {
@@ -30,6 +32,7 @@ impl MapOutputTracker {
     /// Forgets a map output, and returns its partitions.
     pub fn remove(&mut self, id: MapOutputId) -> Vec<Partition> {
         self.set_holder(id, None);
+        self.strays.remove(&id);
         self.outputs.remove(&id).map_or_else(Vec::new, |tracked| tracked.partitions)
     }
 
@@ -61,6 +64,10 @@ impl MapOutputTracker {
 
     fn set_holder(&mut self, id: MapOutputId, holder: Option<NodeId>) {
         let Some(tracked) = self.outputs.get_mut(&id) else { return };
+        match holder == Some(tracked.maker) {
+            true => self.strays.remove(&id),
+            false => self.strays.insert(id),
+        };
         if let Some(earlier) = std::mem::replace(&mut tracked.holder, holder)
             && self.held.get_mut(&earlier).is_some_and(|held| held.remove(&id) && held.is_empty())
         {
@@ -72,11 +79,25 @@ impl MapOutputTracker {
     }
 
     pub fn held_by(&self, worker: NodeId) -> impl Iterator<Item = MapOutputId> {
-        self.all_held_by(worker).into_iter().flatten().copied()
+        self.held.get(&worker).into_iter().flatten().copied()
     }
 
-    pub fn all_held_by(&self, worker: NodeId) -> Option<&BTreeSet<MapOutputId>> {
-        self.held.get(&worker)
+    /// The map outputs that their makers do not hold, and those of the chosen holders, in ascending order.
+    /// This goes over the workers, and not over the other map outputs.
+    pub fn in_doubt(&self, is_chosen: impl Fn(NodeId) -> bool) -> BTreeSet<MapOutputId> {
+        let held = self
+            .held
+            .keys()
+            .copied()
+            .filter(|holder| is_chosen(*holder))
+            .flat_map(|holder| self.held_by(holder));
+        held.chain(self.strays.iter().copied()).collect()
+    }
+
+    /// The map outputs that have no holder, or one that is not `able`.
+    pub fn stranded(&self, is_able: impl Fn(NodeId) -> bool) -> Vec<MapOutputId> {
+        let in_doubt = self.in_doubt(|holder| !is_able(holder)).into_iter();
+        in_doubt.filter(|id| !self.holder(*id).is_some_and(&is_able)).collect()
     }
 
     /// The worker's map outputs stay in use, since the reducers may have all that they need of

@@ -35,6 +35,9 @@ pub(in crate::job) struct PartitionEntry {
     /// How many of them are not at the reducer, and the size of the others.
     pub undelivered: usize,
     pub delivered_bytes: u64,
+    /// How many of them are at their mappers, and not on their way.
+    pub unsent: usize,
+    totals: RecordTotals,
     /// The wrapping sum of the hashes of their map outputs.
     pub digest: u64,
     pub attempts: ReduceAttempts,
@@ -73,7 +76,7 @@ impl PartitionEntry {
 
     /// The records that the mappers wrote for it.
     pub fn totals(&self) -> RecordTotals {
-        self.segments.iter().map(|segment| segment.totals).sum()
+        self.totals
     }
 
     fn check(&self) {
@@ -83,6 +86,11 @@ impl PartitionEntry {
         assert_eq!(
             self.undelivered,
             segments().filter(|segment| segment.state != SegmentState::AtReducer).count()
+        );
+        assert_eq!(self.totals, segments().map(|segment| segment.totals).sum());
+        assert_eq!(
+            self.unsent,
+            segments().filter(|segment| segment.state == SegmentState::AtMapper).count()
         );
         let is_idle = self.attempts.running().is_none()
             && segments().all(|segment| segment.state == SegmentState::AtMapper);
@@ -162,6 +170,8 @@ impl PartitionTable {
             .segments
             .insert(at, SegmentEntry { map_output, bytes, totals, state: SegmentState::AtMapper });
         entry.undelivered += 1;
+        entry.unsent += 1;
+        entry.totals += totals;
         entry.digest = entry.digest.wrapping_add(hash(map_output));
         // Sizes are a worker's word, and may be anything.
         entry.bytes = entry.bytes.wrapping_add(bytes);
@@ -172,24 +182,35 @@ impl PartitionTable {
         self.set_state(map_output, partition, SegmentState::AtMapper);
         let entry = &mut *self.partitions[partition as usize];
         let Ok(at) = entry.find(map_output) else { return };
-        let bytes = entry.segments.remove(at).bytes;
+        let SegmentEntry { bytes, totals, .. } = entry.segments.remove(at);
+        entry.totals += RecordTotals {
+            records: totals.records.wrapping_neg(),
+            checksum: totals.checksum.wrapping_neg(),
+        };
+        entry.unsent -= 1;
         entry.bytes = entry.bytes.wrapping_sub(bytes);
         self.bytes = self.bytes.wrapping_sub(if entry.is_divided { 0 } else { bytes });
         entry.undelivered -= 1;
         entry.digest = entry.digest.wrapping_sub(hash(map_output));
     }
 
-    /// Notes where a segment is, if the partition has it.
+    /// Notes where a segment is, and says whether the partition has it.
     pub fn set_state(
         &mut self,
         map_output: MapOutputId,
         partition: Partition,
         state: SegmentState,
-    ) {
+    ) -> bool {
+        self[partition].find(map_output).map(|at| self.set_state_at(partition, at, state)).is_ok()
+    }
+
+    fn set_state_at(&mut self, partition: Partition, at: usize, state: SegmentState) {
         let entry = &mut *self.partitions[partition as usize];
-        let Ok(at) = entry.find(map_output) else { return };
         let segment = &mut entry.segments[at];
-        if std::mem::replace(&mut segment.state, state) == SegmentState::AtReducer {
+        let before = std::mem::replace(&mut segment.state, state);
+        entry.unsent += usize::from(state == SegmentState::AtMapper);
+        entry.unsent -= usize::from(before == SegmentState::AtMapper);
+        if before == SegmentState::AtReducer {
             entry.undelivered += 1;
             entry.delivered_bytes = entry.delivered_bytes.wrapping_sub(segment.bytes);
             self.delivered_bytes = self.delivered_bytes.wrapping_sub(segment.bytes);
@@ -204,11 +225,7 @@ impl PartitionTable {
     /// Moves a partition, and returns its earlier reducer. What that has received no longer counts.
     pub fn place(&mut self, partition: Partition, reducer: Option<NodeId>) -> Option<NodeId> {
         for at in 0..self[partition].segments.len() {
-            self.set_state(
-                self[partition].segments[at].map_output,
-                partition,
-                SegmentState::AtMapper,
-            );
+            self.set_state_at(partition, at, SegmentState::AtMapper);
         }
         let entry = &mut *self.partitions[partition as usize];
         entry.was_placed = true;

@@ -80,7 +80,8 @@ impl Stage {
         let (Some(segment), Some(to)) = (unsent, entry.reducer) else { return };
         let Some(from) = self.outputs.holder(map_output) else { return };
         if from == to {
-            return self.partitions.set_state(map_output, partition, SegmentState::AtReducer);
+            self.partitions.set_state(map_output, partition, SegmentState::AtReducer);
+            return;
         }
         if cx.cluster.workers().cannot_call(from, to) {
             return cx.reconcile_in(RETRY_CUT_EVERY);
@@ -94,20 +95,17 @@ impl Stage {
         let entry = &self.partitions[partition];
         let unsent =
             entry.segments.iter().filter(|segment| segment.state == SegmentState::AtMapper);
-        for id in Vec::from_iter(unsent.take(entry.undelivered).map(|segment| segment.map_output)) {
+        for id in Vec::from_iter(unsent.take(entry.unsent).map(|segment| segment.map_output)) {
             self.send(cx, id, partition);
         }
     }
 
     /// A worker holds a segment, which matters if it is that partition's reducer.
     fn note_received(&mut self, map_output: MapOutputId, partition: Partition, worker: NodeId) {
-        let Some(entry) = self.partitions.get(partition).filter(|it| it.reducer == Some(worker))
-        else {
-            return;
-        };
-        match entry.segment(map_output) {
-            Some(_) => self.partitions.set_state(map_output, partition, SegmentState::AtReducer),
-            None => self.unmatched.entry(map_output).or_default().push((partition, worker)),
+        if self.partitions.get(partition).is_some_and(|entry| entry.reducer == Some(worker))
+            && !self.partitions.set_state(map_output, partition, SegmentState::AtReducer)
+        {
+            self.unmatched.entry(map_output).or_default().push((partition, worker));
         }
     }
 
@@ -307,21 +305,18 @@ impl Stage {
 
     /// The map outputs with a segment that is still needed and that nobody can send.
     pub(super) fn lost_outputs(&self, cx: &Context) -> Vec<MapOutputId> {
-        let is_lost = |holder: Option<NodeId>| holder.is_none_or(|it| cx.is_out_of_reach(it));
         let is_needed = |id, partition: Partition| {
             self.partitions[partition]
                 .segment(id)
                 .is_some_and(|it| it.state != SegmentState::AtReducer)
                 && !self.is_reduced(cx.cluster, partition)
         };
-        (self.outputs.iter())
-            .filter(|(id, holder, partitions)| {
-                is_lost(*holder)
-                    && !cx.job.absentees.contains(self.outputs.maker(*id))
-                    && partitions.iter().any(|it| is_needed(*id, *it))
-            })
-            .map(|(id, ..)| id)
-            .collect()
+        let mut lost = self.outputs.stranded(|holder| !cx.is_out_of_reach(holder));
+        lost.retain(|id| {
+            !cx.job.absentees.contains(self.outputs.maker(*id))
+                && self.outputs.places(*id).iter().any(|partition| is_needed(*id, *partition))
+        });
+        lost
     }
 
     /// The size of the segments that another reducer would have to be sent in this one's place.
@@ -338,7 +333,7 @@ impl Stage {
             self.place(cx, partition, Some(worker));
         }
         for partition in self.partitions.ids() {
-            cx.cluster.count_steps(1 + self.partitions[partition].segments.len() as u64);
+            cx.cluster.count_steps(1 + self.partitions[partition].unsent as u64);
             if self.wants_reduce(cx.cluster, partition) {
                 self.find_reducer(cx, partition, is_mapping);
                 self.send_all(cx, partition);
