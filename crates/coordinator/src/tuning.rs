@@ -314,6 +314,8 @@ pub const USEFUL_TRANSFER_BYTES: f64 = 1500.0;
 /// An average worker sends ahead at most so often in a job, since each time costs the leader a
 /// segment for every partition of the wave.
 pub const MAX_EARLY_SENDS: f64 = 24.0;
+/// Nor so often that this would take more than a quarter of the transfers that the leader can arrange.
+pub const EARLY_TRANSFERS_A_SECOND: f64 = 1400.0;
 
 // Flushing (`journal/reducers-and-installments.md`).
 
