@@ -300,6 +300,7 @@ class Job(Questions):
         regions: Names = None,
         samples: Names = None,
         deliver: Literal["all", "changes"] | None = None,
+        format: Literal["vcf", "bcf", "parquet"] | None = None,
         # Off by default: see --shard-size in crates/sluice/src/job_args.rs, and journal/delivery-without-one-port.md.
         shard_size: int | str | None = None,
     ) -> Path | str:
@@ -311,9 +312,11 @@ class Job(Questions):
 
         A job that was submitted with `deliver="changes"` gives its changes, unless `deliver` is `"all"` here. With
         `shard_size`, such as `"1TB"`, a VCF is cut by region into files of at most that size.
+
+        With `format`, the rows of any `variants` output are written so, whatever its job was given.
         """
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
-        options |= {"deliver": deliver, "shard_size": shard_size}
+        options |= {"deliver": deliver, "format": format, "shard_size": shard_size}
         made = self._fetch(options, regions, samples)["folder"]
         return str(made) if made.startswith("s3://") else Path(made)
 
@@ -329,7 +332,7 @@ class Job(Questions):
         return self._kind
 
     def _fetch(self, options: dict[str, Option], regions: Names, samples: Names) -> dict[str, Any]:
-        if regions is None and samples is None:
+        if regions is None and samples is None and options["format"] is None:
             return self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self])
         self._committed_kind()
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:

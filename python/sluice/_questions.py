@@ -100,7 +100,8 @@ class Questions(ABC):
     def _table(self, options: Mapping[str, Any]) -> pyarrow.Table:
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
             flags = dict(as_option(name, value, Path(scratch)) for name, value in options.items())
-            answer = self._look_up({**flags, "output": Path(scratch, "answer")})
+            # The workers are unlikely to reach this folder.
+            answer = self._look_up({**flags, "output": Path(scratch, "answer"), "download": True})
             table = read_output(answer["folder"], answer["kind"])
         return table.replace_schema_metadata({"sluice_job": str(answer["job"])})
 

@@ -25,7 +25,7 @@ def read_output(folder: str | PathLike[str], kind: str) -> pa.Table:
     # Hidden files, such as Sluice's own marks, are no parts.
     files = sorted(file for file in folder.iterdir() if not file.name.startswith("."))
     if any(file.suffix != ".tsv" for file in files):
-        advice = 'submit it with format="parquet"' if kind == "variants" else "fetch it, and read its files"
+        advice = 'fetch it with format="parquet"' if kind == "variants" else "fetch it, and read its files"
         raise SluiceError(f"this output of {kind} is neither Parquet nor tab-separated; {advice}")
     lines = pa.chunked_array([_lines(file) for file in files], pa.large_binary())
     keys, values = pc.extract_regex(lines, r"(?s)^(?P<key>[^\t]*)\t?(?P<value>.*)$").flatten()

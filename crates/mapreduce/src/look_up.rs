@@ -16,6 +16,12 @@ pub trait LookUp: Send + Sync {
     /// The format whose methods the holders call.
     fn answered_by(&self) -> Box<dyn OutputFormat>;
 
+    /// If it asks only for the whole output in some format, that format's [name](OutputFormat::name). The
+    /// holders can then write the files themselves.
+    fn whole_as(&self) -> Option<String> {
+        None
+    }
+
     /// Finds the answer. Unless that `is_printed`, it becomes files.
     fn answer(&self, holders: &mut dyn Holders, is_printed: bool) -> Result<Answer>;
 }

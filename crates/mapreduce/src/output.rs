@@ -122,6 +122,12 @@ pub trait OutputFormat: Send + Sync {
     fn print(&self, part: PartBytes<'_>, out: &mut dyn Write) -> io::Result<()> {
         io::copy(&mut part.reader(0), out).map(drop)
     }
+
+    /// Writes all of an output's parts for standard output.
+    fn print_all(&self, parts: &[PathBuf], out: &mut (dyn Write + Send)) -> io::Result<()> {
+        let open = |part| PartFile::open(part).map_err(io::Error::other);
+        parts.iter().try_for_each(|part| self.print(open(part)?.bytes(), out))
+    }
 }
 
 /// The format in which each part is a file as it is, with this extension.

@@ -59,6 +59,10 @@ pub async fn run(
         return Ok(deliver(&mut client, &status, Some(destination), registry).await);
     };
     destination.spare(look_up.files())?;
-    client.fetch_answer(inquiry, &destination).await?;
+    destination.format = look_up.whole_as();
+    match destination.format {
+        Some(_) => client.fetch(&format!("job-{job}"), &destination, registry).await?,
+        None => client.fetch_answer(inquiry, &destination).await?,
+    }
     Ok(delivered(&status, &destination).with_cluster_of(&client))
 }

@@ -14,7 +14,7 @@ use std::path::Path;
 
 /// Its parts are written in order, in one round or several.
 pub(crate) struct Delivery {
-    /// The output, in its job's own format.
+    /// The output, in the format that all of it is to have.
     pub output: Output,
     /// What is made of it.
     formats: Vec<Files>,
@@ -39,6 +39,9 @@ impl Delivery {
         output.is_committed = is_committed;
         output.through_client |= destination.through_client;
         output.destination = Some(destination.path().to_string_lossy().into_owned());
+        if let Some(name) = &destination.format {
+            output.format = registry.output_format(&output.kind, name)?.into();
+        }
         let formats = match destination.deliver {
             Deliver::All => vec![output.format.clone()],
             Deliver::Changes => {

@@ -65,6 +65,9 @@ pub struct Destination {
     pub allows_unguarded: bool,
     /// What is to appear there.
     pub deliver: Deliver,
+    /// The [name](OutputFormat::name) of a format for all of the output, in place of its job's. Such a copy
+    /// does not count as the job's delivery.
+    pub format: Option<String>,
     shard_bytes: Option<u64>,
     /// What this command has been told to [spare](Destination::spare).
     inputs: Vec<PathBuf>,
@@ -92,6 +95,7 @@ impl Destination {
             through_client,
             allows_unguarded,
             deliver,
+            format: None,
             shard_bytes,
             inputs,
         };

@@ -63,7 +63,9 @@ impl Client {
             (self.observer)(Notice::Detour(format!("{why}, so this machine does it all")));
             destination.through_client = true;
         }
-        self.record_delivery(&status).await;
+        if destination.format.is_none() {
+            self.record_delivery(&status).await;
+        }
         Ok(())
     }
 

@@ -7,9 +7,7 @@ use crate::error::{Error, Result, at};
 use crate::output::export::Output;
 use crate::session::requests::expect_reply;
 use crate::{Client, Destination, Notice, blocking};
-use sluice_mapreduce::{
-    Answer, Holders, Host, LookUp, OutputFormat, PartFile, Registry, assemble_in_shards,
-};
+use sluice_mapreduce::{Answer, Holders, Host, LookUp, OutputFormat, Registry, assemble_in_shards};
 use sluice_protocol::{
     Failure, JobId, Reach, Reply, Request, Selection, StoredRecords, Topic, TopicOutput,
 };
@@ -65,16 +63,11 @@ impl Client {
         let scratch = crate::private_folder()?;
         let host = Host { folder: scratch.path().into(), ..Host::of_user() };
         let Answer { format, parts } = self.answer(inquiry, host, true).await?;
-        blocking(move || {
-            let print = |part: &PathBuf| {
-                format.print(PartFile::open(part).map_err(io::Error::other)?.bytes(), &mut out)
-            };
-            match parts.iter().try_for_each(print).and_then(|()| out.flush()) {
-                Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
-                    Err(Error::Local(format!("cannot print the output: {error}")))
-                }
-                _ => Ok(()),
+        blocking(move || match format.print_all(&parts, &mut out).and_then(|()| out.flush()) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+                Err(Error::Local(format!("cannot print the output: {error}")))
             }
+            _ => Ok(()),
         })
         .await
     }

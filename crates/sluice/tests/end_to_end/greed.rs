@@ -49,15 +49,27 @@ fn adoptions_of_huge_files_hold_up_no_other_users_and_stop_with_their_clients() 
     until("the hashing has stopped", || threads(&sandbox, "listing") == 0);
 }
 
+/// Runs jobs whose outputs take many minutes to render. A cohort store makes their ten billion cells only then.
+fn commit_huge_tables(sandbox: &Sandbox, jobs: usize) {
+    let groups = String::from_iter((0..100_000).map(|at| format!("@RG\tID:{at}\tSM:{at}\n")));
+    sandbox.write("ref.fa", format!(">c\n{}\n", "A".repeat(3000)));
+    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:3000\n{groups}"));
+    let alleles =
+        Vec::from_iter((1..=34).map(|length| format!("A{}", "C".repeat(length)))).join(",");
+    sandbox.write(
+        "sites.vcf",
+        String::from_iter((1..=3000).map(|at| format!("c\t{at}\t.\tA\t{alleles}\n"))),
+    );
+    sandbox.ok("data put reads in.sam");
+    for _ in 0..jobs {
+        sandbox.ok("run variants --reference ref.fa --format parquet --sites sites.vcf --deliver changes data:reads");
+    }
+}
+
 #[test]
 fn an_endless_delivery_holds_up_no_other_users_and_stops_with_its_client() {
     let sandbox = cluster();
-    // As Parquet, this deletion is written once for each sample, which takes many minutes.
-    let groups = String::from_iter((0..100_000).map(|it| format!("@RG\tID:{it}\tSM:{it}\n")));
-    let read = "r\t0\tc\t1\t60\t2M3000000D2M\t*\t0\t0\tACGT\tIIII\tRG:Z:0\n".repeat(3);
-    sandbox.write("ref.fa", ">c\nACGTACGTAC\n");
-    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:10\n{groups}{read}"));
-    sandbox.ok("run variants --reference ref.fa --format parquet in.sam");
+    commit_huge_tables(&sandbox, 1);
     let mut clients = ["one", "two", "three"].map(|it| sandbox.start(&format!("fetch 1 -o {it}")));
     until("both holders are at it", || threads(&sandbox, "export") >= 2);
     sandbox.ok(&format!("{ADA} run wordcount -o counts ada/words"));
@@ -229,14 +241,7 @@ sleep 240 & echo $! >HERE/pid.new; mv HERE/pid.new HERE/pid; wait"#;
 #[test]
 fn renderings_that_run_side_by_side_share_the_threads() {
     let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 6");
-    // As above, this takes many minutes as Parquet.
-    let groups = String::from_iter((0..100_000).map(|it| format!("@RG\tID:{it}\tSM:{it}\n")));
-    let read = "r\t0\tc\t1\t60\t2M3000000D2M\t*\t0\t0\tACGT\tIIII\tRG:Z:0\n".repeat(3);
-    sandbox.write("ref.fa", ">c\nACGTACGTAC\n");
-    sandbox.write("in.sam", format!("@SQ\tSN:c\tLN:10\n{groups}{read}"));
-    for _ in 0..6 {
-        sandbox.ok("run variants --reference ref.fa --format parquet in.sam");
-    }
+    commit_huge_tables(&sandbox, 6);
     sandbox.signal("worker-2", sluice::local_cluster::Signal::KILL);
     let _clients =
         Vec::from_iter((1..=6).map(|it| sandbox.start(&format!("fetch {it} -o out-{it}"))));

@@ -15,6 +15,7 @@ mod edits;
 mod faults;
 mod first_night;
 mod first_year;
+mod formats;
 mod full_schedulers;
 mod greed;
 mod http_api;

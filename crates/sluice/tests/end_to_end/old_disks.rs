@@ -2,11 +2,22 @@
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
 
 use crate::sandbox::{Sandbox, has_tool, until};
+use parquet::file::reader::{FileReader, SerializedFileReader};
 use serde_json::Value;
 use sluice::local_cluster::Signal;
 use std::fs;
 
 const COUNT: &str = "run variants --reference old/reference.fa";
+
+/// The name, the schema and every row of each file in a folder.
+fn parquet_text(sandbox: &Sandbox, folder: &str) -> String {
+    let text_of = |name: String| {
+        let file = SerializedFileReader::try_from(&*sandbox.path(folder).join(&name)).unwrap();
+        let schema = format!("{name} {:?}", file.metadata().file_metadata().schema());
+        schema + &String::from_iter(file.into_iter().map(|row| row.unwrap().to_string()))
+    };
+    sandbox.names(folder).into_iter().map(text_of).collect()
+}
 
 /// A cluster with the disks of an old one. What the old program fetched and listed is in `old/`.
 struct Old {
@@ -87,7 +98,7 @@ impl Old {
         for nth in 1..=self.outputs() {
             sandbox.ok(&format!("fetch {} -o out --overwrite", self.job(nth)));
             let read = |folder: &str| match (self.version, nth) {
-                (3, 3) => sandbox.parts(&format!("{folder}/variants.parquet")),
+                (3, 3) => parquet_text(sandbox, &format!("{folder}/variants.parquet")).into(),
                 _ => sandbox.vcf(folder),
             };
             assert!(read("out") == read(&format!("old/job-{nth}")), "job {nth} differs");

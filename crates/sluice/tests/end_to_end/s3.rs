@@ -297,6 +297,9 @@ fn a_job_reads_and_writes_s3_and_tells_no_secrets() {
     );
     let compare = |prefix| compare(&sandbox, prefix);
     compare("out");
+    sandbox.ok("fetch 1 --format bcf -o s3://lab/binary");
+    s3(&sandbox, "for end in bcf bcf.csi; do s3 /binary/variants.$end >got.$end; done");
+    sandbox.shell("cmp <(bcftools view -H -r $(tabix -l got.gz | paste -sd,) got.bcf) <(zgrep -v '^#' got.gz)");
 
     // Parts that are too short for a chunk are gathered by later ones.
     sandbox.ok(&format!("{} -o s3://lab/short", run.replace("--reducers 2", "--reducers 9")));

@@ -157,6 +157,12 @@ impl<W: Write> Writer<W> {
         Writer::with(Deflater::ByFields(FieldDeflater::new()), out)
     }
 
+    /// A writer for binary counts, in which a longer search finds little.
+    pub fn for_numbers(out: W) -> Writer<W> {
+        let level = CompressionLvl::fastest();
+        Writer::with(Deflater::General(Some(Compressor::new(level))), out)
+    }
+
     fn with(deflater: Deflater, out: W) -> Writer<W> {
         Writer { text: Vec::new(), out, written_bytes: 0, deflater, block: Vec::new() }
     }

@@ -167,10 +167,12 @@ pub struct Variants {
     warnings: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Format {
     /// variants.vcf.gz and its indexes: a row for each allele
     Vcf,
+    /// variants.bcf and its index: the same in binary
+    Bcf,
     /// variants.parquet/, a folder of files: a row for each allele and sample
     Parquet,
 }
@@ -321,7 +323,9 @@ impl Variants {
 
     fn read_style(&self, reference: &Reference) -> Result<Style> {
         if self.terse && matches!(self.format, Format::Parquet) {
-            return Err(Failure::Input("--terse is for VCF; leave it or --format out".into()));
+            return Err(Failure::Input(
+                "--terse is for VCF and BCF; leave it or --format out".into(),
+            ));
         }
         let mut ploidy = match (&self.ploidy_file, self.ploidy) {
             (Some(path), _) => Ploidy::read(path, reference)?,

@@ -59,11 +59,32 @@ impl<'a> Cells<'a> {
         change: &Change,
         samples: &[Counts],
     ) -> impl Iterator<Item = AlleleCount> {
+        let caller = Caller::of(change);
+        samples
+            .iter()
+            .zip(self.ploidies(contig, position))
+            .map(move |(counts, ploidy)| caller.count(counts, ploidy))
+    }
+
+    /// Each sample's genotype, if those are called.
+    pub fn genotypes(
+        &self,
+        (contig, position): (&str, u64),
+        change: &Change,
+        samples: &[Counts],
+    ) -> impl Iterator<Item = Genotype> {
+        let call_all = |caller: Caller| {
+            let cells = samples.iter().zip(self.ploidies(contig, position));
+            cells.map(move |(counts, ploidy)| caller.call(counts, ploidy))
+        };
+        self.has_genotypes().then(|| call_all(Caller::of(change))).into_iter().flatten()
+    }
+
+    /// Each sample's ploidy at a place, if genotypes are called.
+    fn ploidies(&self, contig: &str, position: u64) -> impl Iterator<Item = u8> {
         let at = |sex| self.style.genotypes.as_ref().map(|ploidy| ploidy.at(contig, position, sex));
-        let (caller, ploidies) =
-            (Caller::of(change), Vec::from_iter(self.sexes.iter().copied().flat_map(at)));
-        let cells = samples.iter().zip(&self.sex_of_sample);
-        cells.map(move |(counts, sex)| caller.count(counts, ploidies[*sex]))
+        let of_sex = Vec::from_iter(self.sexes.iter().copied().flat_map(at));
+        self.sex_of_sample.iter().map(move |sex| of_sex[*sex])
     }
 
     /// Appends all that follows `INFO`. `position` counts from 1.
@@ -78,7 +99,7 @@ impl<'a> Cells<'a> {
             return text.push(b'\n');
         }
         let is_brief = |counts: &Counts| self.style.terse && counts.is_all_reference();
-        let Some(ploidy) = &self.style.genotypes else {
+        if !self.has_genotypes() {
             text.extend(b"\tDP:AD:ADF:ADR");
             for counts in samples {
                 match is_brief(counts) {
@@ -87,13 +108,11 @@ impl<'a> Cells<'a> {
                 }
             }
             return text.push(b'\n');
-        };
+        }
         text.extend(b"\tGT:DP:AD:ADF:ADR:GQ:PL");
-        let caller = Caller::of(change);
-        let ploidies =
-            Vec::from_iter(self.sexes.iter().map(|sex| ploidy.at(contig, position, sex)));
-        for (counts, sex) in samples.iter().zip(&self.sex_of_sample) {
-            let genotype = caller.call(counts, ploidies[*sex]);
+        for (counts, genotype) in
+            samples.iter().zip(self.genotypes((contig, position), change, samples))
+        {
             text.push(b'\t');
             text.extend(genotype.name.as_bytes());
             if is_brief(counts) {

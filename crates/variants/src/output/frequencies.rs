@@ -13,6 +13,11 @@ pub struct AlleleCount {
 }
 
 impl AlleleCount {
+    /// `AF`, unless nobody is called.
+    pub fn frequency(self) -> Option<f64> {
+        (self.called > 0).then(|| f64::from(self.copies) / f64::from(self.called))
+    }
+
     #[inline]
     pub fn add(&mut self, other: AlleleCount) {
         self.copies += other.copies;
@@ -31,11 +36,13 @@ pub struct Frequencies<'a> {
 impl Frequencies<'_> {
     /// Appends them to the text of an `INFO`.
     pub fn append(&self, text: &mut Vec<u8>) {
-        for (suffix, &AlleleCount { copies, called }) in self.suffixes.iter().zip(self.counts) {
+        for (suffix, count @ &AlleleCount { copies, called }) in
+            self.suffixes.iter().zip(self.counts)
+        {
             _ = write!(text, ";AC{suffix}={copies};AN{suffix}={called};AF{suffix}=");
-            _ = match called {
-                0 => write!(text, "."),
-                _ => write!(text, "{}", (f64::from(copies) / f64::from(called)) as f32),
+            _ = match count.frequency() {
+                None => write!(text, "."),
+                Some(frequency) => write!(text, "{}", frequency as f32),
             };
         }
     }

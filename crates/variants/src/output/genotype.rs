@@ -33,6 +33,16 @@ pub struct Genotype {
     pub likelihoods: [Option<u8>; 3],
 }
 
+impl Genotype {
+    pub const NAMES: [&str; 7] = ["0/0", "0/1", "1/1", "./.", "0", "1", "."];
+
+    /// The place of its name among those.
+    #[inline]
+    pub fn number(&self) -> u8 {
+        Genotype::NAMES.iter().take_while(|name| **name != self.name).count() as u8
+    }
+}
+
 /// The parameters α and β of a beta distribution.
 type Beta = (f64, f64);
 

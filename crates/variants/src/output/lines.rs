@@ -195,6 +195,7 @@ pub struct Row<'l> {
     pub position: u64,
     pub reference: &'l [u8],
     pub allele: &'l [u8],
+    pub info: &'l [u8],
     /// The `FORMAT` column.
     pub keys: &'l [u8],
     /// All of the samples' columns.
@@ -202,11 +203,6 @@ pub struct Row<'l> {
 }
 
 impl<'l> Row<'l> {
-    /// How many samples it has.
-    pub fn columns(&self) -> usize {
-        memchr::memchr_iter(b'\t', self.samples).count() + usize::from(!self.samples.is_empty())
-    }
-
     /// `None` for a line of the header.
     pub fn parse(line: &'l [u8]) -> io::Result<Option<Row<'l>>> {
         if is_of_header(line) {
@@ -219,7 +215,8 @@ impl<'l> Row<'l> {
                 position: position(fields.next()?)?,
                 reference: fields.nth(1)?,
                 allele: fields.next()?,
-                keys: fields.nth(2).map(|_info| fields.next().unwrap_or_default())?,
+                info: fields.nth(2)?,
+                keys: fields.next().unwrap_or_default(),
                 samples: fields.next().unwrap_or_default(),
             })
         };

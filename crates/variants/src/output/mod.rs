@@ -1,7 +1,8 @@
 //! From counts to the files that the analyst gets. A reducer writes its rows as a [`compact`]
-//! part. That is committed, and is rendered as VCF or Parquet when it is delivered. A version of a cohort
+//! part. That is committed, and is rendered as VCF, BCF or Parquet when it is delivered. A version of a cohort
 //! store has no such parts, and its rows are made from what is [`stored`].
 
+mod bcf;
 mod cells;
 mod changes;
 mod compact;
@@ -14,8 +15,10 @@ mod lines;
 mod parquet;
 mod part_writer;
 mod prologue;
+mod record;
 mod render;
 mod sample_list;
+mod schema;
 mod select;
 mod sites;
 mod stored;
@@ -24,7 +27,7 @@ mod vcf;
 
 pub use cells::{Cells, Style};
 pub use compact::{Part, PartRows, Writer as PartOfRows};
-pub use format::{Rendering, format_named};
+pub use format::{AsOneFile, Rendering, format_named};
 pub use frequencies::{AlleleCount, Frequencies};
 pub use grid::Grid;
 pub use lines::Header;

@@ -74,7 +74,8 @@ impl<'a> PartWriter<'a> {
         self.out.write_row((contig, position), inside, &allele.change, counts).map_err(unwritable)
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
+        self.out.number_contigs(|name| self.reference.contig_id(name.as_bytes()));
         self.out.finish().map_err(unwritable)
     }
 }

@@ -1,7 +1,6 @@
 //! Renders a part as a stretch of the VCF, on many threads, or as plain lines.
 
 use super::index::Chunks;
-use super::lines::LineReader;
 use super::select::Places;
 use super::table::{Block, Table};
 use crate::bgzf;
@@ -9,7 +8,7 @@ use rayon::prelude::*;
 use std::io::{self, Read, Write};
 
 /// So many blocks at most are rendered side by side, and held until they can be written in order.
-const MAX_BLOCKS_AT_ONCE: usize = 16;
+pub const MAX_BLOCKS_AT_ONCE: usize = 16;
 /// A block that is larger than this is written as it is rendered.
 const MAX_HELD_BLOCK_BYTES: u64 = 1 << 20;
 
@@ -24,34 +23,45 @@ pub fn write_vcf(table: &dyn Table, out: &mut dyn Write) -> io::Result<Chunks> {
     let is_wide = table
         .columns()?
         .is_some_and(|(samples, style)| samples.len() >= MIN_WIDE_SAMPLES && !style.terse);
-    table
-        .for_blocks(&Places::ALL, &mut |blocks| write_blocks(blocks, is_wide, &mut chunks, out))?;
+    write_blocks(table, &mut chunks, out, &|block, out| write_block(block, is_wide, out))?;
     Ok(chunks)
 }
 
-fn write_blocks(
-    blocks: &[&dyn Block],
-    is_wide: bool,
+/// Renders a block as BGZF, and returns its chunks.
+type BlockWriter<'w> = dyn Fn(&dyn Block, &mut dyn Write) -> io::Result<Chunks> + Sync + 'w;
+
+/// Renders all blocks of a table side by side, and writes them in order.
+pub fn write_blocks(
+    table: &dyn Table,
     chunks: &mut Chunks,
     out: &mut dyn Write,
+    write_block: &BlockWriter<'_>,
 ) -> io::Result<()> {
-    for blocks in blocks.chunks(rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE)) {
-        if blocks.len() == 1 || blocks.iter().any(|block| block.bytes() > MAX_HELD_BLOCK_BYTES) {
-            for block in blocks {
-                chunks.append(write_block(*block, is_wide, out)?);
-            }
-            continue;
+    let mut write_some = |blocks: &[&dyn Block]| {
+        if !can_be_held(blocks) {
+            return blocks
+                .iter()
+                .try_for_each(|block| write_block(*block, out).map(|more| chunks.append(more)));
         }
         let render = |block: &&dyn Block| {
             let mut rendered = Vec::new();
-            write_block(*block, is_wide, &mut rendered).map(|chunks| (rendered, chunks))
+            write_block(*block, &mut rendered).map(|chunks| (rendered, chunks))
         };
         for (rendered, of_block) in blocks.par_iter().map(render).collect::<io::Result<Vec<_>>>()? {
             out.write_all(&rendered)?;
             chunks.append(of_block);
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
+    table.for_blocks(&Places::ALL, &mut |blocks| {
+        blocks.chunks(at_once).try_for_each(&mut write_some)
+    })
+}
+
+/// Whether these are several blocks, and small enough to be rendered side by side.
+pub fn can_be_held(blocks: &[&dyn Block]) -> bool {
+    blocks.len() > 1 && blocks.iter().all(|block| block.bytes() <= MAX_HELD_BLOCK_BYTES)
 }
 
 fn write_block(block: &dyn Block, is_wide: bool, out: &mut dyn Write) -> io::Result<Chunks> {
@@ -71,18 +81,6 @@ pub fn write_text(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
     table.for_each_row(&Places::ALL, &mut |row| {
         row.append(&mut text, |text| text, |text| out.write_all(text).map(|()| text.clear()))
     })
-}
-
-/// Calls `visit` with each line, less its newline.
-pub fn for_each_line(
-    table: &dyn Table,
-    mut visit: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut lines = LineReader::at(table.text(), 0)?;
-    while let Some((_, line)) = lines.next()? {
-        visit(line)?;
-    }
-    table.for_each_row(&Places::ALL, &mut |row| visit(&row.line()?))
 }
 
 /// Writes all that is read through it, so that text is copied and indexed in one pass.

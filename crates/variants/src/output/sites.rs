@@ -7,6 +7,7 @@ use super::select::Places;
 use super::table::{Block, BlocksVisitor, RowVisitor, Table, visit_blocks};
 use crate::bgzf;
 use sluice_mapreduce::PartBytes;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 pub struct SitesOf<'a> {
@@ -40,6 +41,10 @@ impl Table for SitesOf<'_> {
 
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
         Ok(self.part.columns()?.map(|(_, style)| (Vec::new(), style)))
+    }
+
+    fn contig_numbers(&self) -> Option<BTreeMap<String, u32>> {
+        self.part.contig_numbers()
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {

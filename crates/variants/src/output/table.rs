@@ -8,6 +8,7 @@ use super::select::Places;
 use super::vcf::{self, Counts, Info};
 use crate::pileup::Change;
 use sluice_mapreduce::PartBytes;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -26,6 +27,9 @@ pub trait Table {
 
     /// Its samples and its style, unless it is all text.
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>>;
+
+    /// The places in the header of its rows' contigs, if it knows them.
+    fn contig_numbers(&self) -> Option<BTreeMap<String, u32>>;
 
     /// Visits its blocks in order, some at a time. It leaves out those that have none of these places.
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()>;
@@ -127,14 +131,6 @@ impl Row<'_> {
     /// Its first eight columns.
     pub fn without_samples(self) -> Self {
         Row { info: Some(self.info()), counts: &[], ..self }
-    }
-
-    /// Its line of the VCF, less the newline.
-    pub fn line(&self) -> io::Result<Vec<u8>> {
-        let mut line = Vec::new();
-        self.append(&mut line, |line| line, |_| Ok(()))?;
-        line.pop();
-        Ok(line)
     }
 
     /// Appends its line to the `text` that a writer holds. Calls `drain` now and then, and at the end.

@@ -74,7 +74,7 @@ impl Counts {
 }
 
 /// All of a sample's depth, as a [`share`].
-const WHOLE_SHARE: u64 = 10_000;
+pub const WHOLE_SHARE: u64 = 10_000;
 
 /// The part of a sample's depth that some reads are. It is an integer, so that its sums are exact.
 #[inline]
@@ -93,6 +93,12 @@ pub struct Info {
 }
 
 impl Info {
+    /// The values of `QS`.
+    pub fn shares(&self) -> [f64; 2] {
+        [self.samples * WHOLE_SHARE - self.share, self.share]
+            .map(|sum| sum as f64 / WHOLE_SHARE as f64)
+    }
+
     pub fn of(samples: &[Counts], genotypes: bool) -> Info {
         let mut info = Info::default();
         for counts @ Counts { site, allele } in samples {
@@ -134,7 +140,12 @@ pub fn preamble(options: &Variants, reference: &Reference, out: &mut impl Write)
     for Contig { name, length, .. } in reference.contigs() {
         writeln!(out, "##contig=<ID={name},length={length}>")?;
     }
-    write!(out, "{DEFINITIONS}{}", if options.genotypes { GENOTYPE_DEFINITIONS } else { "" })
+    out.write_all(definitions(options.genotypes).as_bytes())
+}
+
+/// The lines of the header that declare the fields.
+pub fn definitions(has_genotypes: bool) -> String {
+    format!("{DEFINITIONS}{}", if has_genotypes { GENOTYPE_DEFINITIONS } else { "" })
 }
 
 /// Appends the header's last line. A VCF without samples has no `FORMAT` either.
@@ -203,8 +214,7 @@ pub fn continue_row(allele: &[u8], info: &Info, genotypes: bool, text: &mut Vec<
     }
     if genotypes {
         // From this, `bcftools call` estimates the allele's frequency.
-        let shares = [info.samples * WHOLE_SHARE - info.share, info.share];
-        let [without, with] = shares.map(|sum| sum as f64 / WHOLE_SHARE as f64);
+        let [without, with] = info.shares();
         text.extend(format!(";QS={without},{with}").as_bytes());
     }
 }

@@ -62,7 +62,8 @@ pub struct FetchOptions {
     #[arg(long, value_name = "FILE[:COLUMNS]")]
     groups: Option<String>,
 
-    /// What -o gets [default: the job's own format, or tsv for an answer that is no VCF]
+    /// What to write [default: with -o the job's own format, and otherwise vcf; or tsv for an answer
+    /// that is no VCF]
     #[arg(long)]
     format: Option<AnswerFormat>,
 }
@@ -70,6 +71,7 @@ pub struct FetchOptions {
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum AnswerFormat {
     Vcf,
+    Bcf,
     Parquet,
     Tsv,
 }
@@ -95,7 +97,8 @@ impl FetchOptions {
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         });
         let (since, format) = (options.new_since, options.format);
-        Ok(Some(Box::new(Asked { query: options.into_query()?, since, format, files })))
+        let is_whole = options == FetchOptions { format, ..FetchOptions::default() };
+        Ok(Some(Box::new(Asked { query: options.into_query()?, since, format, is_whole, files })))
     }
 
     fn question(&self) -> Question {

@@ -6,7 +6,7 @@ use super::frame::TableFile;
 use super::{Query, Question};
 use crate::Variants;
 use crate::options::Format;
-use crate::output::{Header, Part, Places, Rendering, Table};
+use crate::output::{AsOneFile, Header, Part, Places, Rendering, Table};
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{
     Answer, Failure, Holders, JobId, LookUp, OutputFormat, PartFile, Reach, Result, StoredRecords,
@@ -20,6 +20,8 @@ pub(super) struct Asked {
     /// The job whose rows are left out.
     pub since: Option<JobId>,
     pub format: Option<AnswerFormat>,
+    /// Whether it asks for nothing but a format.
+    pub is_whole: bool,
     pub files: Vec<PathBuf>,
 }
 
@@ -32,13 +34,26 @@ impl LookUp for Asked {
         Box::new(Rendering::Vcf)
     }
 
+    fn whole_as(&self) -> Option<String> {
+        let format = self.format.filter(|_| self.is_whole)?.of_rows().ok()?;
+        Some(Rendering::from(format).name())
+    }
+
     fn answer(&self, holders: &mut dyn Holders, is_printed: bool) -> Result<Answer> {
-        if is_printed && self.format == Some(AnswerFormat::Parquet) {
-            return Err(Failure::Input("only text is printed; name a folder with -o DIR".into()));
+        let is_binary = matches!(self.format, Some(AnswerFormat::Bcf | AnswerFormat::Parquet));
+        let has_rows = matches!(self.query.question, Question::Rows | Question::Sites);
+        if is_printed && is_binary && !has_rows {
+            return Err(Failure::Input(
+                "this answer is printed only as text; name a folder with -o DIR".into(),
+            ));
         }
         match self.query.question {
             Question::Rows | Question::Sites => {
-                let format = Box::new(self.rendering(holders, is_printed)?);
+                let rendering = self.rendering(holders, is_printed)?;
+                let format: Box<dyn OutputFormat> = match is_printed && is_binary {
+                    true => Box::new(AsOneFile(rendering)),
+                    false => Box::new(rendering),
+                };
                 Ok(Answer { format, parts: self.ask(holders)? })
             }
             Question::Carriers => {
@@ -49,19 +64,28 @@ impl LookUp for Asked {
     }
 }
 
+impl AnswerFormat {
+    fn of_rows(self) -> Result<Format> {
+        match self {
+            AnswerFormat::Vcf => Ok(Format::Vcf),
+            AnswerFormat::Bcf => Ok(Format::Bcf),
+            AnswerFormat::Parquet => Ok(Format::Parquet),
+            AnswerFormat::Tsv => {
+                Err(Failure::Input("rows have no --format tsv; give another".into()))
+            }
+        }
+    }
+}
+
 impl Asked {
     fn rendering(&self, holders: &mut dyn Holders, is_printed: bool) -> Result<Rendering> {
         let format = match self.format {
-            Some(AnswerFormat::Vcf) => Format::Vcf,
-            Some(AnswerFormat::Parquet) => Format::Parquet,
-            Some(AnswerFormat::Tsv) => {
-                return Err(Failure::Input("rows have no --format tsv; give another".into()));
-            }
+            Some(format) => format.of_rows()?,
             None if is_printed => Format::Vcf,
             None => options_of(holders)?.format,
         };
-        Ok(match (format, &self.query.question) {
-            (Format::Vcf, Question::Sites) => Rendering::Sites,
+        Ok(match self.query.question {
+            Question::Sites => Rendering::Sites(format),
             _ => format.into(),
         })
     }

@@ -14,6 +14,7 @@ mod htsjdk;
 mod index;
 mod mates;
 mod mpileup;
+mod next_tool;
 mod nothing_dropped;
 mod one_reading;
 mod options;

@@ -27,6 +27,7 @@ pub use writer::{Writer, write_table};
 
 use super::Style;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 
 /// No BGZF block ends so, since its last four bytes are a length of at most 65,536.
@@ -39,6 +40,9 @@ struct Manifest {
     style: Style,
     text_bytes: u64,
     blocks: Vec<BlockEntry>,
+    /// See [`Table::contig_numbers`](super::table::Table::contig_numbers). Revisions up to 4 lack them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    contigs: Option<BTreeMap<String, u32>>,
     /// The [suffixes](super::Frequencies::suffixes) of its rows' frequencies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     groups: Vec<String>,

@@ -9,6 +9,7 @@ use crate::output::table::{self, Annex, BlocksVisitor, Row, RowVisitor, Table, v
 use crate::output::{Counts, Frequencies, Style};
 use crate::pileup::Change;
 use sluice_mapreduce::PartBytes;
+use std::collections::BTreeMap;
 use std::io;
 
 const TRAILER_BYTES: u64 = 16;
@@ -81,6 +82,10 @@ impl Table for Part<'_> {
         let Manifest { samples, style, .. } = &self.manifest;
         let samples = samples.iter().map(String::as_str).collect();
         Ok((!self.is_all_text()).then_some((samples, style)))
+    }
+
+    fn contig_numbers(&self) -> Option<BTreeMap<String, u32>> {
+        self.manifest.contigs.clone()
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {

@@ -23,6 +23,7 @@ pub fn write_table(table: &dyn Table, out: &mut dyn Write) -> io::Result<()> {
     let Some((samples, style)) = table.columns()? else { return Ok(()) };
     let samples = samples.into_iter().map(String::from).collect();
     let mut part = Writer::new(out, text_bytes, samples, style.clone());
+    part.manifest.contigs = table.contig_numbers();
     table.for_each_row(&Places::ALL, &mut |row| part.write_whole_row(&row))?;
     part.finish()
 }
@@ -83,6 +84,13 @@ impl<W: Write> Writer<W> {
     pub fn write_annex(&mut self, letters: &[u8]) -> io::Result<()> {
         self.entry.annex_bytes += letters.len() as u64;
         self.out.write_all(letters)
+    }
+
+    /// Notes the [number](Table::contig_numbers) of each contig that has rows. Call it after the last row.
+    pub fn number_contigs(&mut self, number_of: impl Fn(&str) -> Option<u32>) {
+        let spans = self.manifest.blocks.iter().chain([&self.entry]).flat_map(|block| &block.spans);
+        let numbered = |Span { contig, .. }: &Span| Some((contig.clone(), number_of(contig)?));
+        self.manifest.contigs = spans.map(numbered).collect();
     }
 
     /// Gives the next row an ID.

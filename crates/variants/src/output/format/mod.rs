@@ -1,14 +1,19 @@
 //! The formats in which the analyst can get an output. Each takes an ordinary part, a part of a version
 //! of a cohort store, and whatever its own `select` has made of either.
 
+mod one_file;
+
+pub use one_file::AsOneFile;
+
 use super::changes::ChangeList;
 use super::compact::{self, Part};
 use super::index::Chunks;
-use super::lines::Header;
+use super::parquet::{self, ByAllele, BySample, Shape};
+use super::schema::Schema;
 use super::sites::SitesOf;
 use super::stored::{Scope, View};
 use super::table::Table;
-use super::{parquet, render};
+use super::{bcf, render};
 use crate::bgzf::END_MARKER;
 use crate::options::Format;
 use crate::query;
@@ -20,12 +25,23 @@ use std::io::{self, BufWriter, Write};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Rendering {
     Vcf,
+    Bcf,
     Parquet,
     /// The first eight columns of the VCF.
-    Sites,
+    Sites(Format),
     /// The VCF that a job over only the new and changed samples would give.
     NewSamples,
 }
+
+const NAMES: [(Rendering, &str); 7] = [
+    (Rendering::Vcf, "vcf"),
+    (Rendering::Bcf, "bcf"),
+    (Rendering::Parquet, "parquet"),
+    (Rendering::Sites(Format::Vcf), "sites"),
+    (Rendering::Sites(Format::Bcf), "sites-bcf"),
+    (Rendering::Sites(Format::Parquet), "sites-parquet"),
+    (Rendering::NewSamples, "new-samples"),
+];
 
 /// The format that has this [name](OutputFormat::name).
 pub fn format_named(name: &str) -> Box<dyn OutputFormat> {
@@ -35,24 +51,38 @@ pub fn format_named(name: &str) -> Box<dyn OutputFormat> {
     if name == ChangeList::NAME {
         return Box::new(ChangeList);
     }
-    let mut others = [Rendering::Parquet, Rendering::Sites, Rendering::NewSamples].into_iter();
-    Box::new(others.find(|other| other.name() == name).unwrap_or(Rendering::Vcf))
+    Box::new(NAMES.iter().find(|named| named.1 == name).map_or(Rendering::Vcf, |named| named.0))
 }
 
 impl From<Format> for Rendering {
     fn from(format: Format) -> Rendering {
         match format {
             Format::Vcf => Rendering::Vcf,
+            Format::Bcf => Rendering::Bcf,
             Format::Parquet => Rendering::Parquet,
         }
     }
 }
 
 impl Rendering {
+    fn format(self) -> Format {
+        match self {
+            Rendering::Vcf | Rendering::NewSamples => Format::Vcf,
+            Rendering::Bcf => Format::Bcf,
+            Rendering::Parquet => Format::Parquet,
+            Rendering::Sites(format) => format,
+        }
+    }
+
+    /// The table that it is, as Parquet.
+    fn shape(self) -> &'static dyn Shape {
+        if let Rendering::Sites(_) = self { &ByAllele } else { &BySample }
+    }
+
     fn scope(self) -> Scope<'static> {
         match self {
-            Rendering::Vcf | Rendering::Parquet => Scope::Cohort,
-            Rendering::Sites => Scope::Samples(&[]),
+            Rendering::Vcf | Rendering::Bcf | Rendering::Parquet => Scope::Cohort,
+            Rendering::Sites(_) => Scope::Samples(&[]),
             Rendering::NewSamples => Scope::Fresh,
         }
     }
@@ -65,7 +95,7 @@ impl Rendering {
     ) -> io::Result<T> {
         match Version::open(part).map_err(io::Error::other)? {
             Some(version) => read(&View::open(&version, self.scope())?),
-            None if self == Rendering::Sites => read(&SitesOf::new(Part::open(part)?)?),
+            None if matches!(self, Rendering::Sites(_)) => read(&SitesOf::new(Part::open(part)?)?),
             None => read(&Part::open(part)?),
         }
     }
@@ -73,47 +103,37 @@ impl Rendering {
 
 impl OutputFormat for Rendering {
     fn name(&self) -> String {
-        match self {
-            Rendering::Vcf => "vcf".into(),
-            Rendering::Parquet => "parquet".into(),
-            Rendering::Sites => "sites".into(),
-            Rendering::NewSamples => "new-samples".into(),
-        }
+        NAMES.iter().filter(|named| named.0 == *self).map(|named| named.1).collect()
     }
 
     fn layout(&self) -> Layout {
-        let vcf = |name, index| Layout::Joined { name, trailer: END_MARKER, index };
+        let file = |name, index| Layout::Joined { name, trailer: END_MARKER, index };
+        let table = |folder| Layout::Separate { folder, extension: "parquet".into() };
         match self {
-            Rendering::Vcf => vcf("variants.vcf.gz", "variants.vcf.gz.csi"),
-            Rendering::Sites => vcf("sites.vcf.gz", "sites.vcf.gz.csi"),
-            Rendering::NewSamples => vcf("new-samples.vcf.gz", "new-samples.vcf.gz.csi"),
-            Rendering::Parquet => {
-                Layout::Separate { folder: "variants.parquet/", extension: "parquet".into() }
-            }
+            Rendering::Vcf => file("variants.vcf.gz", "variants.vcf.gz.csi"),
+            Rendering::Bcf => file("variants.bcf", "variants.bcf.csi"),
+            Rendering::Parquet => table("variants.parquet/"),
+            Rendering::Sites(Format::Vcf) => file("sites.vcf.gz", "sites.vcf.gz.csi"),
+            Rendering::Sites(Format::Bcf) => file("sites.bcf", "sites.bcf.csi"),
+            Rendering::Sites(Format::Parquet) => table("sites.parquet/"),
+            Rendering::NewSamples => file("new-samples.vcf.gz", "new-samples.vcf.gz.csi"),
         }
     }
 
     fn batches_read(&self) -> BatchesRead {
         match self {
-            Rendering::Vcf | Rendering::Parquet => BatchesRead::All,
-            Rendering::Sites => BatchesRead::None,
+            Rendering::Vcf | Rendering::Bcf | Rendering::Parquet => BatchesRead::All,
+            Rendering::Sites(_) => BatchesRead::None,
             Rendering::NewSamples => BatchesRead::Fresh,
         }
     }
 
     fn needs_header(&self) -> bool {
-        *self == Rendering::Parquet
+        self.format() != Format::Vcf
     }
 
-    /// Only parts that are all text need this. The others name their samples themselves.
     fn read_header(&self, first: PartBytes<'_>) -> io::Result<Vec<u8>> {
-        self.with_table(first, |table| {
-            if table.columns()?.is_some() {
-                return Ok(Vec::new());
-            }
-            let Header { samples, has_genotypes, .. } = Header::read(table.text())?;
-            postcard::to_stdvec(&(samples, has_genotypes)).map_err(io::Error::other)
-        })
+        self.with_table(first, |table| Schema::read(table, self.format()))
     }
 
     fn write_part(
@@ -123,23 +143,32 @@ impl OutputFormat for Rendering {
         out: &mut (dyn Write + Send),
     ) -> io::Result<Vec<u8>> {
         self.with_table(part, |table| {
-            if *self != Rendering::Parquet {
-                let chunks = render::write_vcf(table, out)?;
-                return postcard::to_stdvec(&chunks).map_err(io::Error::other);
-            }
-            let (samples, has_genotypes) = match table.columns()? {
-                Some((names, style)) => (names, style.genotypes.is_some()),
-                None => postcard::from_bytes(header).map_err(io::Error::other)?,
+            let chunks = match self.format() {
+                Format::Vcf => render::write_vcf(table, out)?,
+                Format::Bcf => bcf::write(table, &Schema::of(table, header)?, out)?,
+                Format::Parquet => {
+                    let (shape, schema) = (self.shape(), &Schema::of(table, header)?);
+                    parquet::write(shape, schema, out, |file| shape.append(table, schema, file))?;
+                    return Ok(Vec::new());
+                }
             };
-            parquet::write(table, samples, has_genotypes, out).map(|()| Vec::new())
+            postcard::to_stdvec(&chunks).map_err(io::Error::other)
         })
     }
 
     fn write_index(&self, pieces: Vec<Vec<u8>>, out: &mut dyn Write) -> io::Result<()> {
-        Chunks::join(&pieces)?.write_csi(out)
+        let chunks = Chunks::join(&pieces)?;
+        if self.format() == Format::Bcf {
+            chunks.write_csi_of_bcf(out)
+        } else {
+            chunks.write_csi(out)
+        }
     }
 
     fn second_index(&self, pieces: &[Vec<u8>]) -> io::Result<Option<(&'static str, Vec<u8>)>> {
+        if self.format() != Format::Vcf {
+            return Ok(None);
+        }
         Ok(Chunks::join(pieces)?.tbi()?.map(|index| ("tbi", index)))
     }
 

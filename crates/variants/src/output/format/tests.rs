@@ -22,8 +22,9 @@ fn of_text(text: &[u8]) -> Vec<u8> {
 fn compact_part(samples: usize, rows: u64) -> Vec<u8> {
     let names = Vec::from_iter((0..samples).map(|sample| format!("s{sample}")));
     let header = format!(
-        "##contig=<ID=a,length=999999>\n##contig=<ID=b,length=999999>\n\
+        "##contig=<ID=a,length=999999>\n##contig=<ID=b,length=999999>\n{}\
          #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n",
+        crate::output::vcf::definitions(false),
         names.join("\t")
     );
     let mut file = of_text(header.as_bytes());
@@ -81,7 +82,23 @@ fn a_part_of_text_gives_the_same_files_as_a_compact_one() {
     let text = of_text(&printed(&compact));
     assert!(rendered(Rendering::Vcf, &text).0 == text);
     assert!(printed(&rendered(Rendering::Vcf, &compact).0) == printed(&text));
-    assert!(rendered(Rendering::Parquet, &text) == rendered(Rendering::Parquet, &compact));
+    for (format, name) in NAMES.into_iter().filter(|(format, _)| format.needs_header()) {
+        assert!(rendered(format, &text) == rendered(format, &compact), "{name}");
+    }
+}
+
+#[test]
+fn a_number_that_bcf_cannot_hold_is_refused() {
+    for (depth, fits) in [(i32::MAX as u64, true), (1 << 31, false)] {
+        let row = format!("a\t1\t.\tA\tC\t.\t.\tNS=0;DP={depth};ADF=0,0;ADR=0,0\n");
+        let part = of_text(&[printed(&compact_part(1, 0)), row.into()].concat());
+        let header = Rendering::Bcf.read_header(bytes(&part)).unwrap();
+        let failure = Rendering::Bcf.write_part(bytes(&part), &header, &mut io::sink()).err();
+        assert_eq!(
+            failure.map(|why| why.to_string().contains("too large")),
+            (!fits).then_some(true)
+        );
+    }
 }
 
 #[test]
@@ -133,14 +150,14 @@ fn a_region_is_read_from_its_own_blocks_alone() {
 /// The contexts are what a client that does not run our code might send.
 #[test]
 fn a_forged_context_cannot_multiply_a_part() {
-    let file = of_text(b"c\t1\t.\tA\tC\t.\t.\t.\tDP:ADF:ADR\t1:1,0:0,0\n");
+    let file = of_text(b"c\t1\t.\tA\tC\t.\t.\tNS=1;DP=1;ADF=1,0;ADR=0,0\tDP:ADF:ADR\t1:1,0:0,0\n");
     for (times, is_sound) in [(1, true), (1_000_000, false)] {
         let plan = query::tests::plan_of_the_first_sample(times);
         assert_eq!(
             Rendering::Vcf.select(bytes(&file), &plan, Reach::Rows, &mut io::sink()).is_ok(),
             is_sound
         );
-        let header = postcard::to_stdvec(&(vec![""; times], false)).unwrap();
+        let header = postcard::to_stdvec(&(0, 0, false, vec![""; times])).unwrap();
         let failure = Rendering::Parquet.write_part(bytes(&file), &header, &mut io::sink()).err();
         assert_eq!(failure.is_some_and(|it| it.to_string().contains("samples")), !is_sound);
     }

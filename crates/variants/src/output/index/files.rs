@@ -25,6 +25,18 @@ impl Chunks {
         write(Kind::Csi, csi_header(&as_tabix_describes(&contigs), contigs.len()), &contigs, out)
     }
 
+    /// Writes the CSI of a whole BCF file, which has an entry for each contig of the header.
+    pub fn write_csi_of_bcf(&self, out: impl Write) -> io::Result<()> {
+        let mut with_rows = self.by_contig().into_iter().peekable();
+        let contigs = Vec::from_iter((0..self.numbered_contigs as u32).map(|number| {
+            with_rows.next_if(|chunks| chunks[0].contig == number.to_le_bytes()).unwrap_or_default()
+        }));
+        if with_rows.next().is_some() {
+            return Err(io::Error::other("the rows are not in the order of the header's contigs"));
+        }
+        write(Kind::Csi, csi_header(&[], contigs.len()), &contigs, out)
+    }
+
     /// The TBI of a whole VCF, unless a contig is too long for one.
     pub fn tbi(&self) -> io::Result<Option<Vec<u8>>> {
         // A row may reach past its contig's end.

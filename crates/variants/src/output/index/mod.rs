@@ -20,6 +20,7 @@ const DEPTH: u32 = 6;
 /// Rows that follow each other and share a bin.
 #[derive(Serialize, Deserialize)]
 struct Chunk {
+    /// As the rows name it: by its name in VCF, and by the bytes of its number in BCF.
     contig: Vec<u8>,
     bin: Bin,
     /// Where the furthest of the rows ends on the contig.
@@ -37,6 +38,8 @@ pub struct Chunks {
     bytes: u64,
     /// The length of the longest contig that any header in it lists.
     longest_contig: u64,
+    /// How many contigs it lists, if it has the header of a BCF file.
+    numbered_contigs: usize,
 }
 
 impl Chunks {
@@ -52,6 +55,11 @@ impl Chunks {
             }
         })?;
         Ok(found.ending_at(bytes))
+    }
+
+    /// The stretch with which a BCF file begins.
+    pub fn of_bcf_header(contigs: usize) -> Chunks {
+        Chunks { numbered_contigs: contigs, ..Chunks::default() }
     }
 
     /// Puts together a file's, from each part's piece of the index.
@@ -99,6 +107,7 @@ impl Chunks {
             self.chunks.extend(next.chunks)
         }
         self.bytes += next.bytes;
+        self.numbered_contigs += next.numbered_contigs;
         self.longest_contig = self.longest_contig.max(next.longest_contig);
     }
 }

@@ -16,6 +16,7 @@ use band::{Band, Rows};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{Failure, PartBytes, Result};
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 /// Which rows and columns of a version are meant.
@@ -126,6 +127,17 @@ impl Table for View<'_> {
 
     fn columns(&self) -> io::Result<Option<(Vec<&str>, &Style)>> {
         Ok(Some((self.listed_columns()?.names.clone(), &self.summary.manifest.style)))
+    }
+
+    fn contig_numbers(&self) -> Option<BTreeMap<String, u32>> {
+        Some(
+            self.summary
+                .manifest
+                .contigs
+                .iter()
+                .map(|(number, name)| (name.clone(), *number))
+                .collect(),
+        )
     }
 
     fn for_blocks(&self, places: &Places, visit: &mut BlocksVisitor<'_>) -> io::Result<()> {
