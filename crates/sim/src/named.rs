@@ -170,6 +170,7 @@ impl NightlyJob {
             sickness: None,
             disturbance: None,
             racks: 0,
+            uplink_slots: None,
             keeps_runs: false,
             hot_share: 0.0,
             unsampled_share: 0.0,

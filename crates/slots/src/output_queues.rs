@@ -3,7 +3,7 @@
 
 use super::chain::TransferChain;
 use super::ports::PortSet;
-use super::room::{Room, Search, pair};
+use super::room::{BookedUp, Room, Search, pair};
 use super::{Batch, NodeId, Port, Route};
 use crate::tuning::*;
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ pub(super) struct OutputQueues {
     batches: FxHashMap<(Port, Port), VecDeque<Batch>>,
     senders: Side,
     receivers: Side,
+    /// The senders that may have a batch for their own racks. Those go early, so they are soon few.
+    local_senders: PortSet,
     /// The ports at which each node has had a batch. A worker has one, but a borrower may have many.
     ports_of: FxHashMap<NodeId, BTreeSet<Port>>,
 }
@@ -95,12 +97,40 @@ impl OutputQueues {
 
     /// The next batch for which there is room, and whose ports are in neither set.
     pub fn take(&mut self, room: &Room, full_out: &PortSet, full_in: &PortSet) -> Option<Batch> {
-        let ports = self.next_pair(room, full_out, full_in)?;
-        (self.senders.last, self.receivers.last) = ports;
+        let anywhere = match room.trunks {
+            _ if self.batches.is_empty() => return None,
+            None => self.next_pair(room, full_out, full_in),
+            Some(BookedUp { core: true, .. }) => None,
+            Some(BookedUp { out_of, into, .. }) => {
+                self.next_pair(room, &out_of.clone().union(full_out), &into.clone().union(full_in))
+            }
+        };
+        anywhere.inspect(|ports| (self.senders.last, self.receivers.last) = *ports);
+        let ports = anywhere
+            .or_else(|| room.trunks.and_then(|_| self.local_pair(room, full_out, full_in)))?;
         self.pop(ports)
     }
 
-    /// The ports of that batch.
+    /// The ports of a batch that stays within a rack.
+    fn local_pair(
+        &mut self,
+        room: &Room,
+        full_out: &PortSet,
+        full_in: &PortSet,
+    ) -> Option<(Port, Port)> {
+        let mut search = room.search(End::Sender, self.receivers.last, full_in);
+        let (mut near, mut without, none) = (PortSet::default(), Vec::new(), PortSet::default());
+        let found = self.local_senders.after(self.senders.last, full_out).find_map(|port| {
+            let rack = room.topology.uplink_of(port).map(|rack| room.topology.ports_in(rack));
+            near.set_to_common(&self.senders.partners[&port], rack.unwrap_or(&none));
+            without.extend(near.is_empty().then_some(port));
+            search.pair_for(port, &near)
+        });
+        without.into_iter().for_each(|port| self.local_senders.set(port, false));
+        found
+    }
+
+    /// The ports of the next batch, if the trunks have room for any.
     pub fn next_pair(
         &self,
         room: &Room,
@@ -268,6 +298,7 @@ impl OutputQueues {
         *self.backlogs.entry(to).or_default() += bytes;
         let queue = self.batches.entry((from, to)).or_insert_with(|| {
             self.senders.set(from, to, true);
+            self.local_senders.set(from, true);
             self.receivers.set(to, from, true);
             VecDeque::with_capacity(1)
         });

@@ -25,17 +25,10 @@ impl PortSet {
         self
     }
 
-    pub fn copy_from(&mut self, other: &PortSet) {
-        self.0.clone_from(&other.0);
-    }
-
-    pub fn remove_all(&mut self, other: &PortSet) {
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= !other);
-    }
-
-    pub fn keep_only(&mut self, other: &PortSet) {
-        self.0.truncate(other.0.len());
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= other);
+    /// Makes this the set of the ports that are in both of those.
+    pub fn set_to_common(&mut self, one: &PortSet, other: &PortSet) {
+        self.0.clear();
+        self.0.extend(one.0.iter().zip(&other.0).map(|(one, other)| one & other));
     }
 
     /// The members, in order.

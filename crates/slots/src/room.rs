@@ -1,7 +1,8 @@
 //! Finds pairs of ports between which every link has room for another transfer.
 //!
-//! Where all routes are alike, that is any pair of ports that are not full. Otherwise a port's partners
-//! are tried in turn, and a link that lacks room rules out at once all the partners behind it. So a
+//! Where all routes are alike, that is any pair of ports that are not full. An uplink that is booked up
+//! rules out all ports behind it at once, except for transfers within its rack. Where rates differ, a port's
+//! partners are tried in turn, but one that lacks room is not tried again for a port of the same rate. So a
 //! search takes a few steps for each port, and not one for each pair.
 
 use crate::claim::{Claim, TrunkUse};
@@ -15,10 +16,34 @@ pub(crate) struct Room<'t> {
     pub topology: &'t Topology,
     pub out_of: &'t PortUse,
     pub into: &'t PortUse,
-    /// The trunks, and the slots' worth that may be booked on the core. Without them only ports count.
-    pub trunks: Option<(&'t TrunkUse, usize)>,
+    /// Without this, only the ports count.
+    pub trunks: Option<&'t BookedUp>,
     /// The ports, out and in, that no transfer may take a mere part of.
     pub unshared: Option<&'t (PortSet, PortSet)>,
+}
+
+/// The trunks for which no further transfer is prepared.
+#[derive(Default)]
+pub(crate) struct BookedUp {
+    pub core: bool,
+    /// The ports that cannot send out of their racks, and those that cannot be sent into them.
+    pub out_of: PortSet,
+    pub into: PortSet,
+}
+
+impl BookedUp {
+    /// `total` is the slots' worth that may be booked on the core.
+    pub fn find(topology: &Topology, trunks: &TrunkUse, total: usize) -> BookedUp {
+        if trunks.is_booked_up(topology, Link::Core, total) {
+            return BookedUp { core: true, ..BookedUp::default() };
+        }
+        let [out_of, into] = [Link::Up, Link::Down].map(|link| {
+            let racks =
+                topology.uplinks().filter(|rack| trunks.is_booked_up(topology, link(*rack), total));
+            racks.fold(PortSet::default(), |ports, rack| ports.union(topology.ports_in(rack)))
+        });
+        BookedUp { core: false, out_of, into }
+    }
 }
 
 /// The sender and the receiver, if `port` is the end `at`.
@@ -35,21 +60,18 @@ impl<'t> Room<'t> {
         if at == End::Sender { self.into } else { self.out_of }
     }
 
-    /// A link that has no room for a transfer between these ports.
-    fn obstacle(&self, ports: (Port, Port)) -> Option<Link> {
-        let (topology, claim) = (self.topology, self.topology.claim(ports.into()));
+    /// An end whose port has no room for a transfer between these two.
+    fn obstacle(&self, (from, to): (Port, Port)) -> Option<End> {
+        let weight = self.topology.port_rate(from).min(self.topology.port_rate(to));
         let lacks = |ports: &PortUse, port, unshared: Option<&PortSet>| {
-            let is_part = claim.weight < topology.port_rate(port);
-            !ports.fits(topology, port, claim.weight)
-                || is_part && unshared.is_some_and(|unshared| unshared.contains(port))
+            !ports.fits(self.topology, port, weight)
+                || unshared.is_some_and(|unshared| {
+                    unshared.contains(port) && weight < self.topology.port_rate(port)
+                })
         };
-        let trunk = self.trunks.and_then(|(trunks, total)| {
-            claim.trunks().find(|link| trunks.is_booked_up(topology, *link, total))
-        });
         let (out_of, into) = self.unshared.map(|(out_of, into)| (out_of, into)).unzip();
-        trunk
-            .or_else(|| lacks(self.out_of, claim.from, out_of).then_some(Link::Out(claim.from)))
-            .or_else(|| lacks(self.into, claim.to, into).then_some(Link::In(claim.to)))
+        let sender = lacks(self.out_of, from, out_of).then_some(End::Sender);
+        sender.or_else(|| lacks(self.into, to, into).then_some(End::Receiver))
     }
 
     /// Whether a transfer with `partner` can join a chain that has this claim, and shares the end `at`.
@@ -60,7 +82,7 @@ impl<'t> Room<'t> {
 
     /// Begins to look for partners of ports at the end `at`, going round from the one after `last`.
     pub fn search<'s>(&'s self, at: End, last: Port, full: &'s PortSet) -> Search<'s> {
-        Search { room: self, at, last, full, left: PortSet::default(), cramped: Vec::new() }
+        Search { room: self, at, last, full, cramped: Vec::new() }
     }
 }
 
@@ -70,9 +92,7 @@ pub(crate) struct Search<'s> {
     last: Port,
     /// The partners that are out of the question.
     full: &'s PortSet,
-    /// The partners that are still to be tried with the present port.
-    left: PortSet,
-    /// Those that have been found to lack room for a port of each rate.
+    /// Those, and the ones that have been found to lack room for a port of each rate.
     cramped: Vec<(u64, PortSet)>,
 }
 
@@ -83,9 +103,9 @@ impl Search<'_> {
         if !partners.has_any_but(self.full) {
             return None;
         }
-        let partner = match self.room.topology.is_uniform() {
-            true => partners.after(self.last, self.full).next(),
-            false => {
+        let partner = match self.room.topology.has_stated_rates() {
+            false => partners.after(self.last, self.full).next(),
+            true => {
                 self.shared_partner(port, partners).or_else(|| self.any_partner(port, partners))
             }
         };
@@ -103,31 +123,26 @@ impl Search<'_> {
     }
 
     fn any_partner(&mut self, port: Port, partners: &PortSet) -> Option<Port> {
-        let Search { room, at, last, full, left, cramped } = self;
+        let Search { room, at, last, full, cramped } = self;
         let (topology, rate) = (room.topology, room.topology.port_rate(port));
         let known = cramped.iter().position(|(of, _)| *of == rate).unwrap_or_else(|| {
             cramped.push((rate, full.clone()));
             cramped.len() - 1
         });
-        let (cramped, own_rack) = (&mut cramped[known].1, topology.uplink_of(port));
-        left.copy_from(partners);
-        loop {
-            let partner = left.after(*last, cramped).next()?;
-            let Some(obstacle) = room.obstacle(pair(*at, port, partner)) else {
-                return Some(partner);
-            };
-            match (obstacle, *at) {
-                (Link::In(_), End::Sender) | (Link::Out(_), End::Receiver) => {
-                    cramped.set(partner, true)
-                }
-                (Link::In(_) | Link::Out(_), _) => left.set(partner, false),
-                (Link::Up(rack) | Link::Down(rack), _) if Some(rack) != own_rack => {
-                    left.remove_all(topology.ports_in(rack))
-                }
-                (Link::Up(_) | Link::Core | Link::Down(_), _) => {
-                    left.keep_only(topology.ports_in(own_rack?))
-                }
+        let cramped = &mut cramped[known].1;
+        let (mut after, mut wants_slow) = (*last, false);
+        // This ends at the first partner for which it is the port itself that lacks room.
+        while !wants_slow && partners.has_any_but(cramped) {
+            after = partners.after(after, cramped).next()?;
+            match room.obstacle(pair(*at, port, after)) {
+                None => return Some(after),
+                Some(end) if end == *at => wants_slow = true,
+                Some(_) => cramped.set(after, true),
             }
         }
+        let mut slow = wants_slow.then(|| topology.census.slow.after(*last, cramped))?;
+        slow.find(|partner| {
+            partners.contains(*partner) && room.obstacle(pair(*at, port, *partner)).is_none()
+        })
     }
 }

@@ -224,6 +224,10 @@ impl Topology {
         !self.has_uplinks && !self.has_stated_rates
     }
 
+    pub(crate) fn has_stated_rates(&self) -> bool {
+        self.has_stated_rates
+    }
+
     /// What one slot carries, in bytes a second. It is the rate of a port of which nothing is stated.
     pub fn full_rate(&self) -> u64 {
         self.full_rate

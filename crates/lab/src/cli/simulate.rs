@@ -29,6 +29,14 @@ pub struct Simulate {
     // journal/leader-under-load.md.
     #[arg(long)]
     charged: bool,
+    /// Put the workers in so many racks [default: as the scenario has them]
+    #[arg(long, value_name = "R")]
+    racks: Option<u32>,
+    /// Give each rack an uplink of so many slots
+    // Shows what uplinks cost or gain at full size. It is off since the scenarios have one switch. See
+    // journal/links.md.
+    #[arg(long, value_name = "U", value_parser = clap::value_parser!(u32).range(1..))]
+    uplink_slots: Option<u32>,
     /// How the input is shared out
     // The other strategies show what Sluice's own gains, and are off since they do not ship. Choose
     // one for that comparison. journal/policies.md has the lab's figures for equal shares; no gain
@@ -82,6 +90,9 @@ impl Simulate {
         night.merge_speedup = self.merge_speedup.unwrap_or(night.merge_speedup);
         night.files_per_sample = if self.unsorted { 0 } else { night.files_per_sample };
         night.is_charged = self.charged;
+        night.racks = self.racks.unwrap_or(night.racks);
+        night.uplink_slots = self.uplink_slots.or(night.uplink_slots);
+        anyhow::ensure!(night.racks > 0 || night.uplink_slots.is_none(), "give --racks too");
         night.disturbance = self.lose_at.map(Disturbance::WorkerLost).or(night.disturbance);
         if let Some(workers) = self.workers {
             night = night.scaled_to(workers);
