@@ -47,8 +47,8 @@ fn describe(findings: &ProbeResult) -> String {
         )
     } else if slots < configured_slots {
         format!(
-            "\nthe switch carries {transfers}, which is all that these machines can send; change \
-             nothing"
+            "\nthe switch carries {transfers}, which is all that these machines can send; leave \
+             the slots as they are"
         )
     } else {
         format!(
