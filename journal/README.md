@@ -79,6 +79,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [What the mappers of `variants` send](pileups.md), and [crowded windows](crowded-windows.md)
 - [From a worker's last map to the commit](end-of-a-job.md)
 - [Sites first](sites-first.md): sending only the counts that get a row
+- [Leaving errors out of the first stage](thinned-lists.md): the leader guesses who has all of a sample, and the reducer checks
 - [The layout of waves and reducers](layout.md): many narrow waves, each with reducers of its own
 - [Unsorted reads](unsorted-reads.md), and [answering without decoding](looking-up-pileups.md)
 - [One stage or two](one-stage-or-two.md): whether any job became slower, and a gain that the planner missed

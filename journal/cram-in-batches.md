@@ -87,7 +87,7 @@ Two runs of ten minutes, with 380,000 inputs together, then found no difference 
 We suspected that its gathers were why unbinned CRAM takes 0.75 to 0.78 of the old CPU there, or that the rule for slow gathers had turned the vectors off. Neither was so. A thousand lanes
 took 490 ns by gathers and 660 ns by loads, far from the rule's factor of two. These are CPU seconds of a whole job on 100 MB of BAM's reads, over three alternating runs:
 
-| | gathers | eight loads and blends (31cc7e3d) | htscodecs for streams that need a table |
+| | gathers | eight loads and blends (ba7dd9bb) | htscodecs for streams that need a table |
 |---|---|---|---|
 | binned 3.0 | 0.61 to 0.62 | 0.69 to 0.70 | 0.72 to 0.73 |
 | unbinned 3.0 | 0.51 to 0.52 | 0.54 to 0.56 | 0.56 to 0.66 |

@@ -473,6 +473,8 @@ pub struct PartitionContext<'a> {
     pub labels: &'a BTreeSet<String>,
     /// What an earlier job has made of it, in the stages of a job that has a [`Staged::series`].
     pub base: Base<'a>,
+    /// In the first stage's map, the records that no other is believed to share.
+    pub exclusive: &'a crate::Exclusive,
     /// What the job's own code may use.
     pub workspace: &'a Workspace,
 }
@@ -480,7 +482,14 @@ pub struct PartitionContext<'a> {
 impl<'a> PartitionContext<'a> {
     /// The one partition of keys that are not divided.
     pub fn sole(labels: &'a BTreeSet<String>, workspace: &'a Workspace) -> Self {
-        PartitionContext { index: 0, keys: &KeyRange::ALL, labels, base: Base::NONE, workspace }
+        PartitionContext {
+            index: 0,
+            keys: &KeyRange::ALL,
+            labels,
+            base: Base::NONE,
+            exclusive: crate::Exclusive::NONE,
+            workspace,
+        }
     }
 }
 

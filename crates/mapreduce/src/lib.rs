@@ -61,10 +61,10 @@ pub use output::{
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};
 pub use sluice_protocol::{
-    Accumulators, Blame, Cautions, ContentHash, ContentHasher, Failure, FileKind, FileReads,
-    Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand, PartitionBounds,
-    Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection, SelectionPlan, Selectivity,
-    Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
+    Accumulators, Blame, Cautions, ContentHash, ContentHasher, Exclusive, Failure, FileKind,
+    FileReads, Fingerprint, FirstReads, JobId, KeyRange, Lane, Legend, Names, OnDemand,
+    PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
+    SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{Inspection, LabelRules, name_hash};
 pub use sorter::Sorter;

@@ -20,8 +20,8 @@ use crate::merge::{Source, merge, merge_with};
 use crate::run::{RunWriter, UNPARTITIONED};
 use crate::tasks::{ReduceInput, catching_panics, half_of, write_part};
 use crate::{
-    ContentHash, Extent, Failure, Job, KeyRange, PartBytes, PartitionContext, RecordTotals,
-    Records, Result, Run, Staging, Workspace,
+    ContentHash, Exclusive, Extent, Failure, Job, KeyRange, PartBytes, PartitionContext,
+    RecordTotals, Records, Result, Run, Staging, Workspace,
 };
 use serde::{Deserialize, Serialize};
 use sluice_protocol::MapOutputId;
@@ -157,6 +157,7 @@ pub fn stage_map(
     stage: u32,
     inputs: &[StageInput],
     settled: &BTreeSet<String>,
+    exclusive: &Exclusive,
     workspace: &Workspace,
 ) -> Result<(Run, RecordTotals)> {
     catching_panics(|| {
@@ -169,7 +170,7 @@ pub fn stage_map(
         let (mut totals, base) = (RecordTotals::default(), Base { settled, part: None });
         for input in inputs {
             let (index, keys) = (input.partition, &input.keys);
-            let partition = PartitionContext { index, keys, labels, base, workspace };
+            let partition = PartitionContext { index, keys, labels, base, exclusive, workspace };
             totals +=
                 read(input, job.combines().then_some(job), workspace, |records, broadcast| {
                     append_to(&mut writer, input.partition, |out| {

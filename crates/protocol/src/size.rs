@@ -72,6 +72,7 @@ impl Failure {
             // These are paths, which must stay as they are.
             Failure::Touched(_) | Failure::NotShared(_) => {}
             Failure::Indivisible
+            | Failure::NotExclusive
             | Failure::NotLocal(_)
             | Failure::LostBlob(_)
             | Failure::LostSegment(_) => {}

@@ -183,6 +183,8 @@ pub struct StageTask {
     pub broadcasts: Vec<(Partition, MapOutputId)>,
     /// What it takes from the job's base.
     pub base: BaseInput,
+    /// For a map of the first stage, what no other is believed to read.
+    pub exclusive: crate::Exclusive,
     /// Names what the result depends on besides `inputs`, and is repeated in it.
     pub digest: u64,
 }

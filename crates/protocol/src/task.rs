@@ -497,6 +497,9 @@ pub enum Failure {
     /// This file on shared storage is outside this worker's roots. Other workers may have other roots.
     #[error("{0}")]
     OutsideRoots(String),
+    /// A reduce has found that what a stage map took to be [exclusive](crate::Exclusive) was not.
+    #[error("another worker has records that a stage's map took to be its own")]
+    NotExclusive,
 }
 
 /// Whose fault a [`Failure`] is.
@@ -520,7 +523,9 @@ impl Failure {
             Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | OtherFile(_) => Blame::Job,
             Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
             Unreadable(_) | Outage(_) | OutsideRoots(_) => Blame::Storage,
-            UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) => Blame::Nobody,
+            UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) | NotExclusive => {
+                Blame::Nobody
+            }
         }
     }
 

@@ -69,6 +69,10 @@ impl Speedups {
         Speedups { early_map: 4.0, early_reduce: 4.0, last_map: 4.0, output: 1.0 };
 }
 
+/// The part of a first stage's bytes that the real job saves by being told which records are exclusive. It is
+/// that of `congested`, with its lanes and short splits, which the model lacks. See `journal/thinned-lists.md`.
+const THINNING: f64 = 0.2;
+
 /// What every segment has besides its records.
 pub(crate) const HEADER_BYTES: u64 = 20;
 
@@ -237,6 +241,27 @@ impl Checker {
         1.0 - settled_bytes / bytes
     }
 
+    /// The part of it, among some keys, that the task is told no other has.
+    fn exclusive_part(&self, task: &StageTask, keys: &Range<u64>) -> f64 {
+        let stretches = task.exclusive.0.values().flatten().map(|KeyRange { start, end }| {
+            (start.as_deref().map_or(0, number), end.as_deref().map_or(u64::MAX, number))
+        });
+        let (stretches, mut exclusive, mut all) = (BTreeSet::from_iter(stretches), 0, 1);
+        for run in task
+            .inputs
+            .iter()
+            .flat_map(|source| &self.contents[source])
+            .take_while(|_| !stretches.is_empty())
+        {
+            let has_it =
+                |&(start, end): &(u64, u64)| start <= run.keys.start && run.keys.end <= end;
+            let bytes = run.bytes_within(keys).unwrap_or(0);
+            all += bytes;
+            exclusive += if bytes > 0 && stretches.iter().any(has_it) { bytes } else { 0 };
+        }
+        exclusive as f64 / all as f64
+    }
+
     /// The part of it that is read in place from kept runs.
     fn unread_part(&self, task: &StageTask) -> f64 {
         let runs = || task.inputs.iter().flat_map(|source| &self.contents[source]);
@@ -357,6 +382,13 @@ impl World {
         let (mut read, mut segments) = (RecordTotals::default(), Vec::new());
         let (staged_work, is_reduce) =
             (self.workload.staged, matches!(task.step, StageStep::Reduce(_)));
+        if !task.exclusive.0.is_empty() && self.has_edge_cases && self.minor_fault(0.05) {
+            self.checker.misled_maps.insert(task.output);
+        }
+        if is_reduce && task.inputs.iter().any(|id| self.checker.misled_maps.contains(id)) {
+            self.marks.note("a stage's map was wrongly told that its records were exclusive");
+            return Err(Failure::NotExclusive);
+        }
         let mut last_read = None;
         for partition in task.partitions(plan) {
             // The pieces of a division are all cut from the segments of one planned partition.
@@ -388,6 +420,7 @@ impl World {
                         work.last_part * density
                     } else {
                         work.early_part
+                            * (1.0 - THINNING * self.checker.exclusive_part(&task, &keys))
                     };
                     let fresh = self.checker.fresh_part(&task);
                     let settled =

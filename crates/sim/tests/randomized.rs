@@ -139,6 +139,7 @@ fn every_promise_holds_when_jobs_have_stages() {
         &[
             "staged job committed",
             "later stage ran during the maps",
+            "a stage's map was wrongly told that its records were exclusive",
             "corrupt segment was sent",
             "everything killed",
         ],

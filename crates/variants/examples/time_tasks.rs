@@ -109,6 +109,7 @@ impl<'a> Tasks<'a> {
             keys: &self.keys[index as usize],
             labels,
             base,
+            exclusive: sluice_mapreduce::Exclusive::NONE,
             workspace: self.workspace,
         }
     }
@@ -144,7 +145,15 @@ impl<'a> Tasks<'a> {
                 let own = &outputs[worker as usize..][..1];
                 let inputs =
                     Vec::from_iter((0..partitions).map(|it| self.input(it, own, broadcasts)));
-                Ok(stage_map(job, stage, &inputs, settled, workspace)?.0)
+                Ok(stage_map(
+                    job,
+                    stage,
+                    &inputs,
+                    settled,
+                    sluice_mapreduce::Exclusive::NONE,
+                    workspace,
+                )?
+                .0)
             })
         };
         let alleles = map_stage("stage 0, map", 0, &[])?;

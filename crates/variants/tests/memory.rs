@@ -70,9 +70,16 @@ fn count_one_window(samples: usize, reads: impl Iterator<Item = (usize, String)>
         StageInput { partition: 0, keys: bounds.keys_of(0), segments, broadcast }
     };
     let map_stage = |stage, broadcast| {
-        stage_map(job, stage, &[input(&mapped.run, broadcast)], Base::NONE.settled, workspace)
-            .unwrap()
-            .0
+        stage_map(
+            job,
+            stage,
+            &[input(&mapped.run, broadcast)],
+            Base::NONE.settled,
+            sluice_mapreduce::Exclusive::NONE,
+            workspace,
+        )
+        .unwrap()
+        .0
     };
     let (broadcast, _) =
         stage_reduce(job, 0, partition, &input(&map_stage(0, None), None)).unwrap();

@@ -185,7 +185,7 @@ proptest! {
                 let inputs = (0..bounds.partitions())
                     .map(|index| input(index, runs, broadcasts.get(index as usize)));
                 let (run, read) =
-                    stage_map(job, stage, &Vec::from_iter(inputs), Base::NONE.settled, workspace).unwrap();
+                    stage_map(job, stage, &Vec::from_iter(inputs), Base::NONE.settled, sluice_mapreduce::Exclusive::NONE, workspace).unwrap();
                 prop_assert_eq!(read, totals(runs, None));
                 sent.push(run);
             }
@@ -339,8 +339,15 @@ fn outcomes(bench: &Bench, job: &dyn Job, input: &StageInput) -> [Result<RecordT
     let (labels, workspace) = (&BTreeSet::new(), &bench.workspace);
     let partition = &PartitionContext::sole(labels, workspace);
     [
-        stage_map(job, 1, std::slice::from_ref(input), Base::NONE.settled, workspace)
-            .map(|made| made.1),
+        stage_map(
+            job,
+            1,
+            std::slice::from_ref(input),
+            Base::NONE.settled,
+            sluice_mapreduce::Exclusive::NONE,
+            workspace,
+        )
+        .map(|made| made.1),
         stage_reduce(job, 1, partition, input).map(|made| made.1),
         stage_finish(job, partition, input, &mut Vec::new()),
     ]

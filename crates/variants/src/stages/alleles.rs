@@ -1,9 +1,12 @@
 //! Stage 0: which alleles may get a row.
 //!
 //! A sample's reads at one position may lie on several workers, because of lanes, split edges and
-//! unsorted files. So no worker can leave out an allele, even one that a single read shows. Counts
-//! stop at the threshold, which changes no decision. Depths are not sent, so `--min-alt-fraction`
-//! is left to the last stage.
+//! unsorted files. So a worker sends every allele, even one that a single read shows, unless it is told
+//! that it has all of her reads there. It then sends a *thinned* list, of those that reach the threshold.
+//! The reducer accepts that only if she has no other list in the window, so the result is always exact.
+//!
+//! Counts stop at the threshold, which changes no decision. Depths are not sent, so
+//! `--min-alt-fraction` is left to the last stage.
 
 use super::allele_list::{self, AlleleList};
 use super::broadcast::Broadcaster;
@@ -13,11 +16,14 @@ use crate::options::Thresholds;
 use crate::pileup::Pileup;
 use crate::reference::Reference;
 use crate::rows::{Candidates, SpillBuffer, for_each_window};
-use crate::window::{Key, LetterReader, Window, WindowLetters, undecodable};
-use sluice_mapreduce::{Append, PartitionContext, Records, Result};
+use crate::window::{Key, LetterReader, WIDTH, Window, WindowLetters, undecodable};
+use sluice_mapreduce::{Append, Failure, KeyRange, PartitionContext, Records, Result};
 
 /// Bounds the memory for a sample that comes in many pieces.
 const MAX_UNMERGED: usize = 4096;
+
+/// It ends the key of a thinned list, which therefore follows the same sample's other lists. No name has it.
+const THINNED: u8 = 0;
 
 /// Replaces each pileup with the list of its alleles, under the same key. The records of long
 /// indels are passed on as they are. Settled samples are left out.
@@ -44,14 +50,18 @@ pub fn map(
             list.clear();
             list.extend(pileup.alleles(1));
             if !list.is_empty() {
-                list.sort_by_key(|(allele, _)| allele.offset);
-                allele_list::encode(
-                    &mut list,
-                    options.thresholds.min_reads(),
-                    &letters,
-                    &mut coded,
-                );
                 Key::write(window, None, sample, &mut key);
+                let mut max_reads = options.thresholds.min_reads();
+                let mut stretches = partition.exclusive.stretches(sample).iter();
+                if options.thresholds.min_relevant_reads() > 1
+                    && stretches.any(|stretch| has_all_reads(stretch, window, pileup.usual_length))
+                {
+                    list.retain(|(_, reads)| *reads >= max_reads);
+                    key.push(THINNED);
+                    max_reads = 1;
+                }
+                list.sort_by_key(|(allele, _)| allele.offset);
+                allele_list::encode(&mut list, max_reads, &letters, &mut coded);
                 out.append(&key, &coded)?;
             }
         }
@@ -62,6 +72,20 @@ pub fn map(
         }
     }
     Ok(())
+}
+
+/// Whether a stretch of a sorted file is likely to have all of that file's reads in a window. Earlier reads
+/// end in the window after the one in which the last of them begins, if they are short.
+fn has_all_reads(KeyRange { start, end }: &KeyRange, window: Window, usual_length: u16) -> bool {
+    let is_out_of_reach = |last: Window| {
+        let is_short = u32::from(usual_length) < WIDTH / 4;
+        last.contig < window.contig
+            || last.contig == window.contig
+                && is_short
+                && window.index.saturating_sub(last.index) > 1
+    };
+    end.as_deref().is_none_or(|end| window.key()[..] < *end)
+        && start.as_deref().is_none_or(|start| Window::parse(start).is_ok_and(is_out_of_reach))
 }
 
 /// Broadcasts the given sites, the base's rows, and the alleles that have enough reads in some sample
@@ -81,14 +105,24 @@ pub fn reduce(
         let letters = lazy.get()?;
         while let Some((sample, value)) = records.next_pileup(lazy.window)? {
             Key::write(lazy.window, None, sample, &mut key);
-            pieces.clear();
-            pieces.push(&[], value)?;
-            let mut count = 1;
-            while let Some((_, value)) = records.next_if(|next| next == key)? {
+            if sample.ends_with(&[THINNED]) {
+                allele_list::decode(value, 1, &letters.letters, true, &mut sum)
+                    .ok_or_else(undecodable)?;
+                sum.iter_mut().for_each(|(_, reads)| *reads = options.thresholds.min_reads());
+            } else {
+                pieces.clear();
                 pieces.push(&[], value)?;
-                count += 1;
+                let mut count = 1;
+                while let Some((_, value)) = records.next_if(|next| next == key)? {
+                    pieces.push(&[], value)?;
+                    count += 1;
+                }
+                add_pieces(&options.thresholds, &pieces, count, &letters.letters, &mut sum)?;
+                key.push(THINNED);
             }
-            add_pieces(&options.thresholds, &pieces, count, &letters.letters, &mut sum)?;
+            if records.next_if(|next| next == key)?.is_some() {
+                return Err(Failure::NotExclusive);
+            }
             // A count that was lowered to the threshold passes it, so the cohort's sum is not needed.
             sum.drain(..).for_each(|(allele, reads)| candidates.offer(allele, reads, None));
         }

@@ -79,7 +79,16 @@ impl<'a> Files<'a> {
                 };
                 let inputs = Vec::from_iter(partitions.clone().map(of));
                 let Files { job, workspace, .. } = self;
-                stage_map(*job, stage, &inputs, for_mappers, workspace).unwrap().0
+                stage_map(
+                    *job,
+                    stage,
+                    &inputs,
+                    for_mappers,
+                    sluice_mapreduce::Exclusive::NONE,
+                    workspace,
+                )
+                .unwrap()
+                .0
             }))
         };
         let on_base = |index: u32| {

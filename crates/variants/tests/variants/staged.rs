@@ -70,7 +70,16 @@ fn run_stages(
             let inputs = Vec::from_iter(partitions.clone().map(|index| {
                 input((index, bounds), runs.iter().copied(), broadcasts.get(index as usize))
             }));
-            stage_map(job, stage, &inputs, Base::NONE.settled, first.workspace).unwrap().0
+            stage_map(
+                job,
+                stage,
+                &inputs,
+                Base::NONE.settled,
+                sluice_mapreduce::Exclusive::NONE,
+                first.workspace,
+            )
+            .unwrap()
+            .0
         }))
     };
     let alleles = map_stage(0, &[]);
@@ -131,6 +140,41 @@ pub fn check(job: &dyn Job, files: &[PathBuf], workspace: &Workspace, seed: u64)
     assert!(broadcasts.iter().map(Run::segments).eq(alone.0.iter().map(Run::segments)));
     assert!(parts == alone.1);
     parts
+}
+
+#[test]
+fn a_worker_that_has_all_of_a_samples_reads_sends_less_and_is_found_out_if_it_has_not() {
+    let bench = bench!();
+    let errors = Vec::from_iter((2..9).map(|position| format!("0 one {position} 2M TT II")));
+    let mut reads = vec!["0 one 1 1M C I"; 3];
+    reads.extend(errors.iter().map(String::as_str));
+    bench.write("s.sam", format!("{SMALL_HEADER}{}", sam_lines(&reads)));
+    let (job, bounds) = (&*bench.job("").unwrap(), &PartitionBounds(Vec::new()));
+    let workspace = &Workspace::new(bench.path(""), bench.memory_bytes);
+    let run =
+        flush(job, vec![map_splits(&bench, "s.sam", 1).remove(0).run], bounds, workspace).unwrap();
+    let send = |exclusive: &Exclusive| {
+        let inputs = [input((0, bounds), [&run], None)];
+        stage_map(job, 0, &inputs, Base::NONE.settled, exclusive, workspace).unwrap().0
+    };
+    let broadcast = |sent: &[&Run]| {
+        let partition = PartitionContext::sole(Base::NONE.settled, workspace);
+        let reduced =
+            stage_reduce(job, 0, &partition, &input((0, bounds), sent.iter().copied(), None));
+        reduced.map(|(run, _)| run.segments().to_vec())
+    };
+    let only = |stretch| Exclusive([("s".into(), vec![stretch])].into());
+    let (full, thinned) = (send(Exclusive::NONE), send(&only(KeyRange::ALL)));
+    assert!(thinned.segments()[0].bytes < full.segments()[0].bytes);
+    assert_eq!(broadcast(&[&thinned]), broadcast(&[&full]));
+    assert_eq!(broadcast(&[&thinned]).unwrap().len(), 1);
+    for other in [&full, &thinned] {
+        assert_eq!(broadcast(&[&thinned, other]), Err(Failure::NotExclusive));
+    }
+    let first_window = Some(vec![0; 8]);
+    for (start, end) in [(first_window.clone(), None), (None, first_window)] {
+        assert_eq!(send(&only(KeyRange { start, end })).segments(), full.segments());
+    }
 }
 
 #[test]

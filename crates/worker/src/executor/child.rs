@@ -217,8 +217,8 @@ impl OpenJob {
             Call::MergeAhead(segments) => {
                 self.answer(worker, || merge_ahead(code, &segments, workspace).map(detach))
             }
-            Call::StageMap { stage, inputs, settled } => self.answer(worker, || {
-                stage_map(code, stage, &inputs, &settled, workspace).map(detach)
+            Call::StageMap { stage, inputs, settled, exclusive } => self.answer(worker, || {
+                stage_map(code, stage, &inputs, &settled, &exclusive, workspace).map(detach)
             }),
             Call::StageForward(inputs) => {
                 self.answer(worker, || stage_forward(code, &inputs, workspace).map(detach))

@@ -115,7 +115,12 @@ pub enum Call {
     /// `(DetachedRun, RecordTotals)`
     MergeAhead(Vec<(MapOutputId, Extent)>),
     /// `(DetachedRun, RecordTotals)`
-    StageMap { stage: u32, inputs: Vec<StageInput>, settled: BTreeSet<String> },
+    StageMap {
+        stage: u32,
+        inputs: Vec<StageInput>,
+        settled: BTreeSet<String>,
+        exclusive: sluice_protocol::Exclusive,
+    },
     /// `(DetachedRun, RecordTotals)`
     StageForward(Vec<StageInput>),
     /// `(u64, Vec<Vec<u8>>, SkewSample)`

@@ -624,7 +624,16 @@ fn a_preview_that_fails_is_not_reported() {
         let mut worker = Driver::new();
         let (output, step, base) = (MapOutputId(1), StageStep::Reduce(0), BaseInput::default());
         let (inputs, broadcasts) = Default::default();
-        let task = StageTask { output, stage: 0, step, inputs, broadcasts, base, digest };
+        let task = StageTask {
+            output,
+            stage: 0,
+            step,
+            inputs,
+            broadcasts,
+            base,
+            exclusive: Default::default(),
+            digest,
+        };
         worker.obey(FromLeader::RunStage(JOB, task));
         worker.log.clear();
         worker.fail();

@@ -399,7 +399,12 @@ impl Runner<'_> {
         };
         let results = match task.step {
             StageStep::Map(_) => {
-                let call = |inputs| Call::StageMap { stage, inputs, settled: settled.clone() };
+                let call = |inputs| Call::StageMap {
+                    stage,
+                    inputs,
+                    settled: settled.clone(),
+                    exclusive: task.exclusive.clone(),
+                };
                 self.share(in_pieces(inputs).map(call), |it, call| it.merge(call))?
             }
             StageStep::Forward(_) => {

@@ -19,6 +19,7 @@ mod comparison;
 mod copies;
 pub(super) mod coverage;
 mod duplicates;
+mod exclusive;
 mod exposure;
 mod finish;
 pub(super) mod locality;
@@ -87,6 +88,7 @@ pub(super) struct MapStage {
     /// The same for those that are being recomputed, without the splits that already have been.
     lost: Rechecked<BTreeMap<MapOutputId, Lineage>>,
     labels: Labels,
+    label_files: exclusive::LabelFiles,
     /// Whether [`same_reads`] has seen all of the map outputs in use.
     are_reads_compared: bool,
     /// Present until the plan is chosen.
@@ -103,6 +105,7 @@ impl MapStage {
             input: Rechecked::new(InputCoverage::new(files.iter().map(|file| file.bytes))),
             order: Rechecked::new(InputOrder::new(files.iter().map(|file| file.bytes))),
             labels: Labels::default(),
+            label_files: Default::default(),
             are_reads_compared: false,
             checks: InputChecks::new(files.len()),
             locality: InputLocality::new(files, cluster),

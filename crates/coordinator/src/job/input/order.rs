@@ -9,7 +9,7 @@
 //! which makes whatever was built on the partition stale. So a file that lies about its order costs
 //! time, and nothing else.
 
-use sluice_protocol::{JobPlan, Partition, PartitionBounds, Split};
+use sluice_protocol::{JobPlan, KeyRange, Partition, PartitionBounds, Split};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -141,6 +141,21 @@ impl InputOrder {
 
     pub fn may_be_ordered(&self, file: u32) -> bool {
         !self.files[file as usize].is_unordered
+    }
+
+    /// The watermarks at the two ends of some mapped input, unless one is unknown. A file's own ends need none.
+    pub fn stretch(&self, Split { file, range }: &Split) -> Option<KeyRange> {
+        let file = &self.files[*file as usize];
+        let watermark_at = |offset| {
+            if offset == 0 || offset == file.bytes {
+                return Some(None);
+            }
+            let (_, before) = file.splits.range(..offset).next_back()?;
+            let is_known =
+                !file.is_unordered && before.end == offset && !before.watermark.is_empty();
+            is_known.then(|| Some(before.watermark.clone()))
+        };
+        Some(KeyRange { start: watermark_at(range.start)?, end: watermark_at(range.end)? })
     }
 
     /// Each file, and the first partition that it may still add to.

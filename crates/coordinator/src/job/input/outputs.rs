@@ -172,6 +172,7 @@ impl MapStage {
         let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
         let take = |FlushedSplit { split, boundaries, cuts, watermark, labelling, .. }| {
             cx.compare_with_base(split.file, &labelling);
+            self.label_files.add(split.file, &labelling);
             labellings.push((split.file, labelling));
             self.input.set_mapped(&split, boundaries, cuts);
             self.order.mapped(&split, watermark, true);

@@ -61,6 +61,7 @@ impl Stage {
                     inputs,
                     broadcasts: Vec::new(),
                     base: BaseInput::default(),
+                    exclusive: Exclusive::default(),
                     digest: StageTask::PREVIEW_DIGEST,
                 };
                 cx.cluster.send(reducer, FromLeader::RunStage(cx.job.id, task));

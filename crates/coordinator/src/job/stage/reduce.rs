@@ -188,8 +188,16 @@ impl Stage {
             let inputs = entry.segments.iter().map(|segment| segment.map_output).collect();
             let broadcasts = broadcasts.iter().copied().filter(|it| it.0 == partition).collect();
             let base = BaseInput { part: self.base_part(partition), ..BaseInput::default() };
-            let task =
-                StageTask { output, stage: self.index, step, inputs, broadcasts, base, digest };
+            let task = StageTask {
+                output,
+                stage: self.index,
+                step,
+                inputs,
+                broadcasts,
+                base,
+                exclusive: Exclusive::default(),
+                digest,
+            };
             (TaskId::Stage(output), FromLeader::RunStage(job, task))
         };
         cx.cluster.send(reducer, order);
@@ -306,8 +314,21 @@ impl Stage {
         else {
             return;
         };
+        let running = self.partitions[partition].attempts.running();
+        let is_current =
+            running.is_some_and(|(attempt, _)| attempt.digest == self.digest(partition));
         self.partitions.attempts_mut(partition).stop();
         cx.reconcile_in(Duration::ZERO);
+        if *failure == Failure::NotExclusive {
+            let wave = self.plan.wave_of(partition);
+            let mut tasks = self.waves[wave as usize].tasks().keys();
+            // A job that says so without cause is failing.
+            let has_cause = !is_current || tasks.any(|id| !self.unassuming.contains(id));
+            if has_cause && self.index == 0 && !self.is_last() {
+                return self.stop_assuming(cx, wave);
+            }
+            return cx.job.fail(failure.to_string());
+        }
         if let Failure::LostSegment(map_output) = failure {
             // The mapper's own copy may be the damaged one.
             self.outputs.holder(*map_output).inspect(|maker| cx.blame_for_damage(*maker));
