@@ -97,6 +97,38 @@ class Questions(ABC):
         columns = {"samples": samples, "exclude_samples": exclude_samples}
         return self._table({**rows, **columns, "frequencies": True, "groups": groups})
 
+    def coverage(
+        self,
+        *,
+        regions: Some = None,
+        thresholds: Iterable[int] | None = None,
+        by_region: bool = False,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pyarrow.Table:
+        """Each sample's `mean_depth` in the regions, and the share of their positions that reach each threshold.
+
+        With `by_region`, each region has rows of its own. The output's pileups must be in a cohort store.
+        """
+        depths = None if thresholds is None else [str(depth) for depth in thresholds]
+        asked = {"coverage": True, "regions": regions, "thresholds": depths, "by_region": by_region}
+        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples})
+
+    def sample_stats(
+        self,
+        *,
+        sexes: str | os.PathLike[str] | None = None,
+        regions: Some = None,
+        samples: Some = None,
+        exclude_samples: Some = None,
+    ) -> pyarrow.Table:
+        """A row for each sample, whose `flags` and `findings` say if she is thin, contaminated, swapped or duplicated.
+
+        `sexes` is a file of the sexes to check, if not those that the job was given.
+        """
+        asked = {"sample_stats": True, "sexes": sexes, "regions": regions}
+        return self._table({**asked, "samples": samples, "exclude_samples": exclude_samples})
+
     def _table(self, options: Mapping[str, Any]) -> pyarrow.Table:
         with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
             flags = dict(as_option(name, value, Path(scratch)) for name, value in options.items())

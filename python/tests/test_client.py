@@ -79,6 +79,13 @@ class Client(unittest.TestCase):
         self.cluster.readmit("people", third)
         self.assertEqual(self.cluster.samples("people")["withdrawn"].to_pylist(), [False, False])
 
+    def test_coverage_and_statistics_have_a_row_for_each_sample(self):
+        covered = self.cluster.put("covered", Path("cohort").glob("*.bam"))
+        job = self.cluster.submit("variants", covered, reference="cohort/reference.fa", deliver="changes")
+        coverage = job.coverage(regions=["chr1:1001-2000", "chr2:1-10"], thresholds=[0, 10**6], by_region=True)
+        self.assertEqual(rows(coverage.select(["bases", "share_0x", "share_1000000x"])), 3 * [(1000, 1, 0)] + 3 * [(10, 1, 0)])
+        self.assertEqual(job.sample_stats()["flags"].to_pylist(), [None] * 3)
+
     def test_a_piece_has_the_rows_of_the_whole_that_were_asked_for(self):
         job = self.cluster.submit("variants", Path("cohort").glob("*.bam"), reference="cohort/reference.fa")
         whole = job.to_pandas()

@@ -74,6 +74,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
     /// which has them.
     fn heed(&mut self, _rules: std::sync::Arc<crate::LabelRules>) {}
 
+    /// The options of `sluice fetch` whose table a saved report plots, if there are any.
+    const REPORTED_LOOK_UP: &'static [&'static str] = &[];
+
     /// The name of the format whose [`OutputFormat::select`] writes the [`OutputLabels`](crate::OutputLabels)
     /// of a first part, if the job's labels can be listed and withdrawn.
     const LABELS_FORMAT: Option<&'static str> = None;

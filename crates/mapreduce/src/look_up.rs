@@ -43,6 +43,9 @@ pub trait Holders {
     /// Returns a file for each part that has anything to say, in order. It waits for records that are coming.
     fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>>;
 
+    /// Tells the user of something that the answer lacks.
+    fn warn(&self, _warning: &str) {}
+
     /// Whether [`Reach::Since`] this job can be had.
     fn also_hold(&mut self, other: JobId) -> Result<bool>;
 

@@ -29,6 +29,7 @@ struct Entry {
     prepare: fn(&ArgMatches, &[PathBuf]) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     labels_format: Option<&'static str>,
+    reported_look_up: &'static [&'static str],
     open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
     output_format: fn(&str) -> Box<dyn OutputFormat>,
     change_formats: &'static [&'static str],
@@ -60,6 +61,7 @@ impl Registry {
             },
             inspect: R::inspect,
             labels_format: R::LABELS_FORMAT,
+            reported_look_up: R::REPORTED_LOOK_UP,
             open: |program, host| {
                 let mut factory =
                     serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
@@ -155,6 +157,13 @@ impl Registry {
             }
         }
         Ok(None)
+    }
+
+    /// A job's [`JobFactory::REPORTED_LOOK_UP`], if this build has the job.
+    pub fn reported_look_up(&self, kind: &str) -> Option<BoxedLookUp> {
+        let entry = self.find(kind).ok()?;
+        let command = (entry.look_up_options)(Command::new("fetch").no_binary_name(true));
+        (entry.look_up)(&command.try_get_matches_from(entry.reported_look_up).ok()?).ok()?
     }
 
     /// A job's [`JobFactory::LABELS_FORMAT`], if this build has the job.

@@ -98,7 +98,7 @@ pub enum Command {
         /// The job's id
         #[arg(value_parser = job_id)]
         job: JobId,
-        /// Also write the job's charts, as one file that needs nothing else
+        /// Also write the job's charts and a plot of its samples, as one file that needs nothing else
         #[arg(long, value_name = "FILE")]
         html: Option<PathBuf>,
     },

@@ -8,8 +8,9 @@ use crate::global::Global;
 use crate::outcome::{Outcome, say};
 use crate::show;
 use anyhow::{Context, Result};
-use sluice_client::{Client, Error, new_token};
-use sluice_protocol::{JobId, Refusal, Reply, Request};
+use sluice_client::{Client, Error, Inquiry, new_token};
+use sluice_mapreduce::Registry;
+use sluice_protocol::{JobId, JobStatus, Refusal, Reply, Request};
 use sluice_web::{Backend, JobView, SchedulerHealth};
 use sluice_wire::{Certificate, Identity, Security};
 use std::fs::File;
@@ -76,8 +77,14 @@ pub async fn serve(global: &Global, port: u16) -> Result<Outcome> {
     Ok(Outcome::done(""))
 }
 
-pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Result<Outcome> {
-    let (status, trace) = global.client()?.trace(job).await?;
+pub async fn report(
+    global: &Global,
+    job: JobId,
+    html: Option<PathBuf>,
+    registry: &Registry,
+) -> Result<Outcome> {
+    let mut client = global.client()?;
+    let (status, trace) = client.trace(job).await?;
     let view = JobView::new(status, trace);
     let mut text = [show::headline(&view.status)]
         .iter()
@@ -95,7 +102,12 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
             is_free || is_report(),
             "{shown} exists and is no report; choose another name"
         );
-        std::fs::write(&path, sluice_web::report(&view))
+        let samples =
+            samples_of(&mut client, &view.status, registry).await.unwrap_or_else(|error| {
+                say(format_args!("the report has no plot of the samples: {error}"));
+                None
+            });
+        std::fs::write(&path, sluice_web::report(&view, samples.as_deref()))
             .with_context(|| format!("cannot write {shown}"))?;
         text += &match view.trace {
             Some(_) => format!("\nwrote {shown}"),
@@ -103,4 +115,24 @@ pub async fn report(global: &Global, job: JobId, html: Option<PathBuf>) -> Resul
         };
     }
     Ok(Outcome::new(&view, text))
+}
+
+/// The table of a job's samples, as text with tabs. Its holders make it now, so it has cost the job nothing.
+async fn samples_of(
+    client: &mut Client,
+    status: &JobStatus,
+    registry: &Registry,
+) -> Result<Option<String>> {
+    let Some((name, look_up)) = status.output.as_ref().zip(registry.reported_look_up(&status.kind))
+    else {
+        return Ok(None);
+    };
+    let Some(output) = client.topic(name).await?.output else { return Ok(None) };
+    let folder = sluice_client::private_folder()?;
+    let (inquiry, path) = (
+        Inquiry { job: status.job, output, look_up: Some(look_up), registry },
+        folder.path().join("samples"),
+    );
+    client.print_answer(inquiry, File::create(&path)?).await?;
+    Ok(Some(std::fs::read_to_string(path)?))
 }

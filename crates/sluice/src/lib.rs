@@ -136,7 +136,9 @@ async fn run(
             let options = matches.subcommand_matches("fetch").context("this is not `fetch`")?;
             interrupts.or(fetch::run(&global, (job, output, deliver), options, registry)).await
         }
-        Command::Report { job, html } => interrupts.or(dashboard::report(&global, job, html)).await,
+        Command::Report { job, html } => {
+            interrupts.or(dashboard::report(&global, job, html, registry)).await
+        }
         Command::Dashboard { port } => interrupts.or(dashboard::serve(&global, port)).await,
         Command::Jobs => interrupts.or(jobs::list(&global)).await,
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,

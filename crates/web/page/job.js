@@ -16,6 +16,8 @@ function showJob(view) {
   fill('phases', phases(status));
   $('time-card').hidden = !time.length;
   fill('time', timeRows(time));
+  $('samples-card').hidden = !view.samples;
+  if (view.samples) showSamples(view.samples);
 
   const gap = gapInTrace(view);
   Object.assign($('gap'), { hidden: !gap, textContent: gap });

@@ -132,7 +132,7 @@ async fn report<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_DISPOSITION, &saving),
     ];
-    Ok((headers, page::report(&view)).into_response())
+    Ok((headers, page::report(&view, None)).into_response())
 }
 
 async fn cancel<B: Backend>(

@@ -19,6 +19,7 @@ const SCRIPT: &str = concat!(
     include_str!("../page/plot.js"),
     include_str!("../page/charts.js"),
     include_str!("../page/workers.js"),
+    include_str!("../page/samples.js"),
     include_str!("../page/job.js"),
     include_str!("../page/cluster.js"),
     include_str!("../page/main.js"),
@@ -31,11 +32,15 @@ pub(crate) fn routes() -> Router {
         .route("/script.js", get(([(CONTENT_TYPE, "text/javascript; charset=utf-8")], SCRIPT)))
 }
 
-/// One HTML file that shows a job, and needs nothing else.
-pub fn report(view: &JobView) -> String {
+/// One HTML file that shows a job, and needs nothing else. `samples` is the text of `--sample-stats`.
+pub fn report(view: &JobView, samples: Option<&str>) -> String {
     // Names and error messages come from users, and must not be able to end the element that holds
     // them.
-    let data = serde_json::json!(view).to_string().replace('<', "\\u003c");
+    let mut data = serde_json::json!(view);
+    if let Some(samples) = samples {
+        data["samples"] = samples.into();
+    }
+    let data = data.to_string().replace('<', "\\u003c");
     let scripts = format!("{SAVED}{data}</script>\n<script>{SCRIPT}</script>");
     HTML.replace(r#"<link rel="stylesheet" href="style.css">"#, &format!("<style>{STYLE}</style>"))
         .replace(r#"<script src="script.js"></script>"#, &scripts)

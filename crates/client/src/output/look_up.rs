@@ -242,6 +242,10 @@ impl Holders for Remote {
         self.call(|reply| Call::Ask(reach, selection, reply))
     }
 
+    fn warn(&self, warning: &str) {
+        crate::warn(warning)
+    }
+
     fn also_hold(&mut self, other: JobId) -> sluice_mapreduce::Result<bool> {
         self.call(|reply| Call::AlsoHold(other, reply))
     }

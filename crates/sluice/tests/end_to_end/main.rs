@@ -34,6 +34,7 @@ mod own_copies;
 mod places;
 mod privacy;
 mod progress;
+mod quality;
 mod questions;
 mod reference;
 mod refused_calls;

@@ -344,6 +344,7 @@ impl JobFactory for Variants {
     const PREPARATION: &'static str = "the reference";
     const CHANGE_FORMATS: &'static [&'static str] = &["changes", "sites", "new-samples"];
     const LABELS_FORMAT: Option<&'static str> = Some(crate::output::SampleList::NAME);
+    const REPORTED_LOOK_UP: &'static [&'static str] = &["--sample-stats"];
 
     fn file_kind() -> FileKind {
         FileKind::Alignments

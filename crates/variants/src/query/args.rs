@@ -2,13 +2,18 @@
 
 use super::alleles::NamedAllele;
 use super::client::Asked;
+use super::coverage::Coverage;
 use super::groups::Groups;
 use super::names::SampleNames;
 use super::{Query, Question};
-use crate::selection::{inline_bed_files, read_names};
+use crate::selection::{Ploidy, inline_bed_files, read_names};
 use clap::{ArgMatches, FromArgMatches};
 use sluice_mapreduce::{Failure, JobId, LookUp, Result};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+
+const ABOUT_ROWS: [&str; 4] = ["alleles", "new_since", "frequencies", "groups"];
+const USUAL_THRESHOLDS: [u64; 4] = [1, 10, 20, 30];
 
 // Each of these asks for less than the whole output, or for something else, and so is off by default.
 // journal/look-ups.md has what they gain.
@@ -53,6 +58,27 @@ pub struct FetchOptions {
     #[arg(long, group = "question", conflicts_with_all = ["frequencies", "groups"])]
     carriers: bool,
 
+    /// Each sample's mean depth, and the share of the positions that reach some depths, in --regions or
+    /// else everywhere
+    #[arg(long, group = "question", conflicts_with_all = ABOUT_ROWS)]
+    coverage: bool,
+
+    /// Those depths [default: 1,10,20,30]
+    #[arg(long, value_name = "DEPTH,...", value_delimiter = ',')]
+    thresholds: Vec<u64>,
+
+    /// Give the coverage of each region, or of each contig, by itself
+    #[arg(long)]
+    by_region: bool,
+
+    /// Each sample's statistics, which tell if she is thin, contaminated, swapped or duplicated
+    #[arg(long, group = "question", conflicts_with_all = ABOUT_ROWS)]
+    sample_stats: bool,
+
+    /// The sexes that those are checked against [default: the job's own --sexes]
+    #[arg(long, value_name = "FILE")]
+    sexes: Option<PathBuf>,
+
     /// Add AC, AN and AF to INFO, from the genotypes of the chosen samples
     #[arg(long)]
     frequencies: bool,
@@ -92,18 +118,38 @@ impl FetchOptions {
         let mut files = Vec::from_iter(options.regions.iter().map(PathBuf::from));
         files.extend(options.samples_file.iter().chain(&options.exclude_samples_file).cloned());
         files.extend(options.groups.iter().map(|groups| Groups::split(groups).0.to_owned()));
+        files.extend(options.sexes.clone());
         files.retain(|path| match path.metadata() {
             Ok(found) => found.is_file(),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         });
         let (since, format) = (options.new_since, options.format);
         let is_whole = options == FetchOptions { format, ..FetchOptions::default() };
-        Ok(Some(Box::new(Asked { query: options.into_query()?, since, format, is_whole, files })))
+        let mut sexes = options.sexes.as_ref().map(|_| Ploidy::default());
+        sexes
+            .iter_mut()
+            .zip(&options.sexes)
+            .try_for_each(|(sexes, path)| sexes.read_sexes(path))?;
+        Ok(Some(Box::new(Asked {
+            query: options.into_query()?,
+            since,
+            format,
+            is_whole,
+            files,
+            sexes,
+        })))
     }
 
     fn question(&self) -> Question {
         match self {
             FetchOptions { carriers: true, .. } => Question::Carriers,
+            FetchOptions { sample_stats: true, .. } => Question::SampleStats(None),
+            FetchOptions { coverage: true, thresholds, by_region, .. } => {
+                let thresholds =
+                    if thresholds.is_empty() { &USUAL_THRESHOLDS[..] } else { thresholds };
+                let thresholds = BTreeSet::from_iter(thresholds).into_iter().copied().collect();
+                Question::Coverage(Coverage { thresholds, is_by_region: *by_region })
+            }
             FetchOptions { no_samples: true, .. } => Question::Sites,
             _ => Question::Rows,
         }
@@ -111,6 +157,13 @@ impl FetchOptions {
 
     fn into_query(self) -> Result<Query> {
         let question = self.question();
+        if !self.coverage && (self.by_region || !self.thresholds.is_empty()) {
+            return Err(Failure::Input(
+                "--thresholds and --by-region are for --coverage; give that too".into(),
+            ));
+        } else if !self.sample_stats && self.sexes.is_some() {
+            return Err(Failure::Input("--sexes is for --sample-stats; give that too".into()));
+        }
         let groups = self.groups.as_deref().map(Groups::read).transpose()?;
         let frequencies = groups.or(self.frequencies.then(Groups::default));
         let in_file = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_names);

@@ -3,10 +3,11 @@
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
 use super::frame::TableFile;
-use super::{Query, Question};
+use super::{Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
 use crate::output::{AsOneFile, Header, Part, Places, Rendering, Table};
+use crate::selection::Ploidy;
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{
     Answer, Failure, Holders, JobId, LookUp, OutputFormat, PartFile, Reach, Result, StoredRecords,
@@ -23,6 +24,8 @@ pub(super) struct Asked {
     /// Whether it asks for nothing but a format.
     pub is_whole: bool,
     pub files: Vec<PathBuf>,
+    /// The sexes that the samples are checked against, if not the job's.
+    pub sexes: Option<Ploidy>,
 }
 
 impl LookUp for Asked {
@@ -47,7 +50,7 @@ impl LookUp for Asked {
                 "this answer is printed only as text; name a folder with -o DIR".into(),
             ));
         }
-        match self.query.question {
+        match &self.query.question {
             Question::Rows | Question::Sites => {
                 let rendering = self.rendering(holders, is_printed)?;
                 let format: Box<dyn OutputFormat> = match is_printed && is_binary {
@@ -55,6 +58,17 @@ impl LookUp for Asked {
                     false => Box::new(rendering),
                 };
                 Ok(Answer { format, parts: self.ask(holders)? })
+            }
+            Question::Coverage(coverage) => {
+                let file = self.table_file("coverage.tsv", "coverage.parquet")?;
+                file.of_frames(&coverage.ask(holders, &self.query)?, holders.scratch())
+            }
+            Question::SampleStats(_) => {
+                let file = self.table_file("sample-stats.tsv", "sample-stats.parquet")?;
+                file.of_frames(
+                    &quality::ask(holders, &self.query, self.sexes.as_ref())?,
+                    holders.scratch(),
+                )
             }
             Question::Carriers => {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;
@@ -116,13 +130,17 @@ impl Asked {
     }
 }
 
-fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
+pub(super) fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
     serde_json::from_str(&holders.options()?)
         .map_err(|error| Failure::Fatal(format!("the job's options cannot be read: {error}")))
 }
 
 /// Asks what only the pileups can tell. `need` says why the rows will not do.
-fn ask_records(holders: &mut dyn Holders, query: &Query, need: &str) -> Result<Vec<PathBuf>> {
+pub(super) fn ask_records(
+    holders: &mut dyn Holders,
+    query: &Query,
+    need: &str,
+) -> Result<Vec<PathBuf>> {
     if let StoredRecords::Lacking(why) = holders.records() {
         return Err(Failure::Input(format!(
             "{need}, and the pileups of job {} are in no cohort store, since {why}. So its BAM or \

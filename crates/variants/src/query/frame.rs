@@ -44,6 +44,24 @@ impl Frame {
         Frame { columns, values: Vec::new() }
     }
 
+    /// A whole table, in frames of a bounded size.
+    pub fn series<'v>(
+        columns: &[(String, Kind)],
+        rows: impl Iterator<Item = impl IntoIterator<Item = Value<'v>>>,
+    ) -> Vec<Frame> {
+        const FRAME_BYTES: usize = 8 << 20;
+        let empty = || Frame::new(columns.iter().cloned());
+        let (mut frames, mut last) = (Vec::new(), empty());
+        for row in rows {
+            if last.values.len() >= FRAME_BYTES {
+                frames.push(std::mem::replace(&mut last, empty()));
+            }
+            last.push(row);
+        }
+        frames.push(last);
+        frames
+    }
+
     pub fn is_empty(&self) -> bool {
         self.values.is_empty()
     }
@@ -94,6 +112,14 @@ pub enum TableFile {
 }
 
 impl TableFile {
+    /// The answer that has these frames.
+    pub fn of_frames(self, frames: &[Frame], scratch: &Path) -> Result<Answer> {
+        let path = scratch.join("table");
+        let mut file = File::create(&path).map_err(disk(&path))?;
+        frames.iter().try_for_each(|frame| frame.write(&mut file)).map_err(disk(&path))?;
+        Ok(Answer { format: Box::new(self), parts: vec![path] })
+    }
+
     /// The answer that has the frames of these files, of which there is at least one.
     pub fn answer(self, series: &[PathBuf], scratch: &Path) -> Result<Answer> {
         let path = scratch.join("table");

@@ -1,10 +1,10 @@
 //! One part's answer to each question. A part that has nothing to say writes nothing, and so needs no transfer.
 
-use super::Question;
 use super::alleles::Findings;
 use super::frame::{Frame, Kind, Value};
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
+use super::{Question, coverage, quality};
 use crate::bgzf;
 use crate::output::{Counts, Frequencies, PartOfRows, Row, select_text, titles};
 use sluice_mapreduce::{PartBytes, Reach};
@@ -29,6 +29,9 @@ pub fn answer(
             (_, Some(_)) => Err(too_old()),
             (Question::Rows | Question::Sites, None) => rows(piece, out),
             (Question::Carriers, None) => carriers(piece, out),
+            (Question::Coverage(asked), None) => coverage::answer(piece, asked, out),
+            (Question::SampleStats(None), None) => quality::survey(piece, out),
+            (Question::SampleStats(Some(markers)), None) => quality::answer(piece, markers, out),
         }
     })?;
     if plan.alleles.is_some() && (is_first || findings != Findings::default()) {

@@ -15,17 +15,20 @@
 //! | [`piece`] | one part, cut to the rows and samples of a plan |
 //! | [`holder`] | that part's answer to each question |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
+//! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
 //! | [`client`] | asking, and putting the answers together |
 
 mod alleles;
 mod args;
 mod client;
+mod coverage;
 mod frame;
 mod groups;
 mod holder;
 mod names;
 mod piece;
 mod plan;
+mod quality;
 
 pub use args::FetchOptions;
 pub use holder::answer;
@@ -38,6 +41,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Selection};
 use std::io::{self, Read};
+use std::path::Path;
 
 /// A query or a plan comes from a client, and may grow to this much when it is unpacked.
 const MAX_UNPACKED_BYTES: u64 = 256 << 20;
@@ -52,6 +56,10 @@ enum Question {
     Sites,
     /// In each row, the samples whose own reads meet the job's thresholds.
     Carriers,
+    /// Each sample's depth at all positions.
+    Coverage(coverage::Coverage),
+    /// Each sample's sums at these markers or, without any, a survey from which to choose them.
+    SampleStats(Option<quality::Markers>),
 }
 
 /// A question in its user's words, with the files that she has named read in.
@@ -86,6 +94,11 @@ fn unpack<T: DeserializeOwned>(packed: &[u8]) -> io::Result<T> {
     postcard::from_bytes(&plain).map_err(io::Error::other)
 }
 
+/// Reads a part's answer that is one packed value.
+fn read_packed<T: DeserializeOwned>(path: &Path) -> sluice_mapreduce::Result<T> {
+    std::fs::read(path).and_then(|packed| unpack(&packed)).map_err(sluice_mapreduce::disk(path))
+}
+
 /// The error of a question that no holder could answer.
 fn mistake(why: impl Into<String>) -> io::Error {
     io::Error::other(Failure::Input(why.into()))
@@ -117,6 +130,7 @@ pub mod tests {
             thresholds,
             has_genotypes,
             is_regional,
+            targets: Default::default(),
         })
     }
 }

@@ -4,9 +4,10 @@
 //! only in the pileups of those samples. Each row keeps the `INFO` of the whole cohort.
 
 use super::alleles::{Findings, rows_for};
-use super::mistake;
 use super::names::Samples;
 use super::plan::Plan;
+use super::quality::Markers;
+use super::{Question, mistake};
 use crate::output::{
     Block, Cells, Header, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
 };
@@ -58,6 +59,9 @@ impl Piece<'_> {
                 Some(rows_for(&mut summary, asked, records.is_some(), &mut findings)?)
             }
             (None, Some(earlier)) => Some(new_rows(&summary, earlier, &plan.places)?),
+            (None, None) if let Question::SampleStats(markers) = &plan.question => {
+                Some(marker_rows(&summary, markers.as_ref(), &plan.places)?)
+            }
             (None, None) => None,
         };
         let scope = match (places, &plan.samples) {
@@ -109,7 +113,6 @@ impl Piece<'_> {
     }
 
     /// The version whose pileups may be read, and the piece's samples in it.
-    #[allow(dead_code, reason = "coverage is about to use it")]
     pub fn pileups(&self) -> io::Result<(&Version<'_>, Subset)> {
         let version = self.records.ok_or_else(|| mistake("only the output's rows may be read"))?;
         let subset = match &self.plan.samples {
@@ -153,6 +156,21 @@ impl Piece<'_> {
 /// The error for a question that parts of text cannot answer.
 pub fn too_old() -> io::Error {
     mistake("this output is too old for anything but regions and samples; run its job again")
+}
+
+/// The markers among a summary's rows, so that no cell of any other is counted.
+fn marker_rows(
+    summary: &Summary<'_>,
+    markers: Option<&Markers>,
+    places: &Places,
+) -> io::Result<Vec<SummedRow>> {
+    let mut rows = Vec::new();
+    summary.for_each_row(RowsOf::Cohort, places, |row| {
+        let place = (summary.contig_of(row.window).map_err(io::Error::other)?, row.position());
+        rows.extend(Markers::include(markers, place, &row.allele.change, &row.info).then_some(row));
+        Ok(())
+    })?;
+    Ok(rows)
 }
 
 /// The rows that a summary has at some places, and that an earlier one lacks.

@@ -1,6 +1,7 @@
 //! Checks a query against the header of an output, and says which of its parts and batches can answer.
 
 use super::alleles::PlacedAllele;
+use super::coverage::Targets;
 use super::groups::Grouping;
 use super::names::{SampleNames, Samples};
 use super::{Query, Question, mistake, pack, unpack};
@@ -32,6 +33,8 @@ pub(super) struct Plan {
     pub has_genotypes: bool,
     /// Whether the job has counted only some regions.
     pub is_regional: bool,
+    /// The regions whose coverage is asked for.
+    pub targets: Targets,
 }
 
 /// Plans a selection, on the holder of the first part.
@@ -59,10 +62,12 @@ impl Plan {
         let alleles: Option<Vec<PlacedAllele>> = Option::<Result<_>>::transpose(placed)?;
         regions.extend(alleles.iter().flatten().map(PlacedAllele::region));
         let is_narrow = alleles.is_some() || !regions.is_empty();
-        let regions = Regions::new(regions);
 
         let mut warnings = Vec::new();
-        let needs_names = query.frequencies.is_some();
+        let coverage =
+            if let Question::Coverage(asked) = &query.question { Some(asked) } else { None };
+        let needs_names =
+            query.frequencies.is_some() || coverage.is_some_and(|asked| asked.is_by_region);
         let (samples, names) = choose(&query.samples, needs_names, header, version)?;
         if query.frequencies.is_some() && !header.has_genotypes {
             return Err(Failure::Input(
@@ -72,7 +77,10 @@ impl Plan {
             ));
         }
         let frequencies = query.frequencies.map(|groups| groups.of(&names, &mut warnings));
+        let targets = coverage.map(|asked| asked.targets(&regions, &contigs, names.len()));
+        let regions = Regions::new(regions);
         let plan = Plan {
+            targets: targets.transpose()?.unwrap_or_default(),
             question: query.question,
             places: Places::of(&regions, |contig| contigs[contig as usize].0),
             alleles,
@@ -94,7 +102,8 @@ impl Plan {
 
     /// Whether the answer depends on any sample's own counts.
     pub fn reads_samples(&self) -> bool {
-        self.question != Question::Sites || self.frequencies.is_some()
+        !matches!(self.question, Question::Sites | Question::SampleStats(None))
+            || self.frequencies.is_some()
     }
 
     fn batches(&self) -> BatchesRead {

@@ -1,0 +1,181 @@
+//! Each sample's mean depth in some regions, and the share of their positions that reach some thresholds.
+//!
+//! The depth is that of the counting rules, at every position and not only at rows. So the holders read
+//! pileups, and only those of the windows that the regions touch. The client adds their integer sums up.
+
+mod sums;
+
+pub use sums::answer;
+
+use super::client::{ask_records, options_of};
+use super::frame::{Frame, Kind, Value};
+use super::{Query, read_packed};
+use crate::selection::{Region, Regions};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Holders, Result};
+use std::collections::BTreeMap;
+
+const MAX_THRESHOLDS: usize = 16;
+/// The most lines of an answer by region. The client holds their sums in memory.
+const MAX_LINES: usize = 10_000_000;
+
+/// What `--coverage` asks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub thresholds: Vec<u64>,
+    pub is_by_region: bool,
+}
+
+/// The regions of a plan.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Targets {
+    /// In ascending order, and within their contigs. They overlap only if each gets lines of its own.
+    regions: Vec<Region>,
+    contigs: BTreeMap<u32, String>,
+}
+
+/// One part's answer.
+#[derive(Serialize, Deserialize)]
+struct PartSums {
+    heading: Option<Heading>,
+    /// By the region's place, or all under 0. Each sample has her sum of depths, and then her number of
+    /// positions at each threshold.
+    sums: BTreeMap<usize, Vec<u64>>,
+}
+
+/// What only the first part says.
+#[derive(Serialize, Deserialize)]
+struct Heading {
+    samples: Vec<String>,
+    targets: Targets,
+    is_regional: bool,
+}
+
+impl Coverage {
+    /// Cuts the regions that are asked for to their contigs. If there are none, all contigs are meant.
+    pub fn targets(
+        &self,
+        asked: &[Region],
+        contigs: &[(&str, u64)],
+        samples: usize,
+    ) -> Result<Targets> {
+        let whole =
+            (0..contigs.len() as u32).map(|contig| Region { contig, start: 0, end: u32::MAX });
+        let mut regions = if asked.is_empty() { whole.collect() } else { asked.to_vec() };
+        for Region { contig, start, end } in &mut regions {
+            let (name, length) = contigs[*contig as usize];
+            *end = length.min((*end).into()) as u32;
+            if start >= end && !asked.is_empty() {
+                let first = *start + 1;
+                return Err(Failure::Input(format!(
+                    "--regions: {name} ends at {length}, before {first}; check the reference"
+                )));
+            }
+        }
+        regions.retain(|region| region.start < region.end);
+        regions.sort_unstable();
+        regions.dedup();
+        if self.thresholds.len() > MAX_THRESHOLDS {
+            return Err(Failure::Input(format!("give {MAX_THRESHOLDS} --thresholds at most")));
+        } else if !self.is_by_region {
+            regions = Regions::new(regions).iter().copied().collect();
+        } else if regions.len() * samples > MAX_LINES {
+            return Err(Failure::Input(format!(
+                "--by-region gives {MAX_LINES} lines at most; ask for fewer regions or samples at a time"
+            )));
+        }
+        let numbers =
+            std::collections::BTreeSet::from_iter(regions.iter().map(|region| region.contig));
+        let contigs =
+            numbers.into_iter().map(|contig| (contig, contigs[contig as usize].0.into())).collect();
+        Ok(Targets { regions, contigs })
+    }
+
+    /// How many sums each sample has.
+    fn width(&self) -> usize {
+        1 + self.thresholds.len()
+    }
+
+    /// Asks the holders, and makes the table.
+    pub(super) fn ask(&self, holders: &mut dyn Holders, query: &Query) -> Result<Vec<Frame>> {
+        let (mut heading, mut sums) = (None, BTreeMap::<usize, Vec<u64>>::new());
+        for path in ask_records(holders, query, "coverage needs the depth at every position")? {
+            let part: PartSums = read_packed(&path)?;
+            heading = heading.or(part.heading);
+            for (place, more) in part.sums {
+                let so_far = sums.entry(place).or_insert_with(|| vec![0; more.len()]);
+                so_far.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+            }
+        }
+        let heading =
+            heading.ok_or_else(|| Failure::Fatal("the first part has not answered".into()))?;
+        let counted =
+            if heading.is_regional { options_of(holders)?.prepared.0.regions } else { None };
+        let name = |Region { contig, start, end }: &Region| {
+            format!("{{{}}}:{}-{end}", heading.targets.contigs[contig], start + 1)
+        };
+        match counted {
+            Some(counted) if query.regions.is_empty() && counted.count() > 0 => self.ask(
+                holders,
+                &Query { regions: counted.iter().map(name).collect(), ..query.clone() },
+            ),
+            Some(counted) if let Some(region) = heading.targets.first_outside(&counted) => {
+                let (job, region) = (holders.job(), name(region).replace(['{', '}'], ""));
+                Err(Failure::Input(format!(
+                    "job {job} has not counted all of {region}; keep to its regions, or ask another job"
+                )))
+            }
+            _ => Ok(self.frames(&heading, &sums)),
+        }
+    }
+
+    fn frames(
+        &self,
+        Heading { samples, targets, .. }: &Heading,
+        sums: &BTreeMap<usize, Vec<u64>>,
+    ) -> Vec<Frame> {
+        let place = [("chrom", Kind::Text), ("start", Kind::Integer), ("end", Kind::Integer)];
+        let columns = place.into_iter().filter(|_| self.is_by_region);
+        let columns = columns.chain([
+            ("sample", Kind::Text),
+            ("bases", Kind::Integer),
+            ("mean_depth", Kind::Float),
+        ]);
+        let shares = self.thresholds.iter().map(|depth| (format!("share_{depth}x"), Kind::Float));
+        let columns =
+            Vec::from_iter(columns.map(|(title, kind)| (title.to_owned(), kind)).chain(shares));
+        let nothing = &vec![0; samples.len() * self.width()];
+        let groups =
+            targets.regions.chunks(if self.is_by_region { 1 } else { usize::MAX }).enumerate();
+        let lines = groups.flat_map(|(number, regions)| {
+            let bases: u64 =
+                regions.iter().map(|region| u64::from(region.end - region.start)).sum();
+            let Region { contig, start, end } = regions[0];
+            let place = [
+                Value::Text(&targets.contigs[&contig]),
+                Value::Integer(start.into()),
+                Value::Integer(end.into()),
+            ];
+            samples.iter().zip(sums.get(&number).unwrap_or(nothing).chunks(self.width())).map(
+                move |(sample, sums)| {
+                    let means =
+                        sums.iter().map(move |sum| Value::Float(*sum as f64 / bases as f64));
+                    let place = place.into_iter().filter(|_| self.is_by_region);
+                    place.chain([Value::Text(sample), Value::Integer(bases)]).chain(means)
+                },
+            )
+        });
+        Frame::series(&columns, lines)
+    }
+}
+
+impl Targets {
+    fn first_outside(&self, counted: &Regions) -> Option<&Region> {
+        self.regions.iter().find(|&&Region { contig, start, end }| {
+            let around = counted.first_from((contig, start.into()));
+            around.is_none_or(|around| {
+                around.contig != contig || around.start > start || around.end < end
+            })
+        })
+    }
+}

@@ -1,0 +1,140 @@
+//! One part's sums of depth, from the pileups of a version.
+
+use super::{Coverage, Heading, MAX_THRESHOLDS, PartSums};
+use crate::pileup::{self, Sign};
+use crate::query::piece::Piece;
+use crate::query::{mistake, pack};
+use crate::selection::Region;
+use crate::summary::{Pileups, Summary};
+use crate::window::{Key, WIDTH, Window, undecodable};
+use rayon::iter::ParallelIterator;
+use rayon::slice::ParallelSlice;
+use rustc_hash::FxHashMap;
+use sluice_mapreduce::cohort::{Subset, Version};
+use sluice_mapreduce::{KeyRange, Records, Result};
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::ops::Range;
+
+/// So many bytes of pileups are read, and then spelled out on all threads.
+const HELD_BYTES: usize = 4 << 20;
+const PILEUPS_PER_TASK: usize = 256;
+
+/// For each window, the place of each region that touches it, and that region's offsets there.
+type Overlaps = BTreeMap<Window, Vec<(usize, Range<usize>)>>;
+
+/// One sample's pileup of one window.
+struct Held {
+    window: Window,
+    column: usize,
+    pileup: Vec<u8>,
+}
+
+/// Writes a part's answer, if it has any.
+pub fn answer(piece: &Piece<'_>, asked: &Coverage, out: &mut dyn Write) -> io::Result<()> {
+    let ((version, subset), targets) = (piece.pileups()?, &piece.plan.targets);
+    if asked.thresholds.len() > MAX_THRESHOLDS {
+        return Err(mistake("there are too many thresholds"));
+    }
+    let keys = Summary::open(version.summary()).map_err(io::Error::other)?.manifest.keys;
+    let overlaps = overlaps(&targets.regions, &keys);
+    if overlaps.is_empty() && piece.preamble.is_none() {
+        return Ok(());
+    }
+    let (samples, _) = piece.columns()?;
+    let sums = add_up(asked, (version, &subset), &overlaps, &samples).map_err(io::Error::other)?;
+    let heading = piece.preamble.as_ref().map(|_| Heading {
+        samples: samples.into_iter().map(String::from).collect(),
+        targets: targets.clone(),
+        is_regional: piece.plan.is_regional,
+    });
+    out.write_all(&pack(&PartSums { heading, sums }))
+}
+
+fn overlaps(regions: &[Region], keys: &KeyRange) -> Overlaps {
+    let lowest = keys.start.as_deref().and_then(|key| Window::parse(key).ok());
+    let mut overlaps = Overlaps::new();
+    for (place, &Region { contig, start, end }) in regions.iter().enumerate() {
+        let first = Window::of(contig, start);
+        let mut window = lowest.map_or(first, |lowest| lowest.max(first));
+        while window.contig == contig && window.start() < end.into() && keys.contains(&window.key())
+        {
+            let offset = |position: u32| {
+                u64::from(position).saturating_sub(window.start()).min(WIDTH.into()) as usize
+            };
+            overlaps.entry(window).or_default().push((place, offset(start.min(end))..offset(end)));
+            window.index += 1;
+        }
+    }
+    overlaps
+}
+
+fn add_up(
+    asked: &Coverage,
+    (version, subset): (&Version<'_>, &Subset),
+    overlaps: &Overlaps,
+    samples: &[&str],
+) -> Result<BTreeMap<usize, Vec<u64>>> {
+    let (columns, width) = (FxHashMap::from_iter(samples.iter().copied().zip(0..)), asked.width());
+    let mut sums = BTreeMap::new();
+    let mut take = |held: Vec<Held>| {
+        let measured = held
+            .par_chunks(PILEUPS_PER_TASK)
+            .map(|some| measure(some, overlaps, &asked.thresholds));
+        let measured = measured.collect::<Option<Vec<_>>>().ok_or_else(undecodable)?;
+        let places = held
+            .iter()
+            .flat_map(|one| overlaps[&one.window].iter().map(|(place, _)| (*place, one.column)));
+        for ((place, column), more) in
+            places.zip(measured.iter().flat_map(|some| some.chunks(width)))
+        {
+            let place = if asked.is_by_region { place } else { 0 };
+            let all = sums.entry(place).or_insert_with(|| vec![0; samples.len() * width]);
+            all[column * width..].iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
+        Result::Ok(())
+    };
+    let (windows, mut held, mut held_bytes) = (Vec::from_iter(overlaps.keys()), Vec::new(), 0);
+    for near in
+        windows.chunk_by(|one, next| (one.contig, one.index + 1) == (next.contig, next.index))
+    {
+        let (start, end) = (near[0].key().to_vec(), near[near.len() - 1].place(0).to_vec());
+        let mut records =
+            version.records(&Pileups, subset, &KeyRange { start: Some(start), end: Some(end) })?;
+        while let Some((key, pileup)) = records.next()? {
+            if !Key::is_pileup(key) {
+                continue;
+            }
+            let (window, sample) = (Window::parse(key)?, Key::sample_of_pileup(key)?);
+            held.push(Held {
+                window,
+                column: *columns.get(sample).ok_or_else(undecodable)?,
+                pileup: pileup.into(),
+            });
+            held_bytes += size_of::<Held>() + pileup.len() + 8 * width * overlaps[&window].len();
+            if held_bytes >= HELD_BYTES {
+                take(std::mem::take(&mut held))?;
+                held_bytes = 0;
+            }
+        }
+    }
+    take(held).map(|()| sums)
+}
+
+/// The sums of each pileup in each region that touches its window.
+fn measure(held: &[Held], overlaps: &Overlaps, thresholds: &[u64]) -> Option<Vec<u64>> {
+    let (mut coverage, mut sums) = (pileup::Coverage::new(), Vec::new());
+    for Held { window, pileup, .. } in held {
+        let depths = coverage.add(pileup, Sign::Plus)?;
+        for (_, offsets) in &overlaps[window] {
+            let depths = depths[offsets.clone()].iter();
+            sums.push(depths.clone().sum());
+            sums.extend(
+                thresholds
+                    .iter()
+                    .map(|least| depths.clone().filter(|depth| *depth >= least).count() as u64),
+            );
+        }
+    }
+    Some(sums)
+}

@@ -1,0 +1,132 @@
+//! Each sample's counts at the markers, added up. All sums are of integers, so their order does not matter.
+
+use super::duplicates::Fingerprint;
+use super::markers::{Chromosome, Markers, frequency};
+use super::mixture::{self, Costs};
+use crate::output::{Counts, Row};
+use crate::query::pack;
+use crate::query::piece::Piece;
+use crate::selection::Ploidy;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+
+/// With fewer reads, a heterozygote shows only one allele too often.
+const MIN_READS: u64 = 8;
+
+/// What some parts have.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// The samples' names and the job's sexes, which the first part gives.
+    pub names: Vec<String>,
+    pub sexes: Option<Ploidy>,
+    /// The number of markers on the autosomes, on X and on Y.
+    pub markers: [u64; 3],
+    /// At the autosomal ones, the whole cohort's depth and its samples with any depth.
+    pub cohort: [u64; 2],
+    pub samples: Vec<SampleSums>,
+}
+
+/// What one sample has.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SampleSums {
+    /// On the autosomes, on X and on Y.
+    pub on: [Calls; 3],
+    /// Her autosomal reads that have neither of a marker's alleles.
+    pub other_reads: u64,
+    pub mixture: Costs,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Calls {
+    pub depth: u64,
+    /// The markers at which she has enough reads for a genotype.
+    pub called: u64,
+    pub heterozygous: u64,
+}
+
+impl Totals {
+    /// Adds rows that come after its own.
+    pub fn absorb(&mut self, other: Totals) {
+        self.names.extend(other.names);
+        self.sexes = self.sexes.take().or(other.sexes);
+        add(&mut self.markers, &other.markers);
+        add(&mut self.cohort, &other.cohort);
+        self.samples.resize(self.samples.len().max(other.samples.len()), SampleSums::default());
+        for (ours, theirs) in self.samples.iter_mut().zip(&other.samples) {
+            for (calls, more) in ours.on.iter_mut().zip(theirs.on) {
+                calls.depth += more.depth;
+                calls.called += more.called;
+                calls.heterozygous += more.heterozygous;
+            }
+            ours.other_reads += theirs.other_reads;
+            add(&mut ours.mixture.0, &theirs.mixture.0);
+            ours.fingerprint.append(&theirs.fingerprint);
+        }
+    }
+
+    fn add_row(&mut self, markers: &Markers, row: &Row<'_>) {
+        let (info, chromosome) = (row.info(), Chromosome::of(row.contig));
+        if chromosome == Chromosome::Mitochondrion
+            || !Markers::include(Some(markers), (row.contig, row.position), row.change, &info)
+        {
+            return;
+        }
+        self.markers[chromosome as usize] += 1;
+        self.samples.resize(row.counts.len(), SampleSums::default());
+        let is_autosomal = chromosome == Chromosome::Autosome;
+        if is_autosomal {
+            add(&mut self.cohort, &[info.sums.site.depth, info.samples]);
+        }
+        let (costs, identifies) =
+            (mixture::Table::of(frequency(&info)), markers.identifies(row.position, &info));
+        for (sums, counts @ Counts { site, .. }) in self.samples.iter_mut().zip(row.counts) {
+            let with = counts.allele_reads();
+            let reads = with + site.reference[0] + site.reference[1];
+            let copies = (reads >= MIN_READS)
+                .then(|| u8::from(20 * with > 3 * reads) + u8::from(20 * with >= 17 * reads));
+            let calls = &mut sums.on[chromosome as usize];
+            calls.depth += site.depth;
+            calls.called += u64::from(copies.is_some());
+            calls.heterozygous += u64::from(copies == Some(1));
+            if is_autosomal {
+                sums.other_reads += site.depth.saturating_sub(reads);
+                if copies.is_some() {
+                    costs.add(with, reads, &mut sums.mixture);
+                }
+                if identifies {
+                    sums.fingerprint.push(copies);
+                }
+            }
+        }
+    }
+}
+
+fn add(sums: &mut [u64], more: &[u64]) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+}
+
+/// Writes a part's [`Totals`], if it has any.
+pub fn answer(piece: &Piece<'_>, markers: &Markers, out: &mut dyn Write) -> io::Result<()> {
+    let mut all = Totals::default();
+    if piece.preamble.is_some() {
+        let (names, style) = piece.columns()?;
+        all.sexes = style.of_samples(&names).genotypes;
+        all.names = names.into_iter().map(String::from).collect();
+    }
+    piece.fold(
+        |run| {
+            let mut totals = Totals::default();
+            run.for_each_row(&mut |row| {
+                totals.add_row(markers, &row);
+                Ok(())
+            })?;
+            Ok(totals)
+        },
+        |totals| {
+            all.absorb(totals);
+            Ok(())
+        },
+    )?;
+    if all.names.is_empty() && all.samples.is_empty() { Ok(()) } else { out.write_all(&pack(&all)) }
+}

@@ -1,0 +1,49 @@
+// The samples of a saved report: two scatter plots, and what was found in words.
+
+const LISTED_SAMPLES = 200;
+const LABELLED_SAMPLES = 12;
+
+// The lines of `sluice fetch --sample-stats`, as objects.
+function samplesOf(table) {
+  const [titles, ...lines] = table.trimEnd().split('\n').map((line) => line.split('\t'));
+  return lines.map((cells) => Object.fromEntries(titles.map((title, at) => [title.toLowerCase(), at && cells[at] === '.' ? null : cells[at]])));
+}
+
+function showSamples(table) {
+  const samples = samplesOf(table);
+  const flagged = samples.filter(({ flags }) => flags);
+  const inPercent = (share) => `${+(100 * share).toFixed(1)}%`;
+  $('samples-brief').textContent = `${flagged.length} of ${count(samples.length, 'sample')} flagged`;
+  scatter('purity', samples, ['depth', 1, (depth) => `${+depth.toFixed(1)}×`], ['foreign_reads', 0.05, inPercent]);
+  scatter('sexes', samples, ['heterozygous', 0.1, inPercent], ['x_depth', 1, inPercent]);
+  fill('findings', flagged.slice(0, LISTED_SAMPLES).map(({ sample, flags, findings }) => make('div', make('b', sample), ` (${flags}): ${findings}`)));
+}
+
+// Each axis is a column, the least value that it spans, and how a value is written.
+function scatter(id, samples, ...axes) {
+  const shown = samples.filter((sample) => axes.every(([column]) => sample[column] !== null));
+  const [across, up] = axes.map(([column, least, label]) => {
+    const most = 1.05 * shown.reduce((so, sample) => Math.max(so, sample[column]), least);
+    const step = [1, 2, 5, 10].map((times) => times * 10 ** Math.floor(Math.log10(most / 6))).find((size) => 6 * size >= most);
+    const ticks = Array.from({ length: Math.ceil(most / step) + 1 }, (_, nth) => nth * step);
+    return { column, label, ticks };
+  });
+  const plot = new Plot(id, { endS: across.ticks.at(-1), most: up.ticks.at(-1), margin: { left: 48, right: 48, top: 16, bottom: 24 } });
+  plot.levels(up.ticks, up.label);
+  across.ticks.forEach((tick) => plot.text(across.label(tick), plot.x(tick), plot.bottom + 14, 'center'));
+  const points = shown.map((sample) => ({ ...sample, x: plot.x(sample[across.column]), y: plot.y(sample[up.column]) }));
+  const flagged = points.filter(({ flags }) => flags);
+  points.forEach(({ x, y }) => plot.box('map', x - 2, y - 2, 4, 4, 0.6));
+  flagged.forEach(({ x, y }) => plot.box('fault', x - 3, y - 3, 6, 6));
+  const labelled = [];
+  for (const point of flagged) {
+    const isClear = labelled.every(({ x, y }) => Math.abs(x - point.x) > 60 || Math.abs(y - point.y) > 12);
+    if (labelled.length < LABELLED_SAMPLES && isClear) labelled.push(point);
+  }
+  labelled.forEach(({ sample, x, y }) => plot.text(sample, x, y - 10, 'center', 'fault'));
+  explain(plot.canvas, (atX, atY) => {
+    const isNear = ({ x, y }) => Math.hypot(x - atX, y - atY) < 6;
+    const near = flagged.find(isNear) ?? points.find(isNear);
+    return near && `${near.sample}\n${near.findings ?? 'nothing found'}`;
+  });
+}
