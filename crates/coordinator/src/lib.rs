@@ -25,6 +25,7 @@ mod data;
 mod job;
 mod leader;
 mod settings;
+mod spare_time;
 mod strategy;
 mod transfers;
 mod tuning;
@@ -36,5 +37,6 @@ pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
     Profiles, Requested, SeenWorker, cohort,
 };
+pub use spare_time::SpareTime;
 pub use strategy::{Installments, JobView, Strategy};
 pub use tuning::MIN_SPLIT_BYTES;

@@ -191,19 +191,22 @@ impl Driver {
         }
     }
 
-    pub fn confirmed(&mut self, asked: Time) {
+    /// Returns the events that may now be [released](Driver::release).
+    pub fn confirmed(&mut self, asked: Time) -> Vec<(SessionId, Event)> {
         self.handle(Event::Quorum(asked));
         self.leader.note_full_disk(self.scheduler.member.short_of_room());
         let confirmed = self.held.partition_point(|(arrived, ..)| *arrived < asked);
-        for (_, id, event) in self.held.drain(..confirmed).collect::<Vec<_>>() {
-            if let Some(session) = self.sessions.get_mut(&id) {
-                session.known = true;
-                let began = now();
-                self.handle(event);
-                // Nor was it silent while the leader worked on its request.
-                if now() - began >= HEARTBEAT_INTERVAL {
-                    self.handle(Event::Receiving(id));
-                }
+        self.held.drain(..confirmed).map(|(_, id, event)| (id, event)).collect()
+    }
+
+    pub fn release(&mut self, id: SessionId, event: Event) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.known = true;
+            let began = now();
+            self.handle(event);
+            // Nor was it silent while the leader worked on its request.
+            if now() - began >= HEARTBEAT_INTERVAL {
+                self.handle(Event::Receiving(id));
             }
         }
     }

@@ -2,13 +2,14 @@
 //! ends with the term, as do all of its sessions.
 
 use crate::Handle;
-use crate::driver::Driver;
+use crate::driver::{Arrival, Driver};
+use crate::leader_thread::LeaderThread;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations;
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
-use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings};
+use sluice_coordinator::{Change, Leader, MetaState, Policies, SessionId, Settings, SpareTime};
 use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
@@ -69,7 +70,7 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    /// Leads whenever it is elected, and serves the sessions on `threads`.
+    /// Leads whenever it is elected, and serves the sessions on this thread or on `threads`.
     pub async fn run(&mut self, threads: &[&tokio::runtime::Handle]) -> Result<Infallible> {
         loop {
             let (leader_term, meta) = self.await_election().await?;
@@ -115,6 +116,7 @@ impl Leadership {
         let mut driver = Driver::new(leader, leader_term.proposer(), self.handle.clone());
         let (to_driver, mut inbox) = mpsc::channel(MAX_WAITING_MESSAGES);
         let (mut sessions, mut arrived) = (JoinSet::new(), Vec::new());
+        let (mut spare_time, thread) = (SpareTime::default(), Arc::new(LeaderThread::current()));
         let mut ticks = interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -126,7 +128,12 @@ impl Leadership {
                         self.security.revoke(change.revocations());
                         driver.applied(change);
                     }
-                    Ok(LeaderEvent::QuorumConfirmed(asked)) => driver.confirmed(asked),
+                    Ok(LeaderEvent::QuorumConfirmed(asked)) => {
+                        for (id, event) in driver.confirmed(asked) {
+                            driver.release(id, event);
+                            thread.clear_if_late().await;
+                        }
+                    }
                     Err(end) => return Ok(end),
                 },
                 _ = ticks.tick() => {
@@ -136,23 +143,38 @@ impl Leadership {
                         driver.note_queue();
                     }
                     let waiting = std::iter::from_fn(|| inbox.try_recv().ok()).take(waiting);
-                    waiting.for_each(|(id, arrival)| driver.arrived(id, arrival));
+                    feed(&mut driver, &thread, waiting).await;
                     driver.tick(is_behind);
+                    spare_time.tick(sluice_wire::now(), sluice_wire::thread_time());
+                    thread.set_spare_time(&spare_time);
                 }
                 Some(ended) = sessions.join_next() => ended?,
                 Some(NewSession { hello, role, caller }) = self.new_sessions.recv() => {
                     let analyst = role == Role::Client;
                     let analyst = analyst.then(|| (hello.name.clone(), driver.pacing.clone()));
                     let (id, outgoing) = driver.open(hello, role);
-                    let link = Link { id, to_driver: to_driver.clone(), analyst };
+                    let leader_thread = (role == Role::Worker).then(|| thread.clone());
+                    let link = Link { id, to_driver: to_driver.clone(), analyst, leader_thread };
                     sessions.spawn_on(link.serve(caller, outgoing), threads[id.0 as usize % threads.len()]);
                 }
                 _ = inbox.recv_many(&mut arrived, MESSAGES_PER_ROUND) => {
-                    arrived.drain(..).for_each(|(id, arrival)| driver.arrived(id, arrival));
+                    feed(&mut driver, &thread, arrived.drain(..)).await;
                 }
             }
             driver.run_commands();
+            thread.clear_if_late().await;
         }
+    }
+}
+
+async fn feed(
+    driver: &mut Driver,
+    thread: &LeaderThread,
+    arrivals: impl Iterator<Item = (SessionId, Arrival)>,
+) {
+    for (id, arrival) in arrivals {
+        driver.arrived(id, arrival);
+        thread.clear_if_late().await;
     }
 }
 

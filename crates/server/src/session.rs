@@ -1,19 +1,26 @@
 //! Carries one session's messages to and from the [`Driver`](crate::driver::Driver), which may
 //! run on another thread.
 //!
+//! A worker's session runs on the [leader's thread](crate::leader_thread) while that has time to spare,
+//! and moves to a thread for sessions otherwise, or to decode a long message. Others always run there.
+//!
 //! An idle session needs no timer, and wakes its thread only for its heartbeats.
 
 use crate::driver::Arrival;
+use crate::leader_thread::LeaderThread;
 use crate::pacing::Pacing;
 use sluice_coordinator::SessionId;
 use sluice_protocol::{
     FromLeader, HEARTBEAT_INTERVAL, Hello, Refusal, Reply, Request, Role, ToLeader,
 };
 use sluice_wire::{Receiver, Sender, move_to_current_runtime, now};
+use std::collections::VecDeque;
 use std::io;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::futures::Notified;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, interval_at};
 
@@ -51,11 +58,29 @@ pub struct Connection {
 }
 
 /// An open session's way to the driver.
+#[derive(Clone)]
 pub struct Link {
     pub id: SessionId,
     pub to_driver: mpsc::Sender<(SessionId, Arrival)>,
     /// The user, if she is an analyst, and what limits how fast her messages are read.
     pub analyst: Option<(String, Arc<Pacing>)>,
+    /// The leader's thread, if the session may use that.
+    pub leader_thread: Option<Arc<LeaderThread>>,
+}
+
+/// All that a session takes along to another thread.
+struct Exchange {
+    connection: Connection,
+    outgoing: Outgoing,
+    unanswered: AtomicIsize,
+}
+
+struct Outgoing {
+    queue: mpsc::Receiver<FromLeader>,
+    /// Taken from the queue, and not yet sent.
+    next: Option<FromLeader>,
+    /// The answers to messages that were too large to send, which the driver has yet to get.
+    assumed: VecDeque<ToLeader>,
 }
 
 impl Link {
@@ -63,7 +88,7 @@ impl Link {
     pub async fn serve(self, caller: Caller, outgoing: mpsc::Receiver<FromLeader>) {
         match caller {
             Caller::Remote(connection) => {
-                if let Err(error) = self.exchange_messages(outgoing, *connection).await {
+                if let Err(error) = self.serve_remote(outgoing, *connection).await {
                     tracing::debug!("session {} ended: {error}", self.id.0);
                 }
             }
@@ -82,28 +107,64 @@ impl Link {
         _ = self.to_driver.send((self.id, arrival)).await;
     }
 
-    async fn exchange_messages(
+    async fn serve_remote(
         &self,
-        outgoing: mpsc::Receiver<FromLeader>,
-        Connection { receiver, sender, permits: _permits, worker: _worker }: Connection,
+        queue: mpsc::Receiver<FromLeader>,
+        connection: Connection,
     ) -> io::Result<()> {
-        let (receiver, sender) = move_to_current_runtime(receiver, sender)?;
-        let unanswered = AtomicIsize::new(0);
-        tokio::select! {
-            biased;
-            end = self.write(sender, outgoing, &unanswered) => end,
-            end = self.read(receiver, &unanswered) => end,
+        let outgoing = Outgoing { queue, next: None, assumed: VecDeque::new() };
+        let mut exchange = Exchange { connection, outgoing, unanswered: AtomicIsize::new(0) };
+        while let Some(moving) = self.exchange_messages(exchange, None).await? {
+            let thread = self.leader_thread.as_ref().expect("no other session moves");
+            let link = self.clone();
+            let guest =
+                async move { link.exchange_messages(moving, link.leader_thread.as_deref()).await };
+            let Some(back) = thread.host(Box::pin(guest)).await.transpose()?.flatten() else {
+                break;
+            };
+            exchange = back;
         }
+        Ok(())
     }
 
+    /// Serves the session on this thread, which may be that of the `host`. Returns it if it should move.
+    async fn exchange_messages(
+        &self,
+        Exchange { connection, mut outgoing, unanswered }: Exchange,
+        host: Option<&LeaderThread>,
+    ) -> io::Result<Option<Exchange>> {
+        let Connection { receiver, sender, permits, worker } = connection;
+        let (mut receiver, mut sender) = move_to_current_runtime(receiver, sender)?;
+        let must_leave = pin!(host.map(|host| host.must_leave.notified()));
+        // It is the reader that stops for a move, since it could otherwise be holding a message.
+        tokio::select! {
+            biased;
+            end = self.write(&mut sender, &mut outgoing, &unanswered, host) => return end.map(|()| None),
+            end = self.read(&mut receiver, &unanswered, must_leave.as_pin_mut()) => end?,
+        }
+        let connection = Connection { receiver, sender, permits, worker };
+        Ok(Some(Exchange { connection, outgoing, unanswered }))
+    }
+
+    /// Passes messages on until the session should move. On the leader's thread, it has to at `must_leave`.
     async fn read(
         &self,
-        mut receiver: Receiver<ToLeader>,
+        receiver: &mut Receiver<ToLeader>,
         unanswered: &AtomicIsize,
+        mut must_leave: Option<Pin<&mut Notified<'_>>>,
     ) -> io::Result<()> {
+        let is_guest = must_leave.is_some();
+        let is_welcome = || self.leader_thread.as_ref().is_some_and(|thread| thread.has_time());
         while unanswered.load(Relaxed) <= MAX_UNANSWERED {
-            match receiver.next_frame_bytes().await? {
+            let frame_bytes = tokio::select! {
+                biased;
+                Some(()) = async { must_leave.as_mut()?.await; Some(()) } => return Ok(()),
+                bytes = receiver.next_frame_bytes() => bytes?,
+            };
+            match frame_bytes {
+                Some(..LONG_BYTES) if is_guest != is_welcome() => return Ok(()),
                 Some(..LONG_BYTES) => {}
+                _ if is_guest => return Ok(()),
                 Some(_) => self.pass_on(Arrival::Decoding).await,
                 None => {
                     self.pass_on(Arrival::Progress).await;
@@ -111,7 +172,7 @@ impl Link {
                 }
             }
             let received = match &self.analyst {
-                Some((user, pacing)) => pacing.receive(user, &mut receiver).await,
+                Some((user, pacing)) => pacing.receive(user, receiver).await,
                 None => receiver.recv_or_progress().await,
             };
             if let Some((number, why)) = received.as_ref().err().and_then(ToLeader::refusal_after) {
@@ -151,25 +212,34 @@ impl Link {
         }
     }
 
+    /// Sends what the driver has for the session, until that closes it. Cancelling this loses nothing.
     async fn write(
         &self,
-        mut sender: Sender<FromLeader>,
-        mut outgoing: mpsc::Receiver<FromLeader>,
+        sender: &mut Sender<FromLeader>,
+        Outgoing { queue, next, assumed }: &mut Outgoing,
         unanswered: &AtomicIsize,
+        host: Option<&LeaderThread>,
     ) -> io::Result<()> {
-        while let Some(first) = outgoing.recv().await {
-            let queued = std::iter::from_fn(|| outgoing.try_recv().ok());
-            let mut assumed = Vec::new();
-            for message in [first].into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
+        loop {
+            while !assumed.is_empty() {
+                let Ok(room) = self.to_driver.reserve().await else { return Ok(()) };
+                room.send((self.id, Arrival::Message(assumed.pop_front().expect("there is one"))));
+            }
+            sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
+            if next.is_none() {
+                let Some(message) = queue.recv().await else { return Ok(()) };
+                *next = Some(message);
+            }
+            if let Some(host) = host.filter(|host| !host.has_time()) {
+                host.must_leave.notify_waiters();
+                return std::future::pending().await;
+            }
+            let queued = std::iter::from_fn(|| queue.try_recv().ok());
+            for message in next.take().into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
                 unanswered.fetch_sub(matches!(message, FromLeader::Reply(..)).into(), Relaxed);
                 sender.turn_to(message.subject());
                 assumed.extend(sender.feed_or(message, FromLeader::instead));
             }
-            for answer in assumed {
-                self.pass_on(Arrival::Message(answer)).await;
-            }
-            sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
         }
-        Ok(())
     }
 }

@@ -3,9 +3,10 @@
 //! Ordinarily its decisions take no time, and each message takes a fixed one. In a *charged* run the
 //! processor time of each step of the real state machine passes in the simulation too. Events then
 //! wait for the leader's one thread in the order that the server gives them, and each message also
-//! occupies one of the sessions' threads. Such a run depends on the host as well as on its seed.
+//! occupies that thread or, while it is busy, one of the sessions'. Such a run depends on the host as well as on its seed.
 
 use crate::world::{Step, World};
+use sluice_coordinator::SpareTime;
 use sluice_protocol::Time;
 use sluice_wire::thread_time;
 use std::collections::VecDeque;
@@ -41,6 +42,9 @@ pub(crate) struct LeaderTime {
     /// When the leader's thread, and each of the sessions', will be done with what it has begun.
     free: Time,
     sessions_free: [Time; SESSION_THREADS],
+    /// How long the leader's thread has been at work.
+    used: Duration,
+    spare_time: SpareTime,
     /// What waits for the leader's thread.
     waiting: VecDeque<Step>,
     is_serving: bool,
@@ -80,7 +84,17 @@ impl LeaderTime {
         cost.longest_step_s = cost.longest_step_s.max(took.as_secs_f64());
         cost.deciding_s += took.as_secs_f64();
         cost.leader_cpu_s += took.as_secs_f64();
-        self.free = self.free.max(now) + took;
+        self.occupy(now, took);
+    }
+
+    /// Returns when the leader's thread will have done so much more.
+    fn occupy(&mut self, now: Time, work: Duration) -> Time {
+        (self.free, self.used) = (self.free.max(now) + work, self.used + work);
+        self.free
+    }
+
+    pub fn note_tick(&mut self, now: Time) {
+        self.spare_time.tick(self.free.max(now), self.used);
     }
 
     /// Charges for one message of a session, and returns when it is through.
@@ -90,8 +104,12 @@ impl LeaderTime {
             return self.free;
         };
         cost.messages += 1;
+        if now < self.spare_time.until() {
+            cost.leader_cpu_s += SESSION_MESSAGE.as_secs_f64();
+            return self.occupy(now, SESSION_MESSAGE);
+        }
         cost.leader_cpu_s += (HAND_OVER + SESSION_MESSAGE).as_secs_f64();
-        self.free = self.free.max(now) + HAND_OVER;
+        self.occupy(now, HAND_OVER);
         let thread_free = &mut self.sessions_free[session % SESSION_THREADS];
         *thread_free = self.free.max(*thread_free) + SESSION_MESSAGE;
         *thread_free
