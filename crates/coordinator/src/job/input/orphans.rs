@@ -59,7 +59,7 @@ impl MapStage {
             splits: splits.iter().enumerate().map(describe).collect(),
             segments: Vec::new(),
             accumulators: accumulators.clone(),
-            reads: reads.clone(),
+            reads: reads.unpack(),
         };
         Orphan { maker, output, is_remainder }
     }

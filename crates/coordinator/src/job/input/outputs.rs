@@ -1,5 +1,6 @@
 //! The map outputs in use: how they are flushed, what each was made from, and how one is given up.
 
+use super::same_reads::PackedReads;
 use super::*;
 
 pub(super) struct Lineage {
@@ -9,7 +10,7 @@ pub(super) struct Lineage {
     pub labellings: Vec<(u32, Labelling)>,
     /// Whether each split [is foreign](FlushedSplit::is_foreign).
     pub are_foreign: Vec<bool>,
-    pub reads: BTreeMap<u32, FileReads>,
+    pub reads: PackedReads,
     /// Whether it is lost, and `splits` lacks those that have been replaced.
     pub is_remainder: bool,
 }
@@ -181,6 +182,7 @@ impl MapStage {
         let splits = Vec::from_iter(splits.into_iter().map(take));
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
+        let reads = PackedReads::new(&reads);
         if self.labels.weight > Accumulators::MAX_LABEL_BYTES {
             cx.job.fail(Accumulators::too_many_labels());
         }

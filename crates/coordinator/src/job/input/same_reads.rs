@@ -6,6 +6,7 @@
 
 use super::*;
 use rustc_hash::FxHashMap;
+use sluice_protocol::encoding::{Versions, decode, encode};
 
 /// What the map outputs in use have for one sample.
 #[derive(Default)]
@@ -13,6 +14,19 @@ struct Runs {
     files: usize,
     has_own: bool,
     has_foreign: bool,
+}
+
+/// The fingerprints of a map output, encoded. Their small maps would otherwise take kilobytes.
+pub(super) struct PackedReads(Box<[u8]>);
+
+impl PackedReads {
+    pub fn new(reads: &BTreeMap<u32, FileReads>) -> PackedReads {
+        PackedReads(encode(Versions::SUPPORTED.newest, reads).expect("any can be encoded").into())
+    }
+
+    pub fn unpack(&self) -> BTreeMap<u32, FileReads> {
+        decode(Versions::SUPPORTED.newest, &self.0).expect("this process encoded them")
+    }
 }
 
 impl MapStage {
@@ -29,7 +43,7 @@ impl MapStage {
         let named = |file| (&*self.locality.file(file).name, FileReads::default());
         let mut files = Vec::from_iter((0..self.input.file_count() as u32).map(named));
         for output in self.outputs.values() {
-            for (file, reads) in &output.reads {
+            for (file, reads) in &output.reads.unpack() {
                 // Only a faulty worker names a file that the job lacks.
                 files.get_mut(*file as usize).into_iter().for_each(|(_, all)| all.absorb(reads));
             }
