@@ -37,8 +37,9 @@ impl Stage {
     /// The segments that the job's map outputs have for a planned partition.
     fn sources_in(&self, partition: Partition) -> Vec<(MapOutputId, Segment)> {
         if self.plan.is_staged() {
-            let all = self.source_segments.iter();
-            return all.filter_map(|(id, it)| Some((*id, find(it, partition)?))).collect();
+            let sources = self.waves[self.plan.wave_of(partition) as usize].sources();
+            let segment = |id| Some((id, find(&self.source_segments[&id], partition)?));
+            return sources.filter_map(segment).collect();
         }
         let all = self.partitions[partition].segments.iter();
         all.map(|it| (it.map_output, Segment { partition, bytes: it.bytes, totals: it.totals }))
