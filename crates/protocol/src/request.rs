@@ -472,7 +472,7 @@ pub struct WorkerStatus {
     pub draining: bool,
     /// Whether it is draining and nothing depends on it any more.
     pub drained: bool,
-    /// Splits that it maps at once.
+    /// The threads that run its tasks.
     pub threads: u32,
     /// Splits that it is mapping.
     pub mapping: u32,

@@ -45,7 +45,7 @@ pub struct Hello {
 pub struct Inventory {
     /// Where it takes transfers.
     pub address: String,
-    /// Splits that it maps at once.
+    /// The threads that run its tasks.
     pub threads: u32,
     /// Input bytes a second, by a short calibration. Measurements on real work replace it.
     pub speed: f64,

@@ -54,7 +54,7 @@ pub struct Config {
     /// The address that other nodes should call [default: the one that leads to the schedulers]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// Splits to map at once, if the memory allows [default: the number of cores]
+    /// Threads that map and reduce, if the memory allows [default: the number of cores]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// The memory to stay within; what does not fit goes to disk

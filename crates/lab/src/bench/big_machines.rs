@@ -1,6 +1,6 @@
 //! The nightly job on like workers of many threads, which read it from shared storage.
 //!
-//! The leader gives out one split for each thread, so this loads it far more than the workers. More
+//! The workers read slowly and their splits are small, so this loads the leader far more than them. More
 //! workers or threads, smaller splits or a shorter map time raise that load until it falls behind.
 
 use super::nightly::Nightly;
