@@ -48,6 +48,10 @@ pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
 /// limit. One that never comes back then costs this part more. See `journal/returning-workers.md`.
 pub const PATIENCE_PART: f64 = 0.2;
 pub const MAX_PATIENCE: Duration = Duration::from_secs(30);
+/// After so many losses a wave finishes what it can before it makes up for the next. Doing so at once would
+/// have a single loss cost a second round of reduces.
+pub const MAX_WAVE_SETBACKS: u32 = 2;
+pub const LOOK_AT_SETBACKS_EVERY: Duration = Duration::from_secs(1);
 /// A running job gives its kept runs spare copies where mapping them again would take one worker longer
 /// than this part of the whole job, and this part of the time that is left. An earlier loss is made up
 /// for by the others. See `journal/spare-runs.md`.

@@ -8,8 +8,8 @@ use std::time::Duration;
 const LEADER_FOLLOWS_AFTER: Duration = ms(30_000);
 const ELECTION: Duration = ms(2000);
 const RACK_IS_CUT_FOR: Duration = ms(10_000);
-/// A rolling restart takes this long in all, and each worker is down for a second of it.
-const ROLLING_SPAN: Duration = ms(1_200_000);
+/// A rolling restart takes a worker down this often, and each for a second.
+const RESTART_EVERY: Duration = ms(3000);
 const RESTART: Duration = ms(1000);
 /// The cluster idles for this long before a loss between two nights, and for the second time after.
 const DAY: [Duration; 2] = [ms(3_600_000), ms(600_000)];
@@ -29,6 +29,19 @@ pub enum Disturbance {
     RollingRestart(f64),
     /// The fastest reducer of the first night is lost before the second.
     WorkerLostBetweenNights,
+}
+
+impl Disturbance {
+    /// The same for so many times the workers. Fewer are restarted sooner, so that begins later, and still
+    /// lasts until the job has ended.
+    pub(crate) fn scaled_by(self, factor: f64) -> Disturbance {
+        match self {
+            Disturbance::RollingRestart(share) if factor < 1.0 => {
+                Disturbance::RollingRestart(1.0 - (1.0 - share) * factor)
+            }
+            other => other,
+        }
+    }
 }
 
 impl NightlyJob {
@@ -78,7 +91,7 @@ impl World {
                 self.run_until_mapped(share);
                 let workers = self.nodes.iter().filter(|node| node.worker.is_some()).count();
                 for worker in 0..workers {
-                    let turn = ROLLING_SPAN * worker as u32 / workers as u32;
+                    let turn = RESTART_EVERY * worker as u32;
                     self.after(turn, move |world| world.restart(worker, RESTART));
                 }
             }

@@ -126,6 +126,7 @@ impl NightlyJob {
         NightlyJob {
             workers,
             stagger: self.stagger * self.workers / workers,
+            disturbance: self.disturbance.map(|disturbance| disturbance.scaled_by(factor)),
             switch: Switch { slots, ..self.switch },
             load: Load {
                 input_bytes: self.load.input_bytes * factor,

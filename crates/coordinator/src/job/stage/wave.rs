@@ -41,6 +41,8 @@ pub(super) struct WaveState {
     /// What an earlier leader has logged of the wave's parts, and whether that holds.
     pub logged: Option<Arc<FinishedWave>>,
     pub is_inherited: bool,
+    /// How often outputs of its stage maps were lost, and had to be made again.
+    pub setbacks: u32,
     /// No entry is empty.
     pending: Rechecked<BTreeMap<NodeId, Pending>>,
     missing: Rechecked<BTreeSet<MapOutputId>>,
