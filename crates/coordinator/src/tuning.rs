@@ -47,11 +47,10 @@ pub const RECONNECT_GRACE: Duration = Duration::from_millis(300);
 /// If doing without a worker would cost more, a job waits for it for this part of that cost, up to a
 /// limit. One that never comes back then costs this part more. See `journal/returning-workers.md`.
 pub const PATIENCE_PART: f64 = 0.2;
+pub const MAX_PATIENCE_PART_OF_JOB: f64 = 0.015;
 pub const MAX_PATIENCE: Duration = Duration::from_secs(30);
-/// After so many losses a wave finishes what it can before it makes up for the next. Doing so at once would
-/// have a single loss cost a second round of reduces.
+/// A wave that has had to repeat stage maps so often moves to workers that are less likely to leave.
 pub const MAX_WAVE_SETBACKS: u32 = 2;
-pub const LOOK_AT_SETBACKS_EVERY: Duration = Duration::from_secs(1);
 /// A running job gives its kept runs spare copies where mapping them again would take one worker longer
 /// than this part of the whole job, and this part of the time that is left. An earlier loss is made up
 /// for by the others. See `journal/spare-runs.md`.
@@ -61,6 +60,8 @@ pub const TOLERATED_PART_OF_TIME_LEFT: f64 = 0.25;
 pub const TOLERATED_S: f64 = 2.0;
 /// A transfer of spare runs takes about this long, which is all that other work can have to wait for it.
 pub const SPARE_BATCH_S: f64 = 0.3;
+/// None is begun this close to the end of the maps, after which every transfer is urgent.
+pub const NO_SPARE_RUNS_WITHIN_S: f64 = 1.0;
 /// One file's spare runs lie on so many workers at most, each of which has to be asked after a loss.
 pub const MAX_SPARE_HOLDERS: usize = 16;
 /// The spare runs of jobs that are over wait until the cluster has been idle for this long.

@@ -157,30 +157,42 @@ impl Waits {
     }
 }
 
-/// The workers that have left, and whose work the job does not yet give to others.
+/// The workers that have left the job.
 #[derive(Default)]
-pub(super) struct Absentees(BTreeMap<NodeId, Time>);
+pub(super) struct Absentees {
+    /// Those whose work it does not yet give to others, and until when.
+    awaited: BTreeMap<NodeId, Time>,
+    /// How often each has left.
+    departures: BTreeMap<NodeId, u32>,
+}
 
 impl Absentees {
-    /// A worker has left, and doing without it would cost so many seconds.
-    pub fn add(&mut self, worker: NodeId, cost_s: f64, now: Time) {
-        let patience = Duration::try_from_secs_f64(cost_s * PATIENCE_PART).unwrap_or_default();
+    /// A worker has left, and doing without it would cost so many seconds of a job that takes `span_s`.
+    pub fn add(&mut self, worker: NodeId, cost_s: f64, span_s: f64, now: Time) {
+        *self.departures.entry(worker).or_default() += 1;
+        let patience_s = (cost_s * PATIENCE_PART).min(span_s * MAX_PATIENCE_PART_OF_JOB);
+        let patience = Duration::try_from_secs_f64(patience_s).unwrap_or_default();
         if patience > RECONNECT_GRACE {
-            self.0.insert(worker, now + patience.min(MAX_PATIENCE));
+            tracing::debug!(node = worker.0, ?patience, "waiting for a worker that has left");
+            self.awaited.insert(worker, now + patience.min(MAX_PATIENCE));
         }
     }
 
+    pub fn departures(&self, worker: NodeId) -> u32 {
+        self.departures.get(&worker).copied().unwrap_or(0)
+    }
+
     pub fn contains(&self, worker: NodeId) -> bool {
-        self.0.contains_key(&worker)
+        self.awaited.contains_key(&worker)
     }
 
     /// Says whether it was waited for.
     pub fn remove(&mut self, worker: NodeId) -> bool {
-        self.0.remove(&worker).is_some()
+        self.awaited.remove(&worker).is_some()
     }
 
     /// Gives up on those whose time is over, and says whether there were any.
     pub fn expire(&mut self, now: Time) -> bool {
-        self.0.extract_if(.., |_, until| *until <= now).count() > 0
+        self.awaited.extract_if(.., |_, until| *until <= now).count() > 0
     }
 }

@@ -46,6 +46,10 @@ impl SlotTable {
 
     /// Returns a batch whose turn has come, unless it has to rest.
     pub(super) fn unless_yielding(&mut self, now: Time, batch: Batch) -> Option<Batch> {
+        // While there are jobs, it is they that ask for these.
+        if batch.route.purpose == Purpose::SpareRun {
+            return Some(batch);
+        }
         let Some(until) =
             self.yields_until.filter(|until| now < *until && self.is_unhurried(batch.route))
         else {

@@ -9,7 +9,9 @@ use super::MapStage;
 use super::locality::Holders;
 use crate::cluster::Cluster;
 use crate::job::context::{Context, JobCore};
-use crate::tuning::{TOLERATED_PART_OF_JOB, TOLERATED_PART_OF_TIME_LEFT, TOLERATED_S};
+use crate::tuning::{
+    NO_SPARE_RUNS_WITHIN_S, TOLERATED_PART_OF_JOB, TOLERATED_PART_OF_TIME_LEFT, TOLERATED_S,
+};
 use sluice_protocol::{FlushedSplit, KeptRun, Location, Time, Wave};
 use sluice_slots::NodeId;
 use std::collections::BTreeMap;
@@ -99,6 +101,7 @@ impl MapStage {
     pub fn send_spare_runs(&mut self, cx: &mut Context) {
         if self.exposure.pairs.is_empty()
             || cx.now() < self.exposure.rank_at
+            || self.shares.schedule().left_s(cx.now()) < NO_SPARE_RUNS_WITHIN_S
             || cx.job.goal.step().is_some()
             || !cx.cluster.has_slot_for_spare_runs()
         {

@@ -252,7 +252,6 @@ impl MapStage {
         self.checks.finish(worker).into_iter().for_each(|file| self.checks.repeat(file));
         self.attempts.ids_on(worker).into_iter().for_each(|id| self.abandon(cx, id));
         self.stop_waiting_for(worker);
-        self.kept.note_departure(worker);
         self.readers.worker_left(worker);
     }
 

@@ -40,8 +40,7 @@ pub(in crate::job) struct KeptInput {
     distrusted: BTreeSet<u32>,
     /// The workers that have taken runs up, and have not been told to flush them.
     unflushed: BTreeSet<NodeId>,
-    /// The workers that have left during the job, and the files of which map outputs were lost with them.
-    departed: BTreeSet<NodeId>,
+    /// The files of which map outputs were lost with their workers.
     lost_files: BTreeSet<u32>,
     /// The attempts that were taken up from kept runs, and have yet to be in a map output.
     taken_up: FxHashSet<AttemptId>,
@@ -101,10 +100,6 @@ impl KeptInput {
         self.reused.contains_key(&(split.file, split.range.start))
     }
 
-    pub(super) fn note_departure(&mut self, worker: NodeId) {
-        self.departed.insert(worker);
-    }
-
     fn ask(&mut self, worker: NodeId, file: u32) {
         let question = self.questions.entry(worker).or_default();
         (question.is_sifted, question.is_sent) = (false, false);
@@ -129,8 +124,8 @@ impl KeptInput {
     }
 
     /// Whether a worker's question may bring back runs that the job has lost.
-    fn may_recover(&self, worker: NodeId) -> bool {
-        self.departed.contains(&worker)
+    fn may_recover(&self, job: &JobCore, worker: NodeId) -> bool {
+        job.absentees.departures(worker) > 0
             || !self.questions[&worker].files.is_disjoint(&self.lost_files)
     }
 
@@ -278,7 +273,8 @@ impl MapStage {
     /// Sends the questions that can be sent, and gives up on those that take too long.
     pub fn ask_for_kept(&mut self, cx: &mut Context) {
         for worker in Vec::from_iter(self.kept.questions.keys().copied()) {
-            let replaces = cx.job.spec.reuse == Reuse::None && !self.kept.may_recover(worker);
+            let replaces =
+                cx.job.spec.reuse == Reuse::None && !self.kept.may_recover(cx.job, worker);
             if !replaces && !self.kept.questions[&worker].is_sifted {
                 self.sift(cx, worker);
             }

@@ -121,6 +121,13 @@ impl Stage {
                 self.changes.newly_durable = Some(partition)
             }
             Some(_) if self.partitions[partition].attempts.is_copy_held => {}
+            Some(part)
+                if cx
+                    .cluster
+                    .replicas()
+                    .holders(part.blob)
+                    .iter()
+                    .any(|holder| cx.job.absentees.contains(*holder)) => {}
             Some(part) if !is_stranded(cx.cluster, &part) && self.compute_copy(cx, &part) => {}
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
