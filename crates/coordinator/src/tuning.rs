@@ -55,7 +55,7 @@ pub const MAX_WAVE_SETBACKS: u32 = 2;
 /// than this part of the whole job, and this part of the time that is left. An earlier loss is made up
 /// for by the others. See `journal/spare-runs.md`.
 pub const TOLERATED_PART_OF_JOB: f64 = 0.005;
-pub const TOLERATED_PART_OF_TIME_LEFT: f64 = 0.25;
+pub const TOLERATED_PART_OF_TIME_LEFT: f64 = 0.1;
 /// Less than this is never worth a copy, even when the job is over.
 pub const TOLERATED_S: f64 = 2.0;
 /// A transfer of spare runs takes about this long, which is all that other work can have to wait for it.
