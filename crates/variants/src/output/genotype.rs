@@ -20,8 +20,8 @@ const MAX_QUALITY: u8 = 99;
 /// is counted in this many parts of one.
 const LOSS_UNITS: f64 = 200.0;
 const MAX_LOSS: usize = 160;
-/// Likelihoods at lower depths are computed only once.
-const TABLE_DEPTHS: u64 = 128;
+/// Likelihoods at lower depths are computed only once, when their depth is first met.
+const TABLE_DEPTHS: usize = 128;
 
 #[derive(Debug, PartialEq)]
 pub struct Genotype {
@@ -50,13 +50,15 @@ type Beta = (f64, f64);
 #[derive(Clone, Copy)]
 pub struct Caller {
     distributions: [Beta; 3],
-    /// The costs at each depth, for each number of reads with the allele.
-    table: &'static [[f64; 3]],
+    table: &'static Table,
 }
+
+/// The costs at each depth, for each number of reads with the allele.
+type Table = [OnceLock<Vec<[f64; 3]>>; TABLE_DEPTHS];
 
 impl Caller {
     pub fn of(change: &Change) -> Caller {
-        static TABLES: [OnceLock<Vec<[f64; 3]>>; MAX_LOSS + 1] = [const { OnceLock::new() }; _];
+        static TABLES: [OnceLock<Box<Table>>; MAX_LOSS + 1] = [const { OnceLock::new() }; _];
         let (errors, units) = match change {
             Change::Snv(_) => ((0.3, 30.0), 2),
             Change::Deletion(length) => ((0.1, 10.0), 8 + 3 * *length as usize),
@@ -65,10 +67,7 @@ impl Caller {
         let units = units.min(MAX_LOSS);
         let loss = units as f64 / LOSS_UNITS;
         let distributions = [errors, (6.0 / loss, 6.0 / loss + 12.0), (3.0 / loss, 3.0)];
-        let table = TABLES[units].get_or_init(|| {
-            let at_depth = |depth| (0..=depth).map(move |with| costs(distributions, with, depth));
-            (0..TABLE_DEPTHS).flat_map(at_depth).collect()
-        });
+        let table = TABLES[units].get_or_init(|| Box::new([const { OnceLock::new() }; _]));
         Caller { distributions, table }
     }
 
@@ -76,6 +75,10 @@ impl Caller {
     #[inline]
     pub fn count(&self, counts: &Counts, ploidy: u8) -> AlleleCount {
         let called = if counts.site.depth > 0 { ploidy.into() } else { 0 };
+        // That is nearly every cell, and one beyond the table would take a microsecond.
+        if counts.allele_reads() <= counts.site.depth / 32 {
+            return AlleleCount { copies: 0, called };
+        }
         let copies = match self.costs(counts, ploidy) {
             [none, one, two] if none <= one && none <= two => 0,
             [_, one, two] if one <= two => called / 2,
@@ -90,9 +93,10 @@ impl Caller {
         // has one copy in the row of each.
         let depth = counts.site.depth;
         let with = counts.allele_reads().min(depth);
-        let [none, one, two] = match depth {
-            ..TABLE_DEPTHS => self.table[(depth * (depth + 1) / 2 + with) as usize],
-            _ => costs(self.distributions, with, depth),
+        let of = |with| costs(self.distributions, with, depth);
+        let [none, one, two] = match self.table.get(depth as usize) {
+            Some(known) => known.get_or_init(|| (0..=depth).map(of).collect())[with as usize],
+            None => of(with),
         };
         [none, if ploidy == 1 { f64::INFINITY } else { one }, two]
     }
@@ -125,4 +129,26 @@ fn costs(distributions: [Beta; 3], with: u64, depth: u64) -> [f64; 3] {
     distributions.map(|(alpha, beta)| {
         (ln_beta(alpha, beta) - ln_beta(alpha + with, beta + without)) * (10.0 / LN_10)
     })
+}
+
+#[cfg(test)]
+#[test]
+fn the_copies_that_are_counted_are_those_of_the_genotype_that_is_called() {
+    let depths = (0..70).chain([127, 128, 640, 100_000]);
+    for (depth, length) in depths.flat_map(|depth| (0..60).map(move |length| (depth, length))) {
+        let caller =
+            Caller::of(&if length == 0 { Change::Snv(0) } else { Change::Deletion(length) });
+        for with in (0..=depth).step_by(depth as usize / 70 + 1).chain([depth / 32]) {
+            let counts = Counts {
+                site: crate::pileup::Site { depth, reference: [0; 2] },
+                allele: [with, 0],
+            };
+            for ploidy in 0..=2 {
+                let (name, count) =
+                    (caller.call(&counts, ploidy).name, caller.count(&counts, ploidy));
+                let due = [&['1'][..], &['0', '1']].map(|signs| name.matches(signs).count() as u32);
+                assert_eq!([count.copies, count.called], due, "{name} for {with} of {depth}");
+            }
+        }
+    }
 }

@@ -101,7 +101,7 @@ impl Coverage {
         for_each(bits, column, |cell, count| {
             add(&mut snvs[(cell / 8).min(END) * 2 + cell % 2], sign.times(count));
         })?;
-        for_each_edge(bits, column, head.usual_length, |cell, change| {
+        for_each_edge(bits, column, head.usual_length, None, |cell, change| {
             let cell = cell.min(2 * END);
             add(&mut intervals[cell], sign.times(change));
             add(&mut own_steps[cell / 2], change);

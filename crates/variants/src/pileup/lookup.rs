@@ -2,7 +2,8 @@
 //!
 //! Few positions get a row. Each end of an interval is simply added to the first site at or after
 //! it, which a table gives, and running sums then give the coverage. The holes, which are most of a
-//! pileup, are read only at the sites, unless those are many.
+//! pileup, are read only at the sites, unless those are many. If the sites lie close together, as those of a
+//! look-up do, the SNVs and the whole reads that lie elsewhere are skipped too.
 
 use super::bits::Reader;
 use super::codec::split_piece;
@@ -10,9 +11,12 @@ use super::multiset::Multiset;
 use super::{Allele, Change, Column, Pileup, Site, Strands};
 use crate::output::Counts;
 use crate::window::WIDTH;
+use std::ops::Range;
 
 /// Looking a site up takes about as long as going through so many holes.
 const HOLES_PER_LOOKUP: usize = 28;
+/// Sites that span more positions than this gain nothing by skipping.
+const MAX_NARROW_SPAN: usize = WIDTH as usize / 4;
 
 pub struct Lookup<'a> {
     alleles: &'a [Allele],
@@ -29,6 +33,8 @@ pub struct Lookup<'a> {
 /// The distinct offsets of the alleles.
 struct Sites {
     offsets: Vec<u16>,
+    /// From the first to just past the last, if those are close.
+    narrow: Option<Range<usize>>,
     /// For each offset, and for the window's end, the index of the first site that is not before it.
     next: [u16; WIDTH as usize + 1],
 }
@@ -60,7 +66,8 @@ struct Tally {
 impl<'a> Lookup<'a> {
     /// The alleles' offsets must not fall.
     pub fn new(alleles: &'a [Allele]) -> Lookup<'a> {
-        let (mut sites, mut tallies) = (Sites { offsets: Vec::new(), next: [0; _] }, Vec::new());
+        let (mut sites, mut tallies) =
+            (Sites { offsets: Vec::new(), narrow: None, next: [0; _] }, Vec::new());
         let (mut first_allele, mut start) = (0, 0);
         for same in alleles.chunk_by(|a, b| a.offset == b.offset) {
             let end = usize::from(same[0].offset) + 1;
@@ -69,6 +76,8 @@ impl<'a> Lookup<'a> {
             tallies.push(Tally { first_allele, ..Tally::default() });
             (first_allele, start) = (first_allele + same.len(), end);
         }
+        let span = sites.offsets.first().map(|first| usize::from(*first)..start);
+        sites.narrow = span.filter(|span| span.len() <= MAX_NARROW_SPAN);
         sites.next[start..].fill(tallies.len() as u16);
         tallies.push(Tally { first_allele, ..Tally::default() });
         let (counts, (head, column)) = (vec![Counts::default(); alleles.len()], Default::default());
@@ -116,7 +125,8 @@ impl<'a> Lookup<'a> {
         for (Allele { offset, change }, reads) in &head.indels {
             sites.at((*offset).into()).inspect(|site| support(tallies, *site, change, *reads));
         }
-        for_each(bits, column, |cell, count| {
+        let snvs = sites.narrow.as_ref().map(|span| 8 * span.start..8 * span.end);
+        for_each_near(bits, column, snvs, |cell, count| {
             if let Some(site) = sites.at(cell / 8) {
                 let mut reads = [0, 0];
                 reads[cell % 2] = count;
@@ -125,7 +135,7 @@ impl<'a> Lookup<'a> {
             }
         })?;
 
-        for_each_edge(bits, column, head.usual_length, |cell, change| {
+        for_each_edge(bits, column, head.usual_length, sites.narrow.clone(), |cell, change| {
             add(&mut tallies[sites.from(cell / 2)].intervals[cell % 2], change);
         })?;
         for_each(bits, column, |cell, count| {
@@ -173,15 +183,18 @@ pub(super) fn add(sum: &mut u64, more: u64) {
 }
 
 /// Reads the three columns of intervals. Visits each cell at which some begin or have ended, with the
-/// change in their number.
+/// change in their number. It may leave out an interval that covers none of these `positions`.
 #[inline(always)]
 pub(super) fn for_each_edge(
     bits: &mut Reader<'_>,
     buffer: &mut Column,
     usual_length: u16,
+    positions: Option<Range<usize>>,
     mut visit: impl FnMut(usize, u64),
 ) -> Option<()> {
-    for_each(bits, buffer, |cell, count| {
+    let starts =
+        positions.map(|span| 2 * span.start.saturating_sub(usual_length.into())..2 * span.end);
+    for_each_near(bits, buffer, starts, |cell, count| {
         visit(cell, count);
         visit(cell + 2 * usize::from(usual_length), count.wrapping_neg());
     })?;
@@ -194,9 +207,23 @@ pub(super) fn for_each_edge(
 pub(super) fn for_each(
     bits: &mut Reader<'_>,
     buffer: &mut Column,
+    visit: impl FnMut(usize, u64),
+) -> Option<()> {
+    for_each_near(bits, buffer, None, visit)
+}
+
+/// The same, but it may leave out those that are not among these `cells`.
+#[inline(always)]
+fn for_each_near(
+    bits: &mut Reader<'_>,
+    buffer: &mut Column,
+    cells: Option<Range<usize>>,
     mut visit: impl FnMut(usize, u64),
 ) -> Option<()> {
     if bits.take(1) == 1 {
+        if let Some(cells) = cells {
+            return Multiset::open(bits)?.visit_near(bits, cells, |cell| visit(cell, 1));
+        }
         Multiset::open(bits)?.decode(bits, &mut buffer.cells)?;
         buffer.cells.iter().for_each(|cell| visit((*cell).into(), 1));
         return Some(());

@@ -11,6 +11,7 @@ use super::Column;
 use super::bits::{Reader, RiceRoom, STEP, Writer};
 use std::array::from_fn;
 use std::hint::black_box;
+use std::ops::Range;
 
 /// A shorter column is soon decoded whole.
 const MIN_CELLS: usize = 96;
@@ -103,6 +104,41 @@ impl<'a> Multiset<'a> {
         bits.skip(cells[..members].last().map_or(0, |bucket| members + usize::from(*bucket)));
         self.add_lows(cells);
         cells.truncate(members);
+        Some(())
+    }
+
+    /// Visits the members in a range of cells and a few beside it, and moves `bits` past the last of all.
+    /// The others cost only a count of the bits in each word.
+    #[inline]
+    pub fn visit_near(
+        &self,
+        bits: &mut Reader<'_>,
+        cells: Range<usize>,
+        mut visit: impl FnMut(usize),
+    ) -> Option<()> {
+        let Multiset { members, first, shift, lows } = *self;
+        let [least, greatest] =
+            [cells.start, cells.end].map(|cell| cell.saturating_sub(first) >> shift);
+        bits.skip(members * shift as usize);
+        let (mut found, mut passed) = (0, 0);
+        while found < members {
+            (passed < bits.bits_left()).then_some(())?;
+            let mut word = bits.peek_at(passed) & ((1 << STEP) - 1);
+            let (width, ones) = match after_bits(word, members - found) {
+                Ok(width) => (width, members - found),
+                Err(ones) => (STEP as usize, ones),
+            };
+            if passed - found <= greatest && passed + width - found - ones >= least {
+                for member in found..found + ones {
+                    let bucket = passed + word.trailing_zeros() as usize - member;
+                    let low = lows.peek_at(member * shift as usize) as usize % (1 << shift);
+                    visit((bucket << shift | low) + first);
+                    word &= word - 1;
+                }
+            }
+            (found, passed) = (found + ones, passed + width);
+        }
+        bits.skip(passed);
         Some(())
     }
 
