@@ -52,6 +52,22 @@ fn the_commands_of_the_guide_to_samples_work() {
 }
 
 #[test]
+fn the_questions_of_the_guide_are_answered() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/guide/questions.md")).unwrap();
+    let commands =
+        guide.split("```").skip(1).step_by(2).map(|block| match block.split_once('\n').unwrap() {
+            ("python", code) => {
+                format!("PYTHONPATH=$REPOSITORY/python python - <<'END'\n{code}END\n")
+            }
+            (_, lines) => lines.into(),
+        });
+    let printed = sandbox.shell(&commands.collect::<String>());
+    let rows = sandbox.shell("bcftools view -H night-2/sites.vcf.gz").lines().count();
+    assert!(printed.contains(&format!("\n{rows} alleles in job 2\n")), "{printed}");
+}
+
+#[test]
 fn the_python_client_installs_is_typed_and_works() {
     let Some(sandbox) = prepared_sandbox() else { return };
     let script = r#"
