@@ -113,6 +113,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [The workers deliver the output](delivery.md)
 - [A delivery with no single port in it](delivery-without-one-port.md)
 - [Compact parts, rendered at delivery](compact-parts.md)
+- [Look-ups](look-ups.md): answering analysts from the counts
 - [Expiring, renewing and revoking credentials](credentials.md)
 - [Showing a job without slowing it](dashboard.md)
 - [Where a job's time went](time-account.md): an account that adds up, in place of rules of thumb

@@ -117,6 +117,9 @@ class Client(unittest.TestCase):
 
         self.assertEqual(alleles(cohort.to_pandas(new_since=first)), alleles(whole) - alleles(before))
         self.assertTrue(alleles(whole) - alleles(before))
+        self.assertEqual(alleles(cohort.sites().to_pandas()), alleles(whole))
+        hers = cohort.frequencies(samples=whole["sample"][0]).to_pandas()
+        self.assertEqual((hers.AN.max(), set(hers.AC)), (2, {0, 1, 2}))
 
     def test_an_empty_selection_is_not_everything(self):
         bams, reference = list(Path("cohort").glob("*.bam")), "cohort/reference.fa"

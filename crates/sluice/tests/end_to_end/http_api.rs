@@ -1,6 +1,6 @@
 //! The HTTP API of a real cluster, as curl sees it.
 
-use crate::sandbox::{Sandbox, until};
+use crate::sandbox::{Sandbox, VARIANTS, until};
 use serde_json::Value;
 use sluice::local_cluster::Signal;
 use std::process::Command;
@@ -134,6 +134,20 @@ fn only_health_is_open_and_each_caller_has_the_rights_of_its_credential() {
     sandbox.ok("share job-1 bob");
     assert_eq!(json(&sandbox, follower, "client-bob", "GET /api/v1/jobs/1")["state"], "running");
     assert_eq!(json(&sandbox, follower, "client-ada", cancel)["state"], "cancelled");
+}
+
+#[test]
+fn a_data_sets_newest_output_is_named_only_to_those_who_may_read_it() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.cohort(500_000);
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.ok("data put reads cohort/*.bam");
+    sandbox.ok(&format!("run {VARIANTS} data:reads"));
+    let call = "GET /api/v1/datasets/reads/output";
+    assert_eq!(curl(&sandbox, 0, "client-eve", call).0, 403);
+    sandbox.ok("share job-1 eve");
+    let newest = json(&sandbox, 0, "client-eve", call);
+    assert!(newest["status"]["job"] == 1 && newest["is_outdated"] == false, "{newest}");
 }
 
 #[test]
