@@ -73,6 +73,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [The homes of a cohort store's ranges](homes.md)
 - [Copies in two racks](racks.md), and [a third copy after the commit](third-copies.md)
 - [Stand-ins for adopted files](stand-ins.md)
+- [Several disks in one worker](several-disks.md)
+- [Fast ports](fast-ports.md)
 - [Admitting a scheduler that has no log](admitting-a-scheduler.md), and [checking a right at every use](rights-at-every-use.md)
 - [Reading old formats through migrations](migrations.md)
 

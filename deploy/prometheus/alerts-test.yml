@@ -11,6 +11,7 @@ tests:
       - { series: sluice_differing_files, values: 0x60 1x60 }
       - { series: sluice_free_bytes, values: 50x60 5x60 }
       - { series: sluice_stored_bytes, values: 50x60 95x60 }
+      - { series: sluice_failed_disks, values: 0x60 1x60 }
       - { series: sluice_jobs_held_up, values: 0x60 1x60 }
       - { series: 'sluice_transfer_seconds_bucket{le="10"}', values: 0+100x60 6050+50x60 }
       - { series: 'sluice_transfer_seconds_bucket{le="30"}', values: 0+100x121 }
@@ -31,6 +32,7 @@ tests:
           - { labels: '{alertname="SluiceDataIsAtRisk"}', value: 1 }
           - { labels: '{alertname="SluiceCopiesDiffer"}', value: 1 }
           - { labels: '{alertname="SluiceDisksAreNearlyFull"}', value: 1 }
+          - { labels: '{alertname="SluiceDiskHasFailed"}', value: 1 }
           - { labels: '{alertname="SluiceJobIsHeldUp"}', value: 1 }
           - { labels: '{alertname="SluiceTransfersAreSlow"}', value: 1 }
           - { labels: '{alertname="SluiceSlotsStandIdle"}', value: 1 }

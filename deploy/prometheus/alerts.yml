@@ -48,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The workers have under a tenth of their room left. Remove data, or add disks.
+      - alert: SluiceDiskHasFailed
+        expr: sluice_failed_disks > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A worker goes on without one of its disks. `sluice nodes` names the worker, and its log the disk.
       - alert: SluiceJobIsHeldUp
         expr: sluice_jobs_held_up > 0
         for: 10m

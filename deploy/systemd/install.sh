@@ -10,8 +10,9 @@ fail() {
     exit 1
 }
 
-folder_in() {
-    sed -n 's/^ *dir *= *.\([^"'"'"']*\).*/\1/p' "$1"
+# One on each line. A worker may have a list of them.
+folders_in() {
+    grep '^ *dir *=' "$1" | tr "'" '"' | grep -o '"[^"]*"'
 }
 
 # put FILE FOLDER BACKUP OPTIONS installs a file so that neither a running node nor a power cut finds only a part of it.
@@ -35,10 +36,10 @@ install_node() {
     cd "$unpacked"
     unpack
 
-    # A node that was given another folder would start empty.
+    # A node that was given only other folders would start empty.
     for role; do
         old=/etc/sluice/$role.toml
-        [ ! -e "$old" ] || [ "$(folder_in "$old")" = "$(folder_in "$role.toml")" ] ||
+        [ ! -e "$old" ] || folders_in "$old" | grep -qxF "$(folders_in "$role.toml")" ||
             fail "$old has another dir than the installer, and nothing was changed; make the two agree"
     done
 

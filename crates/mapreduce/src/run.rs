@@ -50,6 +50,11 @@ pub struct DetachedRun {
 }
 
 impl DetachedRun {
+    /// Where its file is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Moves the file into a folder, under the same name, and takes it over.
     pub fn attach_in(self, folder: &Path) -> Result<Run> {
         let DetachedRun { path: from, segments, offsets, bounds_digest } = self;

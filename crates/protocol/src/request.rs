@@ -485,6 +485,9 @@ pub struct WorkerStatus {
     pub set_aside_blobs: u64,
     /// Room left on its disk.
     pub free_bytes: u64,
+    /// How many of its disks it does without.
+    #[serde(default)]
+    pub failed_disks: u32,
     /// Why it is taken to be sick, and so given less work, if it is.
     #[serde(default)]
     pub symptom: Option<Symptom>,

@@ -51,6 +51,8 @@ pub struct Inventory {
     pub speed: f64,
     /// Room left on its disk.
     pub free_bytes: u64,
+    /// How many of its disks it does without.
+    pub failed_disks: u32,
     /// Its synced blobs.
     pub blobs: Vec<BlobId>,
     /// What it holds for jobs. This does not outlive its process.

@@ -379,6 +379,10 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
     let sick = cluster.workers.iter().filter_map(|WorkerStatus { name, symptom, .. }| {
         symptom.map(|symptom| format!("\n{name} is given less work, because {symptom}"))
     });
+    let short = cluster.workers.iter().filter(|worker| worker.up && worker.failed_disks > 0);
+    let sick = sick.chain(short.map(|WorkerStatus { name, failed_disks, .. }| {
+        format!("\n{name} has lost {}; see its log", count(*failed_disks, "disk"))
+    }));
     let set_aside = cluster.workers.iter().filter(|worker| worker.set_aside_blobs > 0);
     let set_aside = set_aside.map(|WorkerStatus { name, set_aside_blobs, .. }| {
         let blobs = count(*set_aside_blobs, "blob");

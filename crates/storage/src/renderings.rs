@@ -33,9 +33,9 @@ impl RenderingKey {
     }
 }
 
-/// The renderings in one folder.
+/// The renderings on one machine.
 pub struct Renderings {
-    folder: PathBuf,
+    folder: Box<dyn Fn() -> PathBuf + Send + Sync>,
     /// An entry is locked while it is being made, so that no part is rendered twice at once.
     entries: Mutex<BTreeMap<RenderingKey, Arc<Mutex<Option<Kept>>>>>,
 }
@@ -54,7 +54,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Renderings {
     /// Its files go into `folder`, and are removed when it is dropped.
     pub fn new(folder: PathBuf) -> Renderings {
-        Renderings { folder, entries: Mutex::default() }
+        Renderings::spread(move || folder.clone())
+    }
+
+    /// The same, but each file goes where `folder` then says.
+    pub fn spread(folder: impl Fn() -> PathBuf + Send + Sync + 'static) -> Renderings {
+        Renderings { folder: Box::new(folder), entries: Mutex::default() }
     }
 
     /// Whether there are none. This never waits for the disk.
@@ -80,7 +85,7 @@ impl Renderings {
         if let Some(kept) = &*entry {
             return Ok(kept.rendering);
         }
-        let file = tempfile::NamedTempFile::with_prefix_in("rendering-", &self.folder).ok();
+        let file = tempfile::NamedTempFile::with_prefix_in("rendering-", (self.folder)()).ok();
         let file =
             file.map(|it| it.into_parts()).map(|(it, path)| (checked::Writer::new(it, 0), path));
         let mut out = Measured::new(Spool { file, next_check: 0, renderings: self }, u64::MAX);
@@ -122,7 +127,7 @@ impl Renderings {
 
     /// By how much the disk's free space exceeds what is kept here.
     fn room(&self) -> i128 {
-        let disk = rustix::fs::statvfs(&self.folder);
+        let disk = rustix::fs::statvfs((self.folder)());
         let free = disk.map_or(0, |disk| i128::from(disk.f_bavail) * i128::from(disk.f_frsize));
         let bytes =
             |it: &Arc<Mutex<Option<Kept>>>| Some(it.try_lock().ok()?.as_ref()?.rendering.bytes);

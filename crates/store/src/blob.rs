@@ -1,7 +1,7 @@
 //! Writing and reading one blob. All calls block on the disk.
 
-use crate::store::TEMPORARY_PREFIX;
-use crate::{Store, checked};
+use crate::volume::TEMPORARY_PREFIX;
+use crate::{Store, Volume, checked};
 use rustix::io::Errno;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::fs::File;
@@ -16,7 +16,7 @@ pub const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
 /// The file of a blob that is being written, perhaps by another process. Dropped without
 /// [`Draft::commit`], it leaves no trace.
 pub struct Draft {
-    store: Store,
+    volume: Volume,
     id: BlobId,
     file: NamedTempFile,
 }
@@ -24,20 +24,25 @@ pub struct Draft {
 impl Draft {
     /// Creates an empty file for the blob `id`.
     pub fn create(store: &Store, id: BlobId) -> Result<Draft, Failure> {
-        store.check_disk()?;
-        store.check_room(0)?;
+        let volume = store.place_blob(id);
+        volume.check_disk()?;
+        volume.check_room(0)?;
         let create =
-            || tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(store.folder());
+            || tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(volume.folder());
         let file = create().or_else(|error| match error.kind() {
-            std::io::ErrorKind::NotFound => store.begin_anew().and_then(|()| create()),
+            std::io::ErrorKind::NotFound => volume.begin_anew().and_then(|()| create()),
             _ => Err(error),
         });
-        Ok(Draft { store: store.clone(), id, file: file.map_err(|error| store.failing(error))? })
+        Ok(Draft { volume: volume.clone(), id, file: file.map_err(|error| volume.failing(error))? })
     }
 
     /// The file, which is to be filled by a [`checked::Writer`] with the blob's id as its label.
     pub fn path(&self) -> &Path {
         self.file.path()
+    }
+
+    pub(crate) fn volume(&self) -> &Volume {
+        &self.volume
     }
 
     pub(crate) fn file(&self) -> &File {
@@ -54,11 +59,11 @@ impl Draft {
     }
 
     fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(), Failure> {
-        let Draft { store, id, file } = self;
+        let Draft { volume, id, file } = self;
         let (file, path) = file.into_parts();
-        file.sync_data().map_err(|error| store.failing(error))?;
+        file.sync_data().map_err(|error| volume.failing(error))?;
         halfway();
-        store.publish(id, path).map_err(|error| store.failing(error))
+        volume.publish(id, path).map_err(|error| volume.failing(error))
     }
 }
 
@@ -78,18 +83,18 @@ impl BlobWriter {
         expected: Option<ContentHash>,
     ) -> Result<BlobWriter, Failure> {
         let draft = Draft::create(store, id)?;
-        let file = draft.file.as_file().try_clone().map_err(|error| store.failing(error))?;
+        let file = draft.file.as_file().try_clone().map_err(|error| draft.volume.failing(error))?;
         Ok(BlobWriter { draft, expected, writer: Ok(checked::Writer::new(file, id.0)) })
     }
 
     /// Adds bytes at the end.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Failure> {
-        let store = &self.draft.store;
+        let volume = &self.draft.volume;
         let writer = self.writer.as_mut().map_err(|failure| failure.clone())?;
         let due =
             writer.bytes() % CHECK_ROOM_EVERY_BYTES + bytes.len() as u64 >= CHECK_ROOM_EVERY_BYTES;
-        let room = if due { store.check_room(bytes.len() as u64) } else { Ok(()) };
-        room.and_then(|()| writer.append(bytes).map_err(|error| store.failing(error)))
+        let room = if due { volume.check_room(bytes.len() as u64) } else { Ok(()) };
+        room.and_then(|()| writer.append(bytes).map_err(|error| volume.failing(error)))
             .inspect_err(|failure| self.writer = Err(failure.clone()))
     }
 
@@ -105,8 +110,10 @@ impl BlobWriter {
 
     /// Makes visible a blob that is only to be sent on, and so need not outlast a crash.
     pub fn publish_unsynced(self) -> Result<(u64, ContentHash), Failure> {
-        self.finish(|Draft { store, id, file }| {
-            store.publish_unsynced(id, file.into_temp_path()).map_err(|error| store.failing(error))
+        self.finish(|Draft { volume, id, file }| {
+            volume
+                .publish_unsynced(id, file.into_temp_path())
+                .map_err(|error| volume.failing(error))
         })
     }
 
@@ -116,7 +123,7 @@ impl BlobWriter {
     ) -> Result<(u64, ContentHash), Failure> {
         let (writer, draft) = (self.writer?, self.draft);
         let bytes = writer.bytes();
-        let (_, hash) = writer.finish().map_err(|error| draft.store.failing(error))?;
+        let (_, hash) = writer.finish().map_err(|error| draft.volume.failing(error))?;
         if self.expected.is_some_and(|expected| expected != hash) {
             return Err(Failure::Retryable(format!("blob {} does not match its hash", draft.id)));
         }
@@ -126,7 +133,7 @@ impl BlobWriter {
 
 /// A blob that is open for reading. On [`Failure::LostBlob`] the store no longer lists it.
 pub struct Blob {
-    store: Store,
+    volume: Volume,
     id: BlobId,
     inode: u64,
     reader: checked::Reader,
@@ -136,7 +143,13 @@ impl Blob {
     /// Opens the blob `id`, whose content the catalog says has this `hash`. An intact blob with
     /// other content is moved out of the store, but not deleted.
     pub fn open(store: &Store, id: BlobId, hash: ContentHash) -> Result<Blob, Failure> {
-        let blob = Blob::open_without_catalog(store, id)?;
+        let mut tries = store.holders(id).map(|volume| Blob::open_on(volume, id, hash));
+        let lost = Err(Failure::LostBlob(id));
+        tries.find(|opened| !matches!(opened, Err(Failure::LostBlob(_)))).unwrap_or(lost)
+    }
+
+    fn open_on(volume: &Volume, id: BlobId, hash: ContentHash) -> Result<Blob, Failure> {
+        let blob = Blob::open_without_catalog(volume, id)?;
         let found = blob.reader.hash();
         if found == hash {
             return Ok(blob);
@@ -145,25 +158,26 @@ impl Blob {
             blob = %id, %found, expected = %hash,
             "a blob is not what the catalog says"
         );
-        match store.move_mismatched(id, blob.inode, found) {
+        match volume.move_mismatched(id, blob.inode, found) {
             Ok(()) => Err(Failure::LostBlob(id)),
-            Err(error) => Err(store.failing(format_args!("blob {id}: {error}"))),
+            Err(error) => Err(volume.failing(format_args!("blob {id}: {error}"))),
         }
     }
 
     /// Opens the blob `id`, whose reads are then checked only against its own hashes.
-    pub(crate) fn open_without_catalog(store: &Store, id: BlobId) -> Result<Blob, Failure> {
-        if !store.contains(id) {
+    pub(crate) fn open_without_catalog(volume: &Volume, id: BlobId) -> Result<Blob, Failure> {
+        if !volume.contains(id) {
             return Err(Failure::LostBlob(id));
         }
-        let path = store.path(id);
-        let opened = store.reading(id, || {
+        let path = volume.path(id);
+        let opened = volume.reading(id, || {
             let inode = path.metadata().map_err(|error| (None, error))?.ino();
             let reader = File::open(path).and_then(|file| checked::Reader::open(file, id.0));
             reader.map(|reader| (inode, reader)).map_err(|error| (Some(inode), error))
         });
-        let (inode, reader) = opened.map_err(|(inode, error)| classify(store, id, inode, error))?;
-        Ok(Blob { store: store.clone(), id, inode, reader })
+        let (inode, reader) =
+            opened.map_err(|(inode, error)| classify(volume, id, inode, error))?;
+        Ok(Blob { volume: volume.clone(), id, inode, reader })
     }
 
     /// Its name.
@@ -178,24 +192,24 @@ impl Blob {
 
     /// Fills `buffer` with the verified bytes at `offset`.
     pub fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Failure> {
-        let read = self.store.reading(self.id, || self.reader.read_exact_at(offset, buffer));
-        read.map_err(|error| classify(&self.store, self.id, Some(self.inode), error))
+        let read = self.volume.reading(self.id, || self.reader.read_exact_at(offset, buffer));
+        read.map_err(|error| classify(&self.volume, self.id, Some(self.inode), error))
     }
 }
 
 /// Any error counts against the copy, unless the fault is with this process or its request.
-fn classify(store: &Store, id: BlobId, inode: Option<u64>, error: io::Error) -> Failure {
+fn classify(volume: &Volume, id: BlobId, inode: Option<u64>, error: io::Error) -> Failure {
     let is_own_fault = match Errno::from_io_error(&error) {
         Some(code) => [Errno::MFILE, Errno::NFILE, Errno::NOMEM].contains(&code),
         None => !checked::is_loss(&error),
     };
-    if !is_own_fault && store.note_damaged(id, inode) {
+    if !is_own_fault && volume.note_damaged(id, inode) {
         tracing::warn!(
             blob = %id, %error,
             "dropped a damaged or unreadable blob from the list; its file stays until it is replaced"
         );
         Failure::LostBlob(id)
     } else {
-        store.failing(format_args!("blob {id}: {error}"))
+        volume.failing(format_args!("blob {id}: {error}"))
     }
 }

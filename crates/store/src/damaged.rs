@@ -6,7 +6,7 @@
 //! even that, it stays where it is.
 
 use crate::checked::{CHUNK_BYTES, Reader};
-use crate::store::{Store, lock, unlink};
+use crate::volume::{Volume, lock, unlink};
 use sluice_protocol::BlobId;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -16,7 +16,7 @@ use tempfile::TempPath;
 
 const JOINED_SUFFIX: &str = ".part";
 
-impl Store {
+impl Volume {
     /// Names what to call when a read has taken a blob off the list, or has put it back. Only the
     /// first call has an effect.
     pub fn on_change(&self, tell: impl Fn(BlobId) + Send + Sync + 'static) {
@@ -26,6 +26,10 @@ impl Store {
     /// The blobs whose copies have failed a read, ascending.
     pub fn damaged(&self) -> Vec<BlobId> {
         lock(&self.0.damaged).iter().copied().collect()
+    }
+
+    pub(crate) fn has_damaged(&self, id: BlobId) -> bool {
+        lock(&self.0.damaged).contains(&id)
     }
 
     /// Adds a second to each read that is under way. A copy whose read has now waited for `limit_s`

@@ -45,12 +45,12 @@ const OWN_NAMES: &[&str] = &[
 
 /// A folder that this process alone uses.
 pub(crate) struct Folder {
-    path: PathBuf,
+    pub path: PathBuf,
     pub blobs: PathBuf,
     pub scratch: PathBuf,
     lock: File,
     /// The file system that it was on when it was claimed.
-    device: u64,
+    pub device: u64,
     /// A disk that comes back as another device is known by its lock.
     lock_id: (u64, Option<SystemTime>),
 }

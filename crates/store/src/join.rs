@@ -6,7 +6,7 @@
 //! for a third to complete. No damaged copy is ever written to.
 
 use crate::checked::{CHUNK_BYTES, HASH_BYTES, trailer};
-use crate::{Draft, Store};
+use crate::{Draft, Store, Volume};
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::fs::File;
 use std::io::Write;
@@ -30,8 +30,9 @@ impl Remains {
     }
 
     fn all(store: &Store, id: BlobId, bytes: u64) -> Vec<Remains> {
-        let paths = [store.joined_path(id), store.damaged_path(id), store.path(id)];
-        paths.iter().flat_map(File::open).map(|file| Remains { file, bytes }).collect()
+        let volumes = store.with_remains_of(id).into_iter();
+        let paths = volumes.flat_map(|on| [on.joined_path(id), on.damaged_path(id), on.path(id)]);
+        paths.flat_map(File::open).map(|file| Remains { file, bytes }).collect()
     }
 
     /// Reads the form in which it is sent: the hashes of the chunks, and then the content. Whatever
@@ -74,7 +75,7 @@ impl Remains {
 
 /// Takes another store's [`Remains`] of a blob, and joins them with this one's.
 pub struct Joiner {
-    store: Store,
+    volume: Volume,
     id: BlobId,
     bytes: u64,
     hash: ContentHash,
@@ -100,7 +101,7 @@ impl Joiner {
         let (draft, own) = (Draft::create(store, id)?, Remains::all(store, id, bytes));
         let (arrived, claims, found, wanted) = Default::default();
         Ok(Joiner {
-            store: store.clone(),
+            volume: draft.volume().clone(),
             id,
             bytes,
             hash,
@@ -172,7 +173,7 @@ impl Joiner {
     }
 
     fn write(&self, bytes: &[u8]) -> Result<(), Failure> {
-        self.draft.file().write_all(bytes).map_err(|error| self.store.failing(error))
+        self.draft.file().write_all(bytes).map_err(|error| self.volume.failing(error))
     }
 
     fn is_whole(&self) -> bool {
@@ -188,7 +189,7 @@ impl Joiner {
             self.draft
                 .file()
                 .write_all_at(&chunk, at)
-                .map_err(|error| self.store.failing(error))?;
+                .map_err(|error| self.volume.failing(error))?;
         }
         Ok(())
     }
@@ -198,10 +199,10 @@ impl Joiner {
         if !self.is_whole() {
             self.take_own_content()?;
         }
-        let (store, id) = (&self.store, self.id);
+        let (volume, id) = (&self.volume, self.id);
         if !self.is_whole() {
             self.write(&self.wanted)?;
-            store.keep_joined(id, self.draft.into_path());
+            volume.keep_joined(id, self.draft.into_path());
             return Err(Failure::Retryable(format!(
                 "the copies of blob {id} do not make it whole"
             )));
@@ -210,7 +211,7 @@ impl Joiner {
         self.write(&trailer(id.0, self.bytes, self.hash))?;
         self.draft.commit()?;
         tracing::info!(blob = %id, "joined the damaged copies of a blob");
-        store.announce(id);
+        volume.announce(id);
         Ok(())
     }
 }

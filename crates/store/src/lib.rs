@@ -1,4 +1,5 @@
-//! A worker's disk: immutable blobs that are whole or absent, and never read back wrong.
+//! A worker's disks: immutable blobs that are whole or absent, and never read back wrong. Each disk has
+//! such a folder:
 //!
 //! ```text
 //! DIR/lock              held for as long as a process uses the folder
@@ -21,13 +22,17 @@ mod blob;
 pub mod checked;
 mod damaged;
 mod folder;
+mod health;
 mod join;
 mod scrub;
 mod store;
 mod trash;
+mod volume;
 
 pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};
 pub use folder::is_workers_name;
+pub use health::Health;
 pub use join::{Joiner, Remains};
 pub use scrub::Scrub;
-pub use store::Store;
+pub use store::{Store, Use};
+pub use volume::Volume;

@@ -66,7 +66,8 @@ impl Scrub {
         mut offset: u64,
         budget_bytes: &mut u64,
     ) -> Result<Option<u64>, Failure> {
-        let mut blob = Blob::open_without_catalog(&self.store, id)?;
+        let volume = self.store.holders(id).next().ok_or(Failure::LostBlob(id))?;
+        let mut blob = Blob::open_without_catalog(volume, id)?;
         let mut buffer = vec![0; 4 * CHUNK_BYTES];
         while offset < blob.bytes() {
             let bytes = (blob.bytes() - offset).min(buffer.len() as u64);

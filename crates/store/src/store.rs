@@ -1,308 +1,328 @@
-//! The set of blobs. Questions about it are answered from memory, so they never wait for the disk.
+//! The blobs on all of a worker's disks.
+//!
+//! Each disk is a whole [`Volume`], which knows nothing of the others. So none is the first, any can be
+//! lost or added, and nothing says where a blob lies but the disk that has it. New files go to the sound
+//! disks in turn. The last sound disk is never given up, so a store of one is just that volume.
 
-use crate::folder::{Folder, sync_folder};
-use crate::trash::Trash;
+use crate::volume::lock;
+use crate::{Health, Volume};
 use sluice_protocol::{BlobId, ContentHash, Failure};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::thread::{self, ThreadId};
-use std::{fmt, fs};
-use tempfile::TempPath;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-pub(crate) const TEMPORARY_PREFIX: &str = "tmp-";
+/// A disk takes its turn while it has this much room, or half as much as the roomiest.
+const AMPLE_BYTES: u64 = 128 << 30;
 
-/// The blobs in one folder. Clones share it.
+/// The blobs in some folders. Clones share it.
 #[derive(Clone)]
-pub struct Store(pub(crate) Arc<Shared>);
+pub struct Store(Arc<Volumes>);
 
-pub(crate) struct Shared {
-    pub folder: Folder,
-    pub trash: Trash,
-    cluster: OnceLock<u128>,
-    /// How often the marks or the folders have been made, and how many of those times are synced.
-    layouts: AtomicU64,
-    synced_layouts: AtomicU64,
-    /// The durable blobs. Never held while the disk is touched.
-    pub index: Mutex<BTreeSet<BlobId>>,
-    /// The blobs that have [failed a read](crate::damaged). The same holds for this lock.
-    pub damaged: Mutex<BTreeSet<BlobId>>,
-    pub on_change: OnceLock<Box<dyn Fn(BlobId) + Send + Sync>>,
-    /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so
-    /// that deleting an old copy cannot take a new one with it.
-    pub publishing: Mutex<Vec<BlobId>>,
-    make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
-    /// The blob that each thread is reading, and for how many seconds it has waited.
-    pub reads: Mutex<HashMap<ThreadId, (BlobId, u32)>>,
+struct Volumes {
+    all: Vec<Volume>,
+    /// The folders that could not be opened.
+    unopened: usize,
+    turns: [AtomicUsize; 2],
+    /// How often a disk has failed or returned. Held while one does.
+    changes: Mutex<u64>,
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+/// What a new file is for. Each kind goes round the disks by itself.
+#[derive(Clone, Copy)]
+pub enum Use {
+    /// A blob.
+    Blob,
+    /// Any other.
+    Scratch,
 }
 
 impl Store {
-    /// Takes the folder for this process, and clears away the blobs that an earlier one left
-    /// unfinished.
+    /// Takes one folder for this process.
     pub fn open(path: &Path) -> io::Result<Store> {
-        let folder = Folder::claim(path)?;
-        let mut index = BTreeSet::new();
-        for entry in fs::read_dir(&folder.blobs)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            if let Ok(id) = name.parse() {
-                index.insert(BlobId(id));
-            } else if name.starts_with(TEMPORARY_PREFIX) {
-                fs::remove_file(entry.path())?;
+        Ok(Store::of(vec![Volume::open(path)?], 0))
+    }
+
+    /// Takes these folders, but for those whose disks fail. It refuses what looks like a mistake: a folder
+    /// that is in use, or has a stranger's files, and folders that overlap or belong to different clusters.
+    pub fn open_all(paths: &[PathBuf]) -> io::Result<Store> {
+        let at = |path: &Path, why: &dyn std::fmt::Display| {
+            io::Error::other(format!("cannot use {}: {why}", path.display()))
+        };
+        let (mut all, mut failures) = (Vec::<Volume>::new(), Vec::new());
+        for path in paths {
+            let real = std::fs::create_dir_all(path).and_then(|()| path.canonicalize());
+            let opened = real.and_then(|real| {
+                let overlaps = |root: &&Path| root.starts_with(&real) || real.starts_with(root);
+                match all.iter().map(Volume::root).find(overlaps) {
+                    Some(other) => Err(io::Error::other(format!(
+                        "it overlaps {}; give one folder on each disk",
+                        other.display()
+                    ))),
+                    None => Volume::open(&real),
+                }
+            });
+            match opened {
+                Ok(volume) => all.push(volume),
+                Err(error) if error.raw_os_error().is_some() => failures.push(at(path, &error)),
+                Err(refusal) => return Err(at(path, &refusal)),
             }
         }
-        if !index.is_empty() {
-            // The last process may have died between naming a blob and syncing the name.
-            sync_folder(&folder.blobs)?;
+        if all.is_empty() {
+            return Err(failures
+                .into_iter()
+                .next()
+                .unwrap_or_else(|| io::Error::other("no folder is given")));
         }
-        let cluster = folder.cluster()?.map_or_else(OnceLock::new, OnceLock::from);
-        // The last process may have died before it had synced the mark, but then it named no blob.
-        let layouts = AtomicU64::new(index.is_empty().into());
-        let store = Store(Arc::new(Shared {
-            damaged: Mutex::default(),
-            on_change: OnceLock::new(),
-            folder,
-            trash: Trash::default(),
-            cluster,
-            layouts,
-            synced_layouts: AtomicU64::new(0),
-            index: Mutex::new(index),
-            publishing: Mutex::default(),
-            make_room: OnceLock::new(),
-            reads: Mutex::default(),
-        }));
-        store.list_damaged()?;
-        store.list_trash()?;
+        failures.iter().for_each(|error| tracing::error!(%error, "going on without a disk"));
+        let store = Store::of(all, failures.len());
+        let mut members = store.volumes().iter().filter(|volume| volume.cluster().is_some());
+        if let Some(first) = members.next()
+            && let Some(other) = members.find(|other| other.cluster() != first.cluster())
+        {
+            let why =
+                format!("{} belongs to another cluster; empty one of them", first.root().display());
+            return Err(at(other.root(), &why));
+        }
         Ok(store)
     }
 
-    /// Whether the disk has yet to answer a read of this blob.
-    pub fn is_being_read(&self, id: BlobId) -> bool {
-        lock(&self.0.reads).values().any(|read| read.0 == id)
+    fn of(all: Vec<Volume>, unopened: usize) -> Store {
+        Store(Arc::new(Volumes {
+            all,
+            unopened,
+            turns: Default::default(),
+            changes: Mutex::new(0),
+        }))
     }
 
-    /// Runs `read`, which is [timed](Store::time_reads) meanwhile.
-    pub(crate) fn reading<T>(&self, id: BlobId, read: impl FnOnce() -> T) -> T {
-        let reader = thread::current().id();
-        lock(&self.0.reads).insert(reader, (id, 0));
-        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read));
-        lock(&self.0.reads).remove(&reader);
-        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    /// The disks that were opened, in their order.
+    pub fn volumes(&self) -> &[Volume] {
+        &self.0.all
+    }
+
+    /// Those that take new files. There is at least one.
+    pub fn sound(&self) -> Vec<&Volume> {
+        let _steady = lock(&self.0.changes);
+        self.volumes().iter().filter(|volume| volume.health() == Health::Sound).collect()
+    }
+
+    fn answering(&self) -> impl Iterator<Item = &Volume> {
+        self.volumes().iter().filter(|volume| volume.health() != Health::Hung)
+    }
+
+    /// How many of the folders that were given take no files.
+    pub fn failed_disks(&self) -> usize {
+        self.0.unopened + self.volumes().len() - self.sound().len()
+    }
+
+    /// Grows whenever a disk fails or returns.
+    pub fn changes(&self) -> u64 {
+        *lock(&self.0.changes)
+    }
+
+    /// Notes what has become of a disk, unless it is the last sound one. Returns whether anything has
+    /// changed, which is not [announced](Store::on_change).
+    pub fn set_health(&self, volume: &Volume, health: Health) -> bool {
+        let mut changes = lock(&self.0.changes);
+        let is_other =
+            |other: &Volume| other.root() != volume.root() && other.health() == Health::Sound;
+        if volume.health() == health || !self.volumes().iter().any(is_other) {
+            return false;
+        }
+        match health {
+            Health::Sound => *lock(&volume.0.health) = health,
+            Health::Failing | Health::Hung => volume.retire(health),
+        }
+        *changes += 1;
+        true
+    }
+
+    /// The disk whose turn it is to take a file.
+    pub fn place(&self, purpose: Use) -> &Volume {
+        let sound = self.sound();
+        if let [only] = sound[..] {
+            return only;
+        }
+        let mut rooms = Vec::from_iter(sound.into_iter().map(|volume| (room_on(volume), volume)));
+        let most = rooms.iter().map(|(room, _)| *room).max().unwrap_or(0);
+        rooms.retain(|(room, _)| *room >= AMPLE_BYTES.min(most / 2));
+        rooms[self.0.turns[purpose as usize].fetch_add(1, Relaxed) % rooms.len()].1
+    }
+
+    /// The disk for a new copy of a blob. It replaces any that is there.
+    pub(crate) fn place_blob(&self, id: BlobId) -> &Volume {
+        let earlier =
+            self.sound().into_iter().find(|volume| volume.contains(id) || volume.has_damaged(id));
+        earlier.unwrap_or_else(|| self.place(Use::Blob))
+    }
+
+    /// The sound disk that has the most room.
+    pub fn roomiest(&self) -> &Volume {
+        let roomier = |best, other| if room_on(other) > room_on(best) { other } else { best };
+        self.sound().into_iter().reduce(roomier).expect("the last is never given up")
     }
 
     /// The cluster that these blobs belong to. Their ids mean nothing in any other.
     pub fn cluster(&self) -> Option<u128> {
-        self.0.cluster.get().copied()
+        self.volumes().iter().find_map(Volume::cluster)
     }
 
-    /// Binds the folder to a cluster for good. This waits for no sync, since the leader already counts
-    /// on the worker. The membership is [synced](Store::sync_membership) before the first blob is named.
+    /// Whether every sound disk belongs to this cluster.
+    pub fn has_joined(&self, cluster: u128) -> bool {
+        self.sound().iter().all(|volume| volume.cluster() == Some(cluster))
+    }
+
+    /// Has the sound disks [join](Volume::join) a cluster, unless any disk belongs to another.
     pub fn join(&self, cluster: u128) -> io::Result<()> {
-        if self.cluster().is_none() {
-            self.0.folder.mark_cluster(cluster)?;
-            self.0.layouts.fetch_add(1, Ordering::SeqCst);
-        }
-        match *self.0.cluster.get_or_init(|| cluster) {
-            own if own == cluster => Ok(()),
-            own => Err(io::Error::other(format!(
-                "this folder belongs to cluster {own:032x}, not to {cluster:032x}; use an empty one"
-            ))),
-        }
+        let members = self.volumes().iter().filter(|volume| volume.cluster().is_some());
+        members.chain(self.sound()).try_for_each(|volume| volume.join(cluster))
     }
 
     /// Makes the membership durable, unless it is already.
     pub fn sync_membership(&self) -> io::Result<()> {
-        let layouts = self.0.layouts.load(Ordering::SeqCst);
-        let is_unsynced = self.0.synced_layouts.load(Ordering::SeqCst) < layouts;
-        if let Some(cluster) = self.cluster().filter(|_| is_unsynced) {
-            self.0.folder.join(cluster)?;
-            self.0.synced_layouts.fetch_max(layouts, Ordering::SeqCst);
-        }
-        Ok(())
+        self.sound().into_iter().try_for_each(Volume::sync_membership)
     }
 
-    /// Whether someone has removed the folder of blobs, and perhaps the marks with it.
-    fn is_removed(&self) -> bool {
-        self.folder().try_exists().is_ok_and(|exists| !exists)
-    }
-
-    /// Fails if the disk has been unmounted.
-    pub(crate) fn check_disk(&self) -> Result<(), Failure> {
-        self.0.folder.check_disk().map_err(|error| self.failing(error))
-    }
-
-    /// Makes the folder of blobs again, which someone has removed, and stops listing what was in it.
-    pub fn begin_anew(&self) -> io::Result<()> {
-        self.blobs().into_iter().for_each(|id| _ = self.note_damaged(id, None));
-        // Before, in case it fails halfway, and after, in case another thread has synced meanwhile.
-        self.0.layouts.fetch_add(1, Ordering::SeqCst);
-        self.0.folder.lay_out()?;
-        self.0.layouts.fetch_add(1, Ordering::SeqCst);
-        tracing::warn!("{} had been removed, and is made again", self.folder().display());
-        self.sync_membership()
-    }
-
-    /// Makes again what someone has removed. The marks can go after the blobs, or without them.
-    pub fn mend(&self) -> io::Result<()> {
-        if self.is_removed() || self.check_disk().is_err() {
-            return self.begin_anew();
-        }
-        if !self.0.folder.is_marked()?
-            || self.cluster().is_some() && self.0.folder.cluster()?.is_none()
-        {
-            self.0.layouts.fetch_add(1, Ordering::SeqCst);
-            self.0.folder.mark()?;
-            return self.sync_membership();
-        }
-        Ok(())
-    }
-
-    /// A folder for files that need not outlive the process.
+    /// A folder for files that need not outlive the process. The next call may give another.
     pub fn scratch(&self) -> &Path {
-        &self.0.folder.scratch
+        self.roomiest().scratch()
     }
 
-    /// The room left for blobs and scratch files. It is 0 if the disk cannot be queried.
+    /// The room left for blobs and scratch files.
     pub fn free_bytes(&self) -> u64 {
-        self.0.folder.free_bytes().unwrap_or(0)
+        self.sum(Volume::free_bytes)
     }
 
-    /// The size of the disk. It is 0 if the disk cannot be queried.
+    /// The size of the disks.
     pub fn disk_bytes(&self) -> u64 {
-        rustix::fs::statvfs(self.scratch()).map_or(0, |it| it.f_blocks.saturating_mul(it.f_frsize))
+        self.sum(Volume::disk_bytes)
     }
 
-    /// Names what to call when the disk lacks so many bytes, to delete what can be made again. Only
-    /// the first call has an effect.
-    pub fn on_shortage(&self, make_room: impl Fn(u64) + Send + Sync + 'static) {
-        _ = self.0.make_room.set(Box::new(make_room));
+    /// Folders that share a file system count once.
+    fn sum(&self, bytes: fn(&Volume) -> u64) -> u64 {
+        let mut devices = BTreeSet::new();
+        let distinct =
+            self.sound().into_iter().filter(|volume| devices.insert(volume.0.folder.device));
+        distinct.map(bytes).fold(0, u64::saturating_add)
     }
 
-    /// Fails unless `bytes` more would fit, once the trash and then [all else](Store::on_shortage) has made room.
+    /// The room that the trash takes, which it gives up for anything else.
+    pub fn trash_bytes(&self) -> u64 {
+        self.sound().into_iter().map(Volume::trash_bytes).sum()
+    }
+
+    /// Fails unless some disk [has room](Volume::check_room) for so many bytes.
     pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
-        let mut free = self.0.folder.free_bytes();
-        if let Ok(found) = free
-            && found <= bytes
-        {
-            self.yield_trash(bytes - found + 1);
-            free = self.0.folder.free_bytes();
-        }
-        if let (Ok(found), Some(make_room)) = (&free, self.0.make_room.get())
-            && *found <= bytes
-        {
-            make_room(bytes - found + 1);
-            free = self.0.folder.free_bytes();
-        }
-        match free {
-            Ok(free) if free > bytes => Ok(()),
-            Ok(_) => Err(self.failing("the disk is full; remove data sets or add workers")),
-            Err(error) => Err(self.failing(error)),
-        }
+        self.roomiest().check_room(bytes)
+    }
+
+    /// See [`Volume::on_shortage`].
+    pub fn on_shortage(&self, make_room: impl Fn(u64) + Clone + Send + Sync + 'static) {
+        self.volumes().iter().for_each(|volume| volume.on_shortage(make_room.clone()));
+    }
+
+    /// See [`Volume::on_change`].
+    pub fn on_change(&self, tell: impl Fn(BlobId) + Clone + Send + Sync + 'static) {
+        self.volumes().iter().for_each(|volume| volume.on_change(tell.clone()));
     }
 
     /// The durable blobs, ascending.
     pub fn blobs(&self) -> Vec<BlobId> {
-        lock(&self.0.index).iter().copied().collect()
+        self.union(Volume::blobs)
+    }
+
+    /// The blobs whose only copies have failed a read or lie on a disk that has failed, ascending.
+    pub fn damaged(&self) -> Vec<BlobId> {
+        self.union(Volume::damaged).into_iter().filter(|id| !self.contains(*id)).collect()
+    }
+
+    /// The blobs in the trash, ascending.
+    pub fn trashed(&self) -> Vec<BlobId> {
+        self.union(Volume::trashed)
+    }
+
+    fn union(&self, list: fn(&Volume) -> Vec<BlobId>) -> Vec<BlobId> {
+        let mut all = Vec::from_iter(self.volumes().iter().flat_map(list));
+        all.sort();
+        all.dedup();
+        all
     }
 
     /// Whether this blob is here and durable.
     pub fn contains(&self, id: BlobId) -> bool {
-        lock(&self.0.index).contains(&id)
+        self.holders(id).next().is_some()
     }
 
-    /// Gives a synced temporary file its name. A copy that is already here is replaced, as it may
-    /// be damaged.
-    pub(crate) fn publish(&self, id: BlobId, synced: TempPath) -> io::Result<()> {
-        self.sync_membership()?;
-        {
-            let mut publishing = lock(&self.0.publishing);
-            synced.persist(self.path(id))?;
-            publishing.push(id);
-        }
-        let synced = sync_folder(self.folder());
-        let mut publishing = lock(&self.0.publishing);
-        if let Some(place) = publishing.iter().position(|other| *other == id) {
-            publishing.swap_remove(place);
-        }
-        if synced.is_ok() {
-            lock(&self.0.index).insert(id);
-            self.forget_damaged(id);
-        } else if !publishing.contains(&id) && !self.contains(id) {
-            unlink(&self.path(id));
-        }
-        synced
+    /// A disk that returns may have a blob that has since been copied to another.
+    pub(crate) fn holders(&self, id: BlobId) -> impl Iterator<Item = &Volume> {
+        self.volumes().iter().filter(move |volume| volume.contains(id))
     }
 
-    /// Lists a new blob that a crash may lose.
-    pub(crate) fn publish_unsynced(&self, id: BlobId, written: TempPath) -> io::Result<()> {
-        written.persist(self.path(id))?;
-        lock(&self.0.index).insert(id);
-        Ok(())
-    }
-
-    /// Moves the copy in the file `inode`, whose content has this `hash`, out of the store. It is
-    /// intact, so it may be the only copy of something else.
-    pub(crate) fn move_mismatched(
-        &self,
-        id: BlobId,
-        inode: u64,
-        hash: ContentHash,
-    ) -> io::Result<()> {
-        let publishing = lock(&self.0.publishing);
-        match fs::metadata(self.path(id)) {
-            Ok(now) if now.ino() != inode => return Err(io::Error::other("it was just replaced")),
-            Ok(_) => self.keep_mismatched(&self.path(id), id, hash)?,
-            // Another reader has moved it.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => return Err(error),
-        }
-        lock(&self.0.index).remove(&id);
-        drop(publishing);
-        self.announce(id);
-        Ok(())
-    }
-
-    pub(crate) fn keep_mismatched(
-        &self,
-        file: &Path,
-        id: BlobId,
-        hash: ContentHash,
-    ) -> io::Result<()> {
-        let folder = self.folder().with_file_name("mismatched");
-        fs::create_dir_all(&folder)?;
-        fs::rename(file, folder.join(format!("{id}-{hash}")))
-    }
-
-    pub(crate) fn first_from(&self, id: BlobId) -> Option<BlobId> {
-        lock(&self.0.index).range(id..).next().copied()
-    }
-
-    pub(crate) fn folder(&self) -> &Path {
-        &self.0.folder.blobs
+    /// The disks that may have something of a blob, in whatever state.
+    pub(crate) fn with_remains_of(&self, id: BlobId) -> Vec<&Volume> {
+        let mut all = Vec::from_iter(self.answering());
+        all.sort_by_key(|volume| (volume.health() != Health::Sound, !volume.has_damaged(id)));
+        all
     }
 
     /// Where a blob lies, in the format of [`checked`](crate::checked) with its id as the label.
     pub fn path(&self, id: BlobId) -> PathBuf {
-        self.folder().join(id.to_string())
+        self.holders(id).next().unwrap_or_else(|| self.sound()[0]).path(id)
     }
 
-    pub(crate) fn failing(&self, why: impl fmt::Display) -> Failure {
-        Failure::Disk(format!("{}: {why}", self.folder().display()))
+    pub(crate) fn first_from(&self, id: BlobId) -> Option<BlobId> {
+        self.volumes().iter().filter_map(|volume| volume.first_from(id)).min()
+    }
+
+    /// See [`Volume::delete`].
+    #[must_use = "the files stay until this is called"]
+    pub fn delete(
+        &self,
+        blobs: Vec<(BlobId, Option<ContentHash>)>,
+    ) -> impl FnOnce() + Send + use<> {
+        in_a_row(self.answering().map(|volume| volume.delete(blobs.clone())).collect())
+    }
+
+    /// See [`Volume::trash`].
+    #[must_use = "the files stay until this is called"]
+    pub fn trash(&self, ids: Vec<BlobId>) -> impl FnOnce() + Send + use<> {
+        in_a_row(self.answering().map(|volume| volume.trash(ids.clone())).collect())
+    }
+
+    /// See [`Volume::recover`].
+    #[must_use = "nothing happens until this is called"]
+    pub fn recover(&self, blobs: Vec<(BlobId, ContentHash)>) -> impl FnOnce() + Send + use<> {
+        in_a_row(self.sound().iter().map(|volume| volume.recover(blobs.clone())).collect())
+    }
+
+    /// See [`Volume::drop_damaged`].
+    pub fn drop_damaged(&self, ids: &[BlobId]) {
+        self.answering().for_each(|volume| volume.drop_damaged(ids));
+    }
+
+    /// Has the damaged copies of a blob [read again](Volume::read_again), until one is sound.
+    pub fn read_again(&self, id: BlobId) {
+        let unread = self.answering().filter(|volume| volume.has_damaged(id) && !self.contains(id));
+        unread.for_each(|volume| volume.read_again(id));
+    }
+
+    /// See [`Volume::time_reads`].
+    pub fn time_reads(&self, limit_s: u32) {
+        self.volumes().iter().for_each(|volume| volume.time_reads(limit_s));
+    }
+
+    /// Whether a disk has yet to answer a read of this blob.
+    pub fn is_being_read(&self, id: BlobId) -> bool {
+        self.volumes().iter().any(|volume| volume.is_being_read(id))
     }
 }
 
-/// Not synced: a blob that comes back after a crash is reported, and deleted again.
-pub(crate) fn unlink(path: &Path) {
-    if let Err(error) = fs::remove_file(path)
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!(path = %path.display(), %error, "cannot delete a blob");
-    }
+fn room_on(volume: &Volume) -> u64 {
+    volume.free_bytes().saturating_add(volume.trash_bytes())
+}
+
+fn in_a_row<Call: FnOnce()>(calls: Vec<Call>) -> impl FnOnce() {
+    move || calls.into_iter().for_each(|call| call())
 }

@@ -8,7 +8,7 @@
 
 use crate::checked::Reader;
 use crate::damaged::verify;
-use crate::store::{Store, TEMPORARY_PREFIX, lock, unlink};
+use crate::volume::{TEMPORARY_PREFIX, Volume, lock, unlink};
 use sluice_protocol::{BlobId, ContentHash, KEEP_TRASH};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -25,7 +25,7 @@ const CLOCK_PREFIX: &str = "minute-";
 /// their scratch files without asking for room first.
 const SHORT_DISK_PART: u64 = 10;
 
-type Chore = Box<dyn FnOnce(&Store) + Send>;
+type Chore = Box<dyn FnOnce(&Volume) + Send>;
 
 #[derive(Default)]
 pub(crate) struct Trash {
@@ -81,7 +81,7 @@ impl Contents {
     }
 }
 
-impl Store {
+impl Volume {
     /// Forgets blobs at once, and returns the slow half of the work: a call that unlinks them, from the
     /// trash too. It skips any that have been stored again in the meantime. A blob that has the id but
     /// not the given hash is another, and is kept with those that a read has found so.
@@ -93,53 +93,53 @@ impl Store {
         let mut index = lock(&self.0.index);
         blobs.iter().for_each(|(id, _)| _ = index.remove(id));
         drop(index);
-        self.in_turn(move |store| {
+        self.in_turn(move |volume| {
             for (id, hash) in blobs {
                 let spare_if_other = |path: &Path| match hash.map(|hash| (hash, hash_of(path, id)))
                 {
                     Some((named, Ok(found))) if found != named => {
-                        store.keep_mismatched(path, id, found)
+                        volume.keep_mismatched(path, id, found)
                     }
                     _ => Ok(()),
                 };
-                if !store.contains(id) && spare_if_other(&store.path(id)).is_ok() {
-                    store.unless_stored(id, || unlink(&store.path(id)));
+                if !volume.contains(id) && spare_if_other(&volume.path(id)).is_ok() {
+                    volume.unless_stored(id, || unlink(&volume.path(id)));
                 }
-                let trashed = lock(&store.0.trash.contents).of(id).into_iter();
-                let named = trashed.filter(|file| spare_if_other(&store.trash_path(file)).is_ok());
-                named.for_each(|file| store.unlink_trashed(file));
+                let trashed = lock(&volume.0.trash.contents).of(id).into_iter();
+                let named = trashed.filter(|file| spare_if_other(&volume.trash_path(file)).is_ok());
+                named.for_each(|file| volume.unlink_trashed(file));
             }
         })
     }
 
-    /// Like [`Store::delete`], but the call moves the blobs to the trash.
+    /// Like [`Volume::delete`], but the call moves the blobs to the trash.
     #[must_use = "the files stay until this is called"]
     pub fn trash(&self, ids: Vec<BlobId>) -> impl FnOnce() + Send + use<> {
         for id in &ids {
             lock(&self.0.trash.contents).files.entry(*id).or_default();
             lock(&self.0.index).remove(id);
         }
-        self.in_turn(move |store| {
+        self.in_turn(move |volume| {
             for id in ids {
-                store.unless_stored(id, || store.move_to_trash(id));
-                lock(&store.0.trash.contents).forget_if_empty(id);
+                volume.unless_stored(id, || volume.move_to_trash(id));
+                lock(&volume.0.trash.contents).forget_if_empty(id);
             }
         })
     }
 
     /// Returns a call that takes these blobs out of the trash, if they are there, are sound, and have
-    /// these hashes. Each is then [announced](Store::on_change).
+    /// these hashes. Each is then [announced](Volume::on_change).
     #[must_use = "nothing happens until this is called"]
     pub fn recover(&self, blobs: Vec<(BlobId, ContentHash)>) -> impl FnOnce() + Send + use<> {
-        self.in_turn(move |store| {
-            for (id, hash) in blobs.into_iter().filter(|(id, _)| !store.contains(*id)) {
-                let trashed = lock(&store.0.trash.contents).of(id);
+        self.in_turn(move |volume| {
+            for (id, hash) in blobs.into_iter().filter(|(id, _)| !volume.contains(*id)) {
+                let trashed = lock(&volume.0.trash.contents).of(id);
                 let is_right = |file: &Trashed| {
-                    let path = store.trash_path(file);
+                    let path = volume.trash_path(file);
                     hash_of(&path, id).is_ok_and(|found| found == hash) && verify(&path, id).is_ok()
                 };
                 if let Some(file) = trashed.into_iter().find(is_right)
-                    && let Err(error) = store.take_back(file)
+                    && let Err(error) = volume.take_back(file)
                 {
                     tracing::warn!(blob = %id, %error, "cannot take a blob out of the trash");
                 }
@@ -192,6 +192,7 @@ impl Store {
 
     /// Finds what earlier processes have put in the trash.
     pub(crate) fn list_trash(&self) -> io::Result<()> {
+        let _busy = lock(&self.0.trash.busy);
         let entries = match fs::read_dir(self.trash_folder()) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             entries => entries?,
@@ -217,14 +218,14 @@ impl Store {
     /// Queues a chore, and returns a call that does it after all earlier ones.
     fn in_turn<F>(&self, chore: F) -> impl FnOnce() + Send + use<F>
     where
-        F: FnOnce(&Store) + Send + 'static,
+        F: FnOnce(&Volume) + Send + 'static,
     {
         lock(&self.0.trash.chores).push_back(Box::new(chore));
-        let store = self.clone();
+        let volume = self.clone();
         move || {
-            let _busy = lock(&store.0.trash.busy);
-            let next = || lock(&store.0.trash.chores).pop_front();
-            std::iter::from_fn(next).for_each(|chore| chore(&store));
+            let _busy = lock(&volume.0.trash.busy);
+            let next = || lock(&volume.0.trash.chores).pop_front();
+            std::iter::from_fn(next).for_each(|chore| chore(&volume));
         }
     }
 

@@ -434,10 +434,10 @@ fn the_trash_keeps_a_blob_for_seven_days_of_running_across_restarts() {
     disk.put(ID, b"expired");
     disk.store.trash(vec![ID])();
     for _ in 0..7 {
-        disk.store.tend_trash(day);
+        disk.store.volumes()[0].tend_trash(day);
         disk = disk.restart();
     }
     assert_eq!(disk.store.trashed(), [ID]);
-    disk.store.tend_trash(day / 24);
+    disk.store.volumes()[0].tend_trash(day / 24);
     assert_eq!((disk.store.trashed(), disk.files_in("trash")), (vec![], 0));
 }

@@ -22,7 +22,7 @@ fn a_membership_is_not_taken_for_synced_if_a_folder_above_could_not_be_opened() 
     std::fs::remove_dir(folder.path().join("blobs")).unwrap();
     let mut taken = Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()));
     taken.truncate(taken.len() - 2);
-    assert!(store.mend().is_err() && folder.path().join("blobs").exists());
+    assert!(store.volumes()[0].mend().is_err() && folder.path().join("blobs").exists());
     assert!(store.sync_membership().is_err(), "the new folder is taken for synced");
     drop(taken);
     store.sync_membership().unwrap();

@@ -78,10 +78,10 @@ fn fill_the_trash(disk: &Path) {
         writer.append(&vec![1; 4 << 20]).unwrap();
         writer.commit().unwrap();
         store.trash(vec![id])();
-        store.tend_trash(std::time::Duration::from_secs(60));
+        store.volumes()[0].tend_trash(std::time::Duration::from_secs(60));
     }
     assert_eq!(store.trashed(), [12, 13, 14].map(BlobId));
     fs::write(disk.join("filler"), vec![1; 3 << 20]).unwrap();
-    store.tend_trash(std::time::Duration::ZERO);
+    store.volumes()[0].tend_trash(std::time::Duration::ZERO);
     assert_eq!(store.trashed(), [13, 14].map(BlobId));
 }

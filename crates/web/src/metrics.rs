@@ -44,6 +44,11 @@ impl Exposition {
             ("threads_mapping", "Threads that have a split.", sum(|it| it.mapping.into())),
             ("stored_bytes", "Blocks and parts on workers that are up.", sum(|it| it.stored_bytes)),
             ("free_bytes", "Room on their disks.", sum(|it| it.free_bytes)),
+            (
+                "failed_disks",
+                "Disks that they do without.",
+                sum(|worker| worker.failed_disks.into()),
+            ),
             ("set_aside_blobs", "Blobs that the catalog lacks.", sum(|it| it.set_aside_blobs)),
             ("slots", "Transfers that may run at once.", cluster.slots.into()),
             ("slots_busy", "Slots in use.", cluster.busy_slots.into()),

@@ -78,6 +78,11 @@ impl Security {
         self.tls().map_or(Ok(()), |own| own.revocations.keep_in(&folder.join("revoked")))
     }
 
+    /// Stores the revocations again in each of those folders, since one may lack some.
+    pub fn save_revocations(&self) {
+        self.tls().filter(|_| !self.revoked().is_empty()).inspect(|own| own.revocations.save_all());
+    }
+
     /// Refuses these credentials from now on, also on connections that are open. Returns whether
     /// any was new.
     pub fn revoke(&self, more: impl IntoIterator<Item = Revocation>) -> bool {

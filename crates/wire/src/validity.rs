@@ -7,20 +7,20 @@
 use crate::{Certificate, Identity, at};
 use rustls::CertificateError;
 use sluice_protocol::{Revocation, RevokedHolder};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::SystemTime;
 
 /// The revoked credentials that this process knows of. It never forgets one.
 #[derive(Debug, Default)]
 pub(crate) struct Revocations {
     known: RwLock<BTreeSet<Revocation>>,
-    /// Locked while it is written.
-    file: OnceLock<Mutex<PathBuf>>,
+    /// One on each of the node's disks. Each is locked while it is written.
+    files: RwLock<BTreeMap<PathBuf, Arc<Mutex<()>>>>,
 }
 
 impl Revocations {
@@ -51,17 +51,28 @@ impl Revocations {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(at(path.display(), error)),
         }
-        self.file.get_or_init(|| Mutex::new(path.to_owned()));
+        let mut files = self.files.write().unwrap_or_else(PoisonError::into_inner);
+        files.entry(path.to_owned()).or_default();
         Ok(())
     }
 
-    /// Takes effect at once. The file is written on another thread if one can be had, since the disk may be slow.
+    /// Takes effect at once.
     pub fn add(self: &Arc<Self>, more: impl IntoIterator<Item = Revocation>) -> bool {
         let is_news = self.insert(more);
         if is_news {
+            self.save_all();
+        }
+        is_news
+    }
+
+    /// Each file is written on a thread of its own if one can be had, since its disk may be slow.
+    pub fn save_all(self: &Arc<Self>) {
+        let files = self.files.read().unwrap_or_else(PoisonError::into_inner).clone();
+        for (path, writing) in files {
             let revocations = self.clone();
             let save = move || {
-                if let Err(error) = revocations.save() {
+                let _writing = writing.lock();
+                if let Err(error) = revocations.save(&path) {
                     tracing::warn!(%error, "cannot store the list of revoked credentials");
                 }
             };
@@ -69,7 +80,6 @@ impl Revocations {
                 save();
             }
         }
-        is_news
     }
 
     pub fn all(&self) -> Vec<Revocation> {
@@ -89,14 +99,12 @@ impl Revocations {
         known.len() > before
     }
 
-    fn save(&self) -> io::Result<()> {
-        let Some(path) = self.file.get() else { return Ok(()) };
-        let path = path.lock().unwrap_or_else(PoisonError::into_inner);
+    fn save(&self, path: &Path) -> io::Result<()> {
         let text = String::from_iter(self.all().iter().map(to_line));
         let unfinished = path.with_extension("new");
         let mut file = File::create(&unfinished)?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
-        fs::rename(unfinished, &*path)
+        fs::rename(unfinished, path)
     }
 }
 

@@ -13,9 +13,9 @@ const DATA_PORT: u16 = 7401;
 /// The flags of `sluice worker`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
-    /// The folder for this worker's blobs and temporary files
-    #[arg(long, value_name = "DIR")]
-    pub dir: PathBuf,
+    /// The folder for this worker's blobs and temporary files; give it once for each disk
+    #[arg(long = "dir", value_name = "DIR", required = true)]
+    pub dirs: Vec<PathBuf>,
     /// The schedulers' addresses, with commas
     #[arg(
         long,

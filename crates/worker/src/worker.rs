@@ -16,15 +16,15 @@ use crate::pool::run_queues::{Queue, Ticket};
 use crate::pool::{Pool, TaskThread};
 use crate::state::{Effect, OpenJob, Product, Task, Work, WorkerState};
 use crate::{Config, lock};
-use sluice_mapreduce::{Host, LocalPool, Registry};
+use sluice_mapreduce::{Cache, Host, LocalPool, Registry};
 use sluice_protocol::*;
-use sluice_store::{Draft, Store};
+use sluice_store::{Draft, Store, Volume};
 use sluice_wire::Uplink;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 /// So many parts may be synced beside the tasks. Any further one holds its task's thread.
 const MAX_BACKGROUND_SYNCS: usize = 8;
@@ -41,7 +41,9 @@ pub struct Worker {
     pub store: Store,
     pub kept: KeptFolder,
     pub registry: Registry,
+    /// It has no folders of its own: see [`Worker::host_for_jobs`].
     pub host: Host,
+    host_for_jobs: Mutex<Arc<Host>>,
     pub mounts: Mounts,
     pub hashes: FileHashes,
     /// See [`FileId::machine`].
@@ -52,6 +54,8 @@ pub struct Worker {
     pub arrivals: Arrivals,
     pub scrub_watch: crate::disk::read_watch::Watch,
     pub storage_slots: Arc<StorageSlots>,
+    /// Says that a disk has failed or returned.
+    pub disks_changed: Notify,
     /// Each user borrows memory from a pool of their own, since a loan may never be repaid.
     memory: Mutex<BTreeMap<Arc<str>, Weak<LocalPool>>>,
     syncs: Arc<Semaphore>,
@@ -80,9 +84,7 @@ impl Worker {
     ) -> Worker {
         Worker {
             mounts: Mounts::default(),
-            hashes: FileHashes::new(HashFolder::open(
-                store.scratch().with_file_name("chunk-hashes"),
-            )),
+            hashes: FileHashes::new(HashFolder::open(&store)),
             machine: FileId::machine(&config.machine()),
             store,
             kept,
@@ -90,7 +92,9 @@ impl Worker {
             run_task,
             registry,
             host,
+            host_for_jobs: Mutex::default(),
             budget,
+            disks_changed: Notify::new(),
             memory: Mutex::default(),
             arrivals: Arrivals::default(),
             scrub_watch: Default::default(),
@@ -99,6 +103,30 @@ impl Worker {
             runtime: Handle::current(),
             locked: Mutex::default(),
         }
+    }
+
+    /// The host, with the caches and a scratch folder of a sound disk.
+    pub fn host_for_jobs(&self) -> Arc<Host> {
+        lock(&self.host_for_jobs).clone()
+    }
+
+    /// Chooses that disk: one whose cache has been used, if there is any.
+    pub fn open_caches(&self) -> std::io::Result<()> {
+        let mut sound = self.store.sound();
+        sound.sort_by_cached_key(|volume| {
+            !volume.root().join("cache").read_dir().is_ok_and(|mut files| files.next().is_some())
+        });
+        let open = |volume: &Volume| -> std::io::Result<Host> {
+            Ok(Host {
+                folder: volume.scratch().to_owned(),
+                cache: Some(Cache::open(&volume.root().join("cache"))?),
+                small_cache: Cache::open(&volume.root().join("small-cache")).ok(),
+                ..self.host.clone()
+            })
+        };
+        let opened =
+            sound[1..].iter().fold(open(sound[0]), |opened, next| opened.or_else(|_| open(next)));
+        opened.map(|host| *lock(&self.host_for_jobs) = Arc::new(host))
     }
 
     /// Changes the state, and carries out the effects.

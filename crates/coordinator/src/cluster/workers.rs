@@ -45,6 +45,7 @@ pub(crate) struct WorkerInfo {
     /// Partitions of all jobs that are placed here.
     pub partitions: u32,
     pub free_bytes: u64,
+    pub failed_disks: u32,
     /// The revision of its code for each kind of job.
     revisions: BTreeMap<String, u32>,
     /// The on-demand files that it lacks, and that no job waits for any longer.
@@ -181,6 +182,7 @@ impl WorkerRegistry {
             mapping: 0,
             partitions: 0,
             free_bytes: 0,
+            failed_disks: 0,
             does_without: Vec::new(),
             revisions: BTreeMap::new(),
             calibration: 0.0,
@@ -209,6 +211,7 @@ impl WorkerRegistry {
             if inventory.speed.is_finite() { inventory.speed.max(1.0) } else { 1.0 };
         // It may have come back as other hardware, or mended.
         worker.throughputs.clear();
+        worker.failed_disks = inventory.failed_disks;
         worker.kernel.clone_from(&inventory.kernel);
         worker.revisions.clone_from(&inventory.revisions);
         self.last_join = now;

@@ -671,6 +671,7 @@ impl Leader {
             stored_bytes: cluster.replicas().bytes_on(id),
             set_aside_blobs: cluster.set_aside(id).count() as u64,
             free_bytes: worker.free_bytes,
+            failed_disks: worker.failed_disks,
             symptom: cluster.symptom_of(id),
         });
         let mut workers: Vec<_> = workers.collect();

@@ -254,7 +254,10 @@ fn a_worker_whose_disk_is_unmounted_does_not_go_on_in_an_old_folder_beneath_it()
     put(1).unwrap();
     sandbox.shell("umount --lazy worker");
     assert!(put(2).is_err(), "a copy is confirmed that the disk will hide");
-    assert!(store.mend().is_err() && store.blobs().is_empty(), "a copy that is gone counts");
+    assert!(
+        store.volumes()[0].mend().is_err() && store.blobs().is_empty(),
+        "a copy that is gone counts"
+    );
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod copies;
 mod credentials;
 mod dashboard;
 mod delivery;
+mod disks;
 mod documents;
 mod duplicates;
 mod edits;

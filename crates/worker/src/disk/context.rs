@@ -1,14 +1,14 @@
-//! What a worker keeps on behalf of an open job: its program, its folder, and the bytes that other
+//! What a worker keeps on behalf of an open job: its program, its folders, and the bytes that other
 //! workers sent for it.
 //!
-//! Tasks and transfers each hold a reference to the context, and its folder is removed when the
-//! last of them ends. Nothing touches the disk until it is needed.
+//! Tasks and transfers each hold a reference to the context, and its folder on each disk is removed when
+//! the last of them ends. Nothing touches the disk until it is needed.
 
 use crate::disk::inbox::Inbox;
 use crate::disk::remote_ranges::RemoteRanges;
 use sluice_mapreduce::{Host, Result, remove_tree};
 use sluice_protocol::{BlobId, Failure, Program};
-use sluice_store::Store;
+use sluice_store::{Store, Use, Volume};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,30 +20,52 @@ pub struct JobContext {
     pub remote_ranges: RemoteRanges,
     pub user: Arc<str>,
     program: Arc<Program>,
-    folder: PathBuf,
+    store: Store,
+    /// That of its folder, in the scratch folder of any disk.
+    name: String,
 }
 
 impl JobContext {
-    pub fn new(program: Arc<Program>, folder: PathBuf) -> JobContext {
-        let (inbox, remote_ranges) = (Inbox::new(folder.join("inbox")), RemoteRanges::default());
+    pub fn new(program: Arc<Program>, store: Store, name: String) -> JobContext {
+        let (inbox, remote_ranges) = Default::default();
         let user = program.user.as_str().into();
-        JobContext { inbox, remote_ranges, user, program, folder }
+        JobContext { inbox, remote_ranges, user, program, store, name }
     }
 
-    /// The job's folder, which this creates if need be.
-    pub fn folder(&self) -> Result<&Path> {
-        make_folder(&self.folder).map(|()| self.folder.as_path())
+    /// The job's folder on the disk whose turn it is. This creates it if need be.
+    pub fn folder(&self) -> Result<PathBuf> {
+        self.folder_on(self.store.place(Use::Scratch))
+    }
+
+    /// The same on the disk that has this file.
+    pub fn folder_beside(&self, file: &Path) -> Result<PathBuf> {
+        let volume = self.store.sound().into_iter().find(|volume| file.starts_with(volume.root()));
+        let failed = || Failure::Disk(format!("{}: its disk has failed", file.display()));
+        self.folder_on(volume.ok_or_else(failed)?)
+    }
+
+    /// No job chooses the name, so whatever goes wrong is this machine's fault.
+    fn folder_on(&self, volume: &Volume) -> Result<PathBuf> {
+        let folder = volume.scratch().join(&self.name);
+        let made = fs::create_dir_all(&folder);
+        made.map_err(|why| Failure::Disk(format!("{}: {why}", folder.display()))).map(|()| folder)
+    }
+
+    /// Grows whenever a disk fails or returns.
+    pub fn disk_changes(&self) -> u64 {
+        self.store.changes()
     }
 
     /// Where a part's [compressed form](crate::disk::compressed_part) lies, if it has one.
     pub fn compressed_part(&self, blob: BlobId) -> Result<PathBuf> {
-        Ok(self.folder()?.join(format!("part-{blob}.zst")))
+        let sound = self.store.sound();
+        Ok(self.folder_on(sound[blob.0 as usize % sound.len()])?.join(format!("part-{blob}.zst")))
     }
 
     /// What the job may use of the worker's `host`.
     pub fn host(&self, host: &Host) -> Host {
         Host {
-            common_folder: Some(self.folder.clone()),
+            common_folder: Some(host.folder.join(&self.name)),
             on_demand: self.program.on_demand.clone(),
             ..host.confined_to(&self.program.folders)
         }
@@ -56,19 +78,17 @@ impl JobContext {
 
 impl Drop for JobContext {
     fn drop(&mut self) {
-        remove_scratch(&self.folder);
+        self.store
+            .sound()
+            .iter()
+            .for_each(|volume| remove_scratch(&volume.scratch().join(&self.name)));
     }
 }
 
-/// Makes a job's folder. No job chooses its name, so whatever goes wrong is this machine's fault.
-pub fn make_folder(folder: &Path) -> Result<()> {
-    fs::create_dir_all(folder).map_err(|why| Failure::Disk(format!("{}: {why}", folder.display())))
-}
-
-/// Starts to remove what an earlier process left in the scratch folder. The worker does not wait
+/// Starts to remove what was left in the scratch folder of a disk that is not in use. The worker does not wait
 /// for that, since a job may have left any number of files.
-pub fn remove_leftovers(store: &Store) -> io::Result<()> {
-    let entries = store.scratch().read_dir()?;
+pub fn remove_leftovers(volume: &Volume) -> io::Result<()> {
+    let entries = volume.scratch().read_dir()?;
     let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_own));
     spawn_blocking(move || paths.iter().for_each(|path| remove_scratch(path)));

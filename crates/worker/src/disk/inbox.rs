@@ -2,7 +2,7 @@
 //!
 //! A segment costs one write, and never a file of its own. Each arrival reserves its range of the
 //! file first, so many can be written at once. A range is never reused, so a second copy of a
-//! segment does not disturb a reduce that is reading the first. If the file is deleted, what comes
+//! segment does not disturb a reduce that is reading the first. If the file is deleted or a disk fails, what comes
 //! later goes to another.
 
 use crate::disk::SegmentLocation;
@@ -15,8 +15,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+#[derive(Default)]
 pub struct Inbox {
-    first_path: PathBuf,
     /// Present once a segment has come.
     tail: Mutex<Option<Tail>>,
 }
@@ -26,6 +26,7 @@ struct Tail {
     file: Arc<File>,
     /// The end of what is reserved.
     end: u64,
+    disk_changes: u64,
 }
 
 /// A range of the inbox that is being filled. Unless it is kept, its disk space is freed.
@@ -37,22 +38,20 @@ pub struct Reservation {
 }
 
 impl Inbox {
-    pub fn new(path: PathBuf) -> Inbox {
-        Inbox { first_path: path, tail: Mutex::new(None) }
-    }
-
-    pub fn reserve(&self, bytes: u64) -> Result<Reservation> {
+    /// A new file is made in `folder` if there is none, or if there have been more `disk_changes`.
+    pub fn reserve(
+        &self,
+        bytes: u64,
+        disk_changes: u64,
+        folder: impl FnOnce() -> Result<PathBuf>,
+    ) -> Result<Reservation> {
         let mut tail = lock(&self.tail);
-        let Tail { path, file, end } = match &mut *tail {
-            Some(tail) if tail.path.exists() => tail,
+        let Tail { path, file, end, .. } = match &mut *tail {
+            Some(tail) if tail.disk_changes == disk_changes && tail.path.exists() => tail,
             tail => {
-                let path = match tail {
-                    None => self.first_path.clone(),
-                    Some(_) => self.first_path.with_extension(rand::random::<u64>().to_string()),
-                };
-                path.parent().map_or(Ok(()), crate::disk::context::make_folder)?;
+                let path = folder()?.join(format!("inbox.{}", rand::random::<u64>()));
                 let file = File::create(&path).map_err(disk(&path))?;
-                tail.insert(Tail { path: path.into(), file: Arc::new(file), end: 0 })
+                tail.insert(Tail { path: path.into(), file: Arc::new(file), end: 0, disk_changes })
             }
         };
         let start = std::mem::replace(end, end.saturating_add(bytes));
@@ -99,9 +98,10 @@ mod tests {
     #[test]
     fn what_comes_after_the_file_was_deleted_can_be_read() {
         let folder = tempfile::tempdir().unwrap();
-        let inbox = Inbox::new(folder.path().join("job/inbox"));
+        let inbox = Inbox::default();
+        let job = || Ok(folder.path().join("job")).inspect(|job| fs::create_dir_all(job).unwrap());
         let receive = |bytes: &[u8]| {
-            let mut reservation = inbox.reserve(bytes.len() as u64).unwrap();
+            let mut reservation = inbox.reserve(bytes.len() as u64, 0, job).unwrap();
             inbox.fill(&mut reservation, bytes).unwrap();
             inbox.keep(reservation)
         };

@@ -11,6 +11,7 @@ use sluice_mapreduce::kept::{Contents, ReusedRun, read_trailer, write_trailer};
 use sluice_mapreduce::remove_tree;
 use sluice_protocol::encoding::Version;
 use sluice_protocol::{Accumulators, FileKey, JobId, Mapped, PlainFile, RecordBoundaries, Split};
+use sluice_store::{Store, Use};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tempfile::NamedTempFile;
 /// Raise this if a run's name changes after a release, or its [`Trailer`] does in a way that the
 /// [versioned encoding](sluice_protocol::encoding) does not cover. Runs of another format are deleted.
 const FORMAT: &str = "2";
+const KEPT: &str = "kept";
 const IN_USE: &str = "in-use";
 /// Ends the name of a spare run, whose bytes are those of the original.
 const SPARE: &str = "-1";
@@ -70,11 +72,17 @@ impl Trailer {
 }
 
 #[derive(Clone)]
-pub struct KeptFolder(PathBuf);
+pub struct KeptFolder(Store);
 
 impl KeptFolder {
-    /// Returns the runs that are there, and removes all else that a worker has named.
-    pub fn open(path: PathBuf) -> io::Result<(KeptFolder, Vec<KeptRun>)> {
+    /// The folders of all sound disks, as one.
+    pub fn new(store: &Store) -> KeptFolder {
+        KeptFolder(store.clone())
+    }
+
+    /// Returns the runs that are on one disk, and removes all else there that a worker has named.
+    pub fn clear(root: &Path) -> io::Result<Vec<KeptRun>> {
+        let path = root.join(KEPT);
         let mut private = fs::DirBuilder::new();
         private.recursive(true).mode(0o700).create(&path)?;
         let (mut runs, mut obsolete) = (Vec::new(), Vec::new());
@@ -94,14 +102,14 @@ impl KeptFolder {
         // There may be millions, and the worker does not wait for them. Nor need it fail for them.
         let remove = move || obsolete.into_iter().for_each(|path| _ = fs::remove_file(path));
         _ = std::thread::Builder::new().spawn(remove);
-        Ok((KeptFolder(path), runs))
+        Ok(runs)
     }
 
     /// Keeps the run in the file at `path`, and counts the trailer in its size.
     pub fn add(&self, path: &Path, mut run: KeptRun, trailer: &Trailer) -> io::Result<KeptRun> {
         write_trailer(path, &name(&KeptRun { bytes: 0, ..run }), trailer)?;
         run.bytes = fs::metadata(path)?.len();
-        self.link(path, &self.path(&run)).map(|()| run)
+        self.link(path, name(&run).as_ref()).map(|_| run)
     }
 
     pub fn trailer(&self, run: &KeptRun) -> io::Result<Trailer> {
@@ -114,9 +122,8 @@ impl KeptFolder {
 
     /// Takes a run up for a job.
     pub fn attach(&self, run: &KeptRun, contents: Contents) -> io::Result<ReusedRun> {
-        let link = self.0.join(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
-        self.link(&self.path(run), &link)?;
-        contents.attach(link)
+        let link = Path::new(IN_USE).join(format!("{:032x}", rand::random::<u128>()));
+        contents.attach(self.link(&self.path(run), &link)?)
     }
 
     /// The file of a run that is to be sent.
@@ -126,12 +133,12 @@ impl KeptFolder {
 
     /// A file for a spare run that is arriving.
     pub fn draft(&self) -> io::Result<NamedTempFile> {
-        self.make_folders()?;
-        NamedTempFile::new_in(self.0.join(IN_USE))
+        NamedTempFile::new_in(make_folders(self.0.place(Use::Scratch).root())?)
     }
 
     pub fn add_spare(&self, draft: NamedTempFile, run: &KeptRun) -> io::Result<()> {
-        Ok(draft.persist(self.path(run)).map(drop)?)
+        let beside = draft.path().with_file_name("..").join(name(run));
+        Ok(draft.persist(beside).map(drop)?)
     }
 
     /// Reads all of a run.
@@ -140,7 +147,7 @@ impl KeptFolder {
     }
 
     pub fn delete(&self, runs: &[KeptRun]) {
-        for path in runs.iter().map(|run| self.path(run)) {
+        for path in runs.iter().flat_map(|run| self.paths(run)) {
             if let Err(error) = fs::remove_file(&path)
                 && error.kind() != io::ErrorKind::NotFound
             {
@@ -149,19 +156,37 @@ impl KeptFolder {
         }
     }
 
-    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::hard_link(from, to)
-            .or_else(|_| self.make_folders().and_then(|()| fs::hard_link(from, to)))
+    /// Gives a file a further name, in the folder of its own disk. That is made again if need be, since
+    /// an operator may remove it to make room.
+    fn link(&self, from: &Path, name: &Path) -> io::Result<PathBuf> {
+        let volume = self.0.sound().into_iter().find(|volume| from.starts_with(volume.root()));
+        let root = volume.ok_or(io::ErrorKind::NotFound)?.root();
+        let to = root.join(KEPT).join(name);
+        let linked = fs::hard_link(from, &to);
+        linked.or_else(|_| make_folders(root).and_then(|_| fs::hard_link(from, &to))).map(|()| to)
     }
 
-    /// An operator may have removed them to make room.
-    fn make_folders(&self) -> io::Result<()> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(IN_USE))
+    /// Whether a run is on a sound disk.
+    pub fn has(&self, run: &KeptRun) -> bool {
+        self.paths(run).iter().any(|path| path.exists())
     }
 
     fn path(&self, run: &KeptRun) -> PathBuf {
-        self.0.join(name(run))
+        let mut paths = self.paths(run);
+        let last = paths.pop().expect("some disk is sound");
+        paths.into_iter().find(|path| path.exists()).unwrap_or(last)
     }
+
+    /// Where a run may be.
+    fn paths(&self, run: &KeptRun) -> Vec<PathBuf> {
+        self.0.sound().iter().map(|volume| volume.root().join(KEPT).join(name(run))).collect()
+    }
+}
+
+/// Returns the folder of the runs in use.
+fn make_folders(root: &Path) -> io::Result<PathBuf> {
+    let in_use = root.join(KEPT).join(IN_USE);
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&in_use).map(|()| in_use)
 }
 
 fn name(run: &KeptRun) -> String {
@@ -224,14 +249,14 @@ mod tests {
             serial: 7,
             is_spare: true,
         };
-        let open = || KeptFolder::open(folder.path().into()).unwrap().1;
+        let open = || KeptFolder::clear(folder.path()).unwrap();
         assert_eq!(open(), []);
         let others = [name(&run).replacen(FORMAT, "0", 1), format!("{IN_USE}/link"), "1-2".into()];
         for name in others.iter().chain([&name(&run)]) {
-            fs::write(folder.path().join(name), "").unwrap();
+            fs::write(folder.path().join(KEPT).join(name), "").unwrap();
         }
         assert_eq!(open(), [run]);
-        assert!(others.iter().all(|name| !folder.path().join(name).exists()));
+        assert!(others.iter().all(|name| !folder.path().join(KEPT).join(name).exists()));
     }
 }
 
@@ -243,7 +268,9 @@ fn the_runs_that_version_5_has_kept_can_be_read() {
     let (old, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
     tar.args(["--extract", "--no-same-owner", "-f", archive]).current_dir(&old);
     assert!(tar.status().unwrap().success());
-    let (folder, runs) = KeptFolder::open(old.path().join("cluster/worker-1/kept")).unwrap();
+    let root = old.path().join("cluster/worker-1");
+    let (folder, runs) =
+        (KeptFolder::new(&Store::open(&root).unwrap()), KeptFolder::clear(&root).unwrap());
     assert_eq!(runs.len(), 4);
     runs.iter().for_each(|run| folder.verify(run).unwrap());
 }

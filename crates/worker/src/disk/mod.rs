@@ -58,7 +58,7 @@ impl Disk for Store {
     fn new_context(&self, job: JobId, program: Arc<Program>) -> Arc<JobContext> {
         // An earlier folder of this job, of this process or the last, may not be gone yet.
         let name = format!("job-{job}.{:016x}", rand::random::<u64>());
-        Arc::new(JobContext::new(program, self.scratch().join(name)))
+        Arc::new(JobContext::new(program, self.clone(), name))
     }
 
     fn segment(output: &Vec<Run>, partition: Partition) -> Option<SegmentLocation> {

@@ -2,8 +2,10 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sluice_catalog::hash_of;
 use sluice_protocol::Memo;
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
+use sluice_store::{Health, Store, Volume};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -18,20 +20,45 @@ const MAX_EPOCHS: usize = 64;
 pub struct Remembered<T>(watch::Sender<Vec<T>>);
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered<T> {
-    /// Reads a file in a worker's folder, and keeps it up to date from now on. If it cannot be
-    /// read, the leader sends what it knows again.
-    pub fn open(path: PathBuf, migrate: fn(Version, &[u8]) -> io::Result<Vec<T>>) -> Remembered<T> {
-        let read =
-            fs::read(&path).and_then(|bytes| Versions::SUPPORTED.decode_stored(&bytes, migrate));
-        let held = read.map(|(_, held)| held).unwrap_or_else(|error| {
-            if error.kind() != ErrorKind::NotFound {
-                tracing::warn!(%error, "cannot read {}", path.display());
-            }
-            Vec::new()
-        });
-        let (sender, changes) = watch::channel(held);
-        tokio::spawn(keep_saving(path, changes));
-        Remembered(sender)
+    /// Reads the file of this name on each disk, and from now on keeps on all of them what any had. If none
+    /// can be read, the leader sends what it knows again.
+    pub fn open(
+        store: &Store,
+        name: &str,
+        migrate: fn(Version, &[u8]) -> io::Result<Vec<T>>,
+    ) -> Remembered<T> {
+        let read = |path: PathBuf| {
+            let read = fs::read(&path)
+                .and_then(|bytes| Versions::SUPPORTED.decode_stored(&bytes, migrate));
+            read.map(|(_, held)| held).unwrap_or_else(|error| {
+                if error.kind() != ErrorKind::NotFound {
+                    tracing::warn!(%error, "cannot read {}", path.display());
+                }
+                Vec::new()
+            })
+        };
+        let lists =
+            Vec::from_iter(store.sound().iter().map(|volume| read(volume.root().join(name))));
+        let (mut held, mut seen) = (lists.concat(), BTreeSet::new());
+        held.retain(|entry| seen.insert(hash_of(entry)));
+        let is_any_behind = lists.iter().any(|list| list.len() < held.len());
+        let remembered = Remembered(watch::Sender::new(held));
+        for volume in store.volumes() {
+            tokio::spawn(keep_saving(
+                volume.clone(),
+                volume.root().join(name),
+                remembered.0.subscribe(),
+            ));
+        }
+        if is_any_behind {
+            remembered.save_again();
+        }
+        remembered
+    }
+
+    /// Some disk may lack the list.
+    pub fn save_again(&self) {
+        self.0.send_if_modified(|held| !held.is_empty());
     }
 
     pub fn held(&self) -> Vec<T> {
@@ -66,12 +93,15 @@ impl Remembered<u64> {
 }
 
 async fn keep_saving<T: Clone + Serialize + Send + 'static>(
+    volume: Volume,
     path: PathBuf,
     mut changes: watch::Receiver<Vec<T>>,
 ) {
     while changes.changed().await.is_ok() {
         let (file, held) = (path.clone(), changes.borrow_and_update().clone());
-        if let Ok(Err(error)) = spawn_blocking(move || save(&file, &held)).await {
+        if volume.health() == Health::Sound
+            && let Ok(Err(error)) = spawn_blocking(move || save(&file, &held)).await
+        {
             tracing::warn!(%error, "cannot store {}", path.display());
         }
     }

@@ -38,6 +38,7 @@ struct OpenJob {
     context: Weak<JobContext>,
     /// The executor's own, within the job's.
     folder: TempFolder,
+    disk_changes: u64,
     has_bounds: bool,
 }
 
@@ -89,9 +90,12 @@ impl Executor {
         context: &Arc<JobContext>,
         describe: impl FnOnce() -> Result<(Program, Host)>,
     ) -> Result<()> {
-        // A job whose folder has been deleted is opened afresh.
+        // A job is opened afresh if its folder has been deleted, or may be on a disk that has failed.
+        let disk_changes = context.disk_changes();
         let is_over = |it: &mut OpenJob| {
-            it.context.strong_count() == 0 || !it.folder.path().join("own").exists()
+            it.context.strong_count() == 0
+                || it.disk_changes != disk_changes
+                || !it.folder.path().join("own").exists()
         };
         for ended in Vec::from_iter(self.jobs.extract_if(.., is_over)) {
             self.send(&Order::Close { job: ended.folder.path().into() })?;
@@ -100,14 +104,19 @@ impl Executor {
             return Ok(());
         }
         let (program, host) = describe()?;
-        let folder = TempFolder::create("executor-", context.folder()?)?;
+        let folder = TempFolder::create("executor-", &context.folder()?)?;
         // The job gets a folder of its own, so that its files' names cannot collide with the
         // engine's.
         let host = Box::new(Host { folder: folder.path().join("own"), ..host });
         fs::create_dir(&host.folder).map_err(disk(&host.folder))?;
         self.send(&Order::Open { job: folder.path().into(), program: program.into(), host })?;
         self.serve::<()>(Services::default())?;
-        self.jobs.push(OpenJob { context: Arc::downgrade(context), folder, has_bounds: false });
+        self.jobs.push(OpenJob {
+            context: Arc::downgrade(context),
+            folder,
+            disk_changes,
+            has_bounds: false,
+        });
         Ok(())
     }
 

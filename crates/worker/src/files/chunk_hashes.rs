@@ -7,6 +7,7 @@
 use crate::lock;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{ContentHash, HASH_CHUNK_BYTES};
+use sluice_store::Store;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -25,20 +26,25 @@ const DRAFT: &str = "draft-";
 
 pub type ChunkHash = [u8; HASH_BYTES as usize];
 
-/// The folder that has them.
+/// The folders that have them. New ones go to the first, and hide any in the others.
 #[derive(Clone)]
 pub struct HashFolder {
-    path: Arc<Path>,
+    store: Store,
     /// Those for which the disk had no room. Without this, each task would need a pass of its own.
     unsaved: Arc<Mutex<BTreeMap<ContentHash, Arc<ChunkHashes>>>>,
 }
 
 impl HashFolder {
     /// Removes the drafts that an earlier process has left, and an earlier release's records of reads.
-    pub fn open(path: PathBuf) -> HashFolder {
-        let folder = HashFolder { path: path.into(), unsaved: Arc::default() };
+    pub fn open(store: &Store) -> HashFolder {
+        let folder = HashFolder { store: store.clone(), unsaved: Arc::default() };
         folder.remove(|name, _| name.starts_with(DRAFT) || name.starts_with("read-"));
         folder
+    }
+
+    /// That of each sound disk.
+    fn paths(&self) -> Vec<PathBuf> {
+        self.store.sound().iter().map(|volume| volume.root().join("chunk-hashes")).collect()
     }
 
     pub fn remove_unused(&self) {
@@ -52,7 +58,7 @@ impl HashFolder {
     }
 
     fn remove(&self, is_chosen: impl Fn(&str, &Path) -> bool) {
-        for entry in fs::read_dir(&self.path).into_iter().flatten().flatten() {
+        for entry in self.paths().iter().flat_map(fs::read_dir).flatten().flatten() {
             if is_chosen(&entry.file_name().to_string_lossy(), &entry.path()) {
                 _ = fs::remove_file(entry.path());
             }
@@ -64,8 +70,8 @@ impl HashFolder {
         if let Some(unsaved) = lock(&self.unsaved).get(&hash) {
             return Some(unsaved.clone());
         }
-        let path = self.path.join(hash.to_string());
-        let file = File::open(&path).ok()?;
+        let mut paths = self.paths().into_iter().map(|folder| folder.join(hash.to_string()));
+        let (file, path) = paths.find_map(|path| Some((File::open(&path).ok()?, path)))?;
         let metadata = file.metadata().ok()?;
         if metadata.modified().ok()?.elapsed().is_ok_and(|age| age > KEEP_UNUSED_FOR / 100) {
             _ = file.set_modified(SystemTime::now());
@@ -75,12 +81,12 @@ impl HashFolder {
     }
 
     fn create(&self, path: &Path) -> io::Result<File> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path.with_file_name(""))?;
         File::options().write(true).create(true).truncate(false).open(path)
     }
 
     pub fn draft(&self) -> Draft {
-        let path = self.path.join(format!("{DRAFT}{:032x}", rand::random::<u128>()));
+        let path = self.paths()[0].join(format!("{DRAFT}{:032x}", rand::random::<u128>()));
         Draft { folder: self.clone(), hashes: ChunkHashes { path, ..ChunkHashes::default() } }
     }
 }
@@ -147,7 +153,7 @@ impl Draft {
 
     /// All chunks are there, and make up the content that has this hash.
     pub fn finish(mut self, hash: ContentHash) {
-        let path = self.folder.path.join(hash.to_string());
+        let path = self.folder.paths()[0].join(hash.to_string());
         let saved = self.write().and_then(|()| fs::rename(&self.hashes.path, path));
         let (hashes, mut unsaved) = (std::mem::take(&mut self.hashes), lock(&self.folder.unsaved));
         match saved {
@@ -221,10 +227,13 @@ mod tests {
     #[test]
     fn hashes_are_found_again_whether_or_not_the_disk_takes_them() {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join("file"), "").unwrap();
         let of = |chunk: u64| ContentHash::of_chunk(&chunk.to_le_bytes());
-        for (path, is_saved) in [("folder", true), ("file/folder", false)] {
-            let folder = HashFolder::open(dir.path().join(path));
+        for (path, is_saved) in [("sound", true), ("blocked", false)] {
+            let store = Store::open(&dir.path().join(path)).unwrap();
+            if !is_saved {
+                fs::write(dir.path().join(path).join("chunk-hashes"), "").unwrap();
+            }
+            let folder = HashFolder::open(&store);
             let mut draft = folder.draft();
             (0..2500).for_each(|chunk| draft.push(&of(chunk)));
             assert!((0..2500).all(|chunk| draft.get(chunk * CHUNK_BYTES) == Some(of(chunk))));

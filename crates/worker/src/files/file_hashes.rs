@@ -286,7 +286,9 @@ mod tests {
         fs::write(&path, "ACGT").unwrap();
         let file = File::open(&path).unwrap();
         let sum = Cell::new(HashProgress { bytes: 0, total_bytes: 4 });
-        let hashes = FileHashes::new(HashFolder::open(folder.path().join("hashes")));
+        let hashes = FileHashes::new(HashFolder::open(
+            &sluice_store::Store::open(&folder.path().join("store")).unwrap(),
+        ));
         let (state, hash) = hashes.hash_while(&|| true, &file, &path, &|more| {
             let HashProgress { bytes, total_bytes } = sum.get();
             (bytes == 0 && more.bytes > 0).then(|| disturb(&path));
@@ -320,7 +322,9 @@ mod tests {
             std::io::Write::write_all(&mut file, &content).unwrap();
             let state = FileState::of(&file.metadata().unwrap());
             let folder = tempfile::tempdir().unwrap();
-            let hashes = FileHashes::new(HashFolder::open(folder.path().into()));
+            let hashes = FileHashes::new(HashFolder::open(
+                &sluice_store::Store::open(folder.path()).unwrap(),
+            ));
             let hasher = hashes.read_hasher(state);
             for split in [700_000..1_000_000, 10..300_000, 300_000..700_000, 0..10] {
                 let (mut reader, chunks) = (ChunkReader::new(state.bytes), Cell::new(0));

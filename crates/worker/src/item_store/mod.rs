@@ -91,7 +91,9 @@ impl ItemStore for WorkerItemStore {
                 let context = worker.context(job)?;
                 Ok(Box::new(SegmentIn {
                     id: (map_output, partition),
-                    reservation: context.inbox.reserve(bytes)?,
+                    reservation: context
+                        .inbox
+                        .reserve(bytes, context.disk_changes(), || context.folder())?,
                     job,
                     worker: worker.clone(),
                     context,
@@ -112,7 +114,7 @@ impl ItemStore for WorkerItemStore {
                 let context = worker.context(job)?;
                 Ok(Box::new(RemoteRangeIn {
                     writer: RemoteRangeWriter::create(
-                        context.folder()?,
+                        &context.folder()?,
                         (file, content),
                         range.clone(),
                     )?,

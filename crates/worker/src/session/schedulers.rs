@@ -15,7 +15,6 @@ pub struct Learnt {
 
 pub struct Schedulers {
     pub given: Vec<String>,
-    /// It has one entry at most.
     pub learnt: Remembered<Learnt>,
 }
 

@@ -2,7 +2,6 @@
 //! ever.
 
 use crate::budget::{Budget, tune_allocator};
-use crate::disk::context::remove_leftovers;
 use crate::disk::kept::KeptFolder;
 use crate::disk::remembered::Remembered;
 use crate::export::Exports;
@@ -13,18 +12,18 @@ use crate::pool::Pool;
 use crate::session::schedulers::Schedulers;
 use crate::session::sync_timer::{self, SyncTimer};
 use crate::tasks;
-use crate::upkeep::kept_runs;
 use crate::upkeep::scrub::{self, SCRUB_EVERY, SCRUB_PAUSE};
+use crate::upkeep::{disks, kept_runs};
 use crate::worker::Worker;
 use crate::{Config, input::examination, session::speed};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
-use sluice_mapreduce::{Cache, Host, Registry};
+use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
 use sluice_protocol::{FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, ToLeader};
-use sluice_store::Store;
+use sluice_store::{Health, Store};
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -90,7 +89,7 @@ pub async fn serve_until(
         never = scrub::time_reads(&worker.store) => match never {},
         never = scrub::read_interrupted(&worker, &exchange, &exports) => match never {},
         never = scrub::read_damaged_again(&worker.store) => match never {},
-        never = scrub::tend_trash(&worker.store) => match never {},
+        never = disks::tend_all(&worker) => match never {},
         never = sweep_kept(&worker) => match never {},
         never = watch_mounts(&worker) => match never {},
         () = end => {}
@@ -133,36 +132,37 @@ impl Node {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let budget = Budget::new(config.memory, config.threads.map_or(cores, usize::from))?;
         let security = config.security.load()?;
-        let store = Store::open(&config.dir)
-            .and_then(|store| remove_leftovers(&store).map(|()| store))
-            .with_context(|| format!("cannot use {}", config.dir.display()))?;
-        security.keep_revocations_in(&config.dir)?;
+        let store = Store::open_all(&config.dirs)?;
+        let mut runs = Vec::new();
+        for volume in store.volumes() {
+            let root = volume.root();
+            match security.keep_revocations_in(root).and_then(|()| disks::take_up(volume)) {
+                Ok(found) => runs.extend(found),
+                Err(error) if store.set_health(volume, Health::Failing) => {
+                    tracing::error!(folder = %root.display(), %error, "going on without a disk")
+                }
+                Err(error) => return Err(error).context(format!("cannot use {}", root.display())),
+            }
+        }
+        security.save_revocations();
         let listener = security.listen(config.listen(&security))?;
         let listening = listener.local_addr()?;
-        let cache = Cache::open(&config.dir.join("cache"))
-            .with_context(|| format!("cannot use {}/cache", config.dir.display()))?;
         let host = Host {
             roots: config.roots.clone(),
-            shared: None,
-            common_folder: None,
             private: config
                 .security
                 .credential
                 .iter()
-                .chain([&config.dir])
+                .chain(&config.dirs)
                 .chain(&config.private)
                 .cloned()
                 .collect(),
             allow_programs: config.allow_stream,
             budget: Some(budget.for_host()),
-            folder: store.scratch().to_owned(),
-            cache: Some(cache),
-            small_cache: Cache::open(&config.dir.join("small-cache")).ok(),
-            on_demand: Vec::new(),
+            ..Host::default()
         };
         let pool = Pool::new(budget, config.executor_arguments.clone());
-        let (folder, runs) = KeptFolder::open(config.dir.join("kept"))
-            .with_context(|| format!("cannot use {}/kept", config.dir.display()))?;
+        let folder = KeptFolder::new(&store);
         let worker = Arc::new(Worker::new(
             store,
             folder,
@@ -172,6 +172,7 @@ impl Node {
             budget,
             &config,
         ));
+        worker.open_caches().context("cannot use the folder `cache` in --dir")?;
         kept_runs::adopt(&worker, runs);
         scrub::report_changes(&worker);
         let machine = config.machine();
@@ -183,11 +184,11 @@ impl Node {
             dialer: Dialer::new(config.cluster.clone(), security.clone()),
             schedulers: Schedulers {
                 given: config.cluster.clone(),
-                learnt: Remembered::open(config.dir.join("sluice-schedulers"), encoding::decode),
+                learnt: Remembered::open(&worker.store, "sluice-schedulers", encoding::decode),
             },
             security: security.clone(),
-            memos: Remembered::open(config.dir.join("withdrawals"), migrations::memos),
-            epochs: Remembered::open(config.dir.join("sluice-epochs"), encoding::decode),
+            memos: Remembered::open(&worker.store, "withdrawals", migrations::memos),
+            epochs: Remembered::open(&worker.store, "sluice-epochs", encoding::decode),
             exchange: Arc::new(Exchange::new(
                 security,
                 Arc::new(WorkerItemStore(worker.clone())),
@@ -198,7 +199,7 @@ impl Node {
             name,
             machine,
             listening,
-            sync_timer: SyncTimer::new(worker.store.scratch()),
+            sync_timer: SyncTimer::new(&worker.store),
             worker,
             listings: Listings::default(),
             unproved: Arc::default(),
@@ -259,8 +260,9 @@ impl Node {
                     threads,
                     speed,
                     free_bytes,
+                    failed_disks: store.failed_disks() as u32,
                     damaged: store.damaged(),
-                    revisions: self.worker.registry.revisions_on(&self.worker.host),
+                    revisions: self.worker.registry.revisions_on(&self.worker.host_for_jobs()),
                     memos: self.memos.held(),
                     trash: store.trashed(),
                     epochs: self.epochs.held(),
@@ -270,7 +272,7 @@ impl Node {
         };
         let session = self.dialer.open(hello).await?;
         let cluster = session.cluster;
-        if store.cluster() != Some(cluster) {
+        if !store.has_joined(cluster) {
             let joined = spawn_blocking(move || store.join(cluster)).await?;
             joined.map_err(|error| io::Error::new(ErrorKind::PermissionDenied, error))?;
         }
@@ -297,6 +299,10 @@ impl Node {
         loop {
             tokio::select! {
                 _ = renew.tick(), if storage_slots.is_behind_switch() => storage_slots.renew(),
+                () = self.worker.disks_changed.notified() => {
+                    self.follow_disks();
+                    return Err(io::Error::other("a disk has failed or returned"));
+                }
                 order = session.recv() => self.obey(order?, &session)?,
                 _ = measure.tick() => {
                     self.worker.scrub_watch.check()?;
@@ -312,6 +318,18 @@ impl Node {
                 }
             }
         }
+    }
+
+    fn follow_disks(&mut self) {
+        self.sync_timer = SyncTimer::new(&self.worker.store);
+        for volume in self.worker.store.sound() {
+            // Without this file, the others and the leader still have the revocations.
+            _ = self.security.keep_revocations_in(volume.root());
+        }
+        self.security.save_revocations();
+        self.memos.save_again();
+        self.epochs.save_again();
+        self.schedulers.learnt.save_again();
     }
 
     fn time_syncs(&mut self, session: &Session) {

@@ -19,6 +19,7 @@
 
 mod job;
 mod kept;
+mod lost;
 mod outbox;
 mod running;
 mod segments;
@@ -29,6 +30,7 @@ mod tests;
 
 pub use job::OpenJob;
 pub use kept::FoundRuns;
+pub use lost::Held;
 pub use outbox::Outbox;
 pub use segments::{MergeInputs, PremergedRun, SegmentId};
 pub use sluice_protocol::{Audience, KeptRun, short_hash};

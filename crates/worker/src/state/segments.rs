@@ -5,7 +5,7 @@
 //! pre-merged run is only a shortcut. The leader knows nothing of it, its segments are kept, and
 //! it stands in for them only in a merge that names them all.
 
-use super::Disk;
+use super::{Disk, Held};
 use sluice_protocol::{Failure, MapOutput, MapOutputId, Partition, RecordTotals, StageOutput};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,6 +97,23 @@ impl<D: Disk> SegmentTable<D> {
 
     pub fn remove_output(&mut self, id: MapOutputId) -> Option<D::Output> {
         self.outputs.remove(&id).map(|(_, file)| file)
+    }
+
+    /// Returns the files that it no longer has.
+    pub fn forget_lost(&mut self, is_lost: impl Fn(Held<'_, D>) -> bool) -> Vec<D::Output> {
+        for ((map_output, partition), _) in
+            self.received.extract_if(.., |_, segment| is_lost(Held::Segment(segment)))
+        {
+            self.unmerged.entry(partition).or_default().remove(&map_output);
+        }
+        let outputs = self.outputs.extract_if(.., |_, (_, file)| is_lost(Held::Output(file)));
+        let mut lost = Vec::from_iter(outputs.map(|(_, (_, file))| file));
+        for runs in self.premerged.values_mut() {
+            lost.extend(
+                runs.extract_if(.., |run| is_lost(Held::Output(&run.file))).map(|run| run.file),
+            );
+        }
+        lost
     }
 
     pub fn add_premerged(&mut self, run: PremergedRun<D>) {

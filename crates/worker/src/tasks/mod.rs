@@ -513,9 +513,9 @@ impl Runner<'_> {
 
     /// This thread's executor, with the job's code open in it.
     fn executor(&mut self) -> Result<&mut Executor> {
-        let (Worker { arrivals, host, store, registry, .. }, context) =
-            (&**self.worker, &self.context);
+        let (Worker { arrivals, store, registry, .. }, context) = (&**self.worker, &self.context);
         let program @ Program { kind, revision, .. } = context.program();
+        let host = &self.worker.host_for_jobs();
         arrivals.unpack(program, host, store)?;
         let executor = self.thread.executor()?;
         executor.open(context, || {
@@ -541,7 +541,8 @@ impl Runner<'_> {
 
     /// Moves a run out of the executor's folder, so that it outlasts the executor.
     fn keep(&self, run: DetachedRun) -> Result<Run> {
-        run.attach_in(self.context.folder()?)
+        let folder = self.context.folder_beside(run.path())?;
+        run.attach_in(&folder)
     }
 
     fn plan(&self) -> Result<Arc<JobPlan>> {

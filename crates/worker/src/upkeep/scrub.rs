@@ -92,15 +92,18 @@ pub async fn scrub(
             let due = take_turn(due, is_idle, step);
             (pass, due)
         });
+        let disk_changes = worker.store.changes();
         let ended = loop {
             match timeout(Duration::from_secs(1), &mut turn).await {
-                Ok(ended) => break ended,
+                Ok(ended) => break ended.ok(),
+                // The disk on which it hangs may be the one that was given up.
+                Err(_) if worker.store.changes() != disk_changes => break None,
                 Err(_) => _ = watch.waited_s.fetch_add(1, Relaxed),
             }
         };
         watch.waited_s.store(0, Relaxed);
         (pass, due) = match ended {
-            Ok((pass, due)) if !pass.is_done() => (pass, due),
+            Some((pass, due)) if !pass.is_done() => (pass, due),
             _ => {
                 // One damaged copy makes others likely, so it ends the pause.
                 let (losses, began) = (watch.losses.load(Relaxed), Instant::now());
@@ -166,25 +169,12 @@ fn take_turn(
     (!is_idle()).then(|| began + began.elapsed() * BUSY_SHARE)
 }
 
-/// Counts the days of the trash, and keeps it from filling the disk.
-pub async fn tend_trash(store: &Store) -> Infallible {
-    const STEP: Duration = Duration::from_secs(1);
-    loop {
-        sleep(STEP).await;
-        let store = store.clone();
-        _ = spawn_blocking(move || store.tend_trash(STEP)).await;
-    }
-}
-
-/// Reads the copies that have failed, for as long as they are kept. It also notices if all have been
-/// removed.
+/// Reads the copies that have failed, for as long as they are kept.
 pub async fn read_damaged_again(store: &Store) -> Infallible {
     // For each, the seconds since it was first seen, and after how many it is read next.
     let mut ages = BTreeMap::<BlobId, (u32, u32)>::new();
     loop {
         sleep(Duration::from_secs(1)).await;
-        let own = store.clone();
-        _ = spawn_blocking(move || own.mend()).await;
         let (earlier, mut due) = (std::mem::take(&mut ages), Vec::new());
         for blob in store.damaged() {
             let (age_s, mut next_s) = earlier.get(&blob).copied().unwrap_or_default();

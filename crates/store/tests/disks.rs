@@ -1,0 +1,33 @@
+//! Which folders make one store.
+
+use sluice_store::{Health, Store};
+use std::fs;
+
+#[test]
+fn a_dead_disk_is_left_out_but_a_mistake_is_refused() {
+    let top = tempfile::tempdir().unwrap();
+    let open = |names: &str| {
+        Store::open_all(&Vec::from_iter(names.split(' ').map(|name| top.path().join(name))))
+    };
+    fs::write(top.path().join("dead"), "").unwrap();
+    open("ours").unwrap().join(1).unwrap();
+    open("theirs").unwrap().join(2).unwrap();
+    std::os::unix::fs::symlink("ours", top.path().join("link")).unwrap();
+    let _taken = open("taken").unwrap();
+    for (names, why) in [
+        ("dead/a dead/b", "dead/a"),
+        ("ours theirs", "another cluster"),
+        ("ours link", "overlaps"),
+        ("new/inner new", "overlaps"),
+        ("ours taken", "taken"),
+    ] {
+        let error = open(names).err().unwrap().to_string();
+        assert!(error.contains(why), "{names}: {error}");
+    }
+
+    let store = open("dead/a blank ours").unwrap();
+    assert_eq!((store.failed_disks(), store.cluster()), (1, Some(1)));
+    assert!(store.join(2).is_err() && store.volumes()[0].cluster().is_none());
+    let given_up = store.volumes().iter().map(|volume| store.set_health(volume, Health::Failing));
+    assert_eq!(Vec::from_iter(given_up), [true, false], "the last disk is kept");
+}
