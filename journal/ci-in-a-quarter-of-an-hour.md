@@ -87,3 +87,8 @@ Each was in a fresh clone on 32 cores, and passed. Neither had the host to itsel
 
 In a run between them, the simulator waited until 7:46 behind background jobs that cannot use many cores, and 12% of the processors idled at one look. It now starts as soon as it is built.
 What that gains by itself was not measured. The processors' time alone is 11:45, and the 400 workers take 1:48 after it. The simulator is 10,600 of those seconds, so further gains must come from there.
+
+## Keeping it there
+
+Gangs, uplinks and spare runs gave the simulator more to do. Its events now lie in a heap in place of a B-tree, and the hash of its commands no longer grows a buffer byte by byte. Together those took 9.2 s to 8.2
+on eight seeds of each variation, side by side on one core. The 400 workers use four cores on average, so they no longer wait for the background jobs, which give way to them.

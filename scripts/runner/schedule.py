@@ -18,7 +18,7 @@ class Kind(Enum):
     BACKGROUND = "background"
     # It may have limits on the clock.
     TEST = "test"
-    # It needs the whole host, and runs when all else has ended.
+    # It may need the whole host at moments, and runs when nothing but background work is left.
     ALONE = "alone"
 
 
@@ -83,4 +83,4 @@ class Schedule:
                 is_quiet = any(now_s < self.running[other] + other.head_start_s for other in alike)
                 return fits and not is_quiet and Kind.PREPARATION not in unfinished
             case Kind.ALONE:
-                return not self.running and unfinished == {Kind.ALONE}
+                return not alike and unfinished <= {Kind.ALONE, Kind.BACKGROUND}

@@ -34,7 +34,7 @@ class ScheduleTest(unittest.TestCase):
         self.assertEqual(started(schedule, 129), [])
         self.assertEqual(started(schedule, 130), ["second"])
 
-    def test_nothing_runs_beside_a_job_that_needs_the_host(self):
+    def test_no_test_runs_beside_a_job_that_needs_the_host(self):
         alone = [Job(name, "", Kind.ALONE) for name in ("one", "other")]
         schedule = Schedule(32, [*alone, Job("dist", "", Kind.BACKGROUND), Job("use", "", needs=("dist",))])
         for name in "dist", "use", "one", "other":
