@@ -3,9 +3,11 @@
 
 mod batch;
 mod field_deflater;
+mod side_by_side;
 mod unzipped;
 
 pub use batch::BlockBatch;
+pub use side_by_side::UnzippedInParallel;
 pub use unzipped::{Unzipped, is_named_as_gzip, lacks_end_marker};
 
 use field_deflater::FieldDeflater;

@@ -31,6 +31,7 @@ pub use format::{AsOneFile, Rendering, format_named};
 pub use frequencies::{AlleleCount, Frequencies};
 pub use grid::Grid;
 pub use lines::Header;
+pub use parquet::{begin_file as begin_parquet, write_column};
 pub use part_writer::PartWriter;
 pub use sample_list::SampleList;
 pub use select::{Places, select_text};

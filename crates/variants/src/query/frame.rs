@@ -2,11 +2,9 @@
 //!
 //! Such an answer is a series of *frames* that have the same columns. Only one is held in memory at a time.
 
-use parquet::basic::{Compression, LogicalType, Repetition, Type as Physical, ZstdLevel};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
-use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
-use parquet::schema::types::Type;
+use crate::output::{begin_parquet, write_column};
+use parquet::basic::{Repetition, Type as Physical};
+use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Answer, Layout, OutputFormat, PartBytes, Result, disk};
 use std::fs::File;
@@ -183,52 +181,48 @@ impl OutputFormat for TableFile {
 fn write_parquet(series: PartBytes<'_>, out: &mut (dyn Write + Send)) -> io::Result<()> {
     let first =
         frames_of(series).next().ok_or_else(|| io::Error::other("a table has no titles"))?;
-    let field = |(title, kind): &(String, Kind)| {
-        let (physical, logical) = match kind {
-            Kind::Text => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
-            Kind::Integer => (Physical::INT64, None),
-            Kind::Float => (Physical::DOUBLE, None),
+    let column = |(title, kind)| {
+        let physical = match kind {
+            Kind::Text => Physical::BYTE_ARRAY,
+            Kind::Integer => Physical::INT64,
+            Kind::Float => Physical::DOUBLE,
         };
-        let field = Type::primitive_type_builder(title, physical).with_logical_type(logical);
-        field.with_repetition(Repetition::OPTIONAL).build().map(Into::into)
+        (title, physical, Repetition::OPTIONAL)
     };
-    let fields = first?.columns.iter().map(field).collect::<parquet::errors::Result<_>>()?;
-    let schema = Type::group_type_builder("answer").with_fields(fields).build()?;
-    let zstd = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    let mut file = SerializedFileWriter::new(out, schema.into(), zstd.build().into())?;
+    let mut file = begin_parquet("answer", first?.columns.into_iter().map(column).collect(), out)?;
     for frame in frames_of(series).filter(|frame| !frame.as_ref().is_ok_and(Frame::is_empty)) {
-        let (frame, mut group, mut place) = (frame?, file.next_row_group()?, 0);
+        let (frame, mut group) = (frame?, file.next_row_group()?);
         let values = frame.values()?;
-        while let Some(mut column) = group.next_column()? {
+        for (place, (_, kind)) in frame.columns.iter().enumerate() {
             let values = values.iter().copied().skip(place).step_by(frame.columns.len());
-            match frame.columns[place].1 {
-                Kind::Text => fill::<ByteArrayType>(&mut column, values, |value| {
-                    if let Value::Text(text) = value { Some(ByteArray::from(text)) } else { None }
-                }),
-                Kind::Integer => fill::<Int64Type>(&mut column, values, |value| {
-                    if let Value::Integer(number) = value { Some(number as i64) } else { None }
-                }),
-                Kind::Float => fill::<DoubleType>(&mut column, values, |value| {
-                    if let Value::Float(number) = value { Some(number) } else { None }
-                }),
+            match kind {
+                Kind::Text => write_column::<ByteArrayType>(
+                    &mut group,
+                    values.map(|value| {
+                        if let Value::Text(text) = value {
+                            Some(ByteArray::from(text))
+                        } else {
+                            None
+                        }
+                    }),
+                ),
+                Kind::Integer => write_column::<Int64Type>(
+                    &mut group,
+                    values.map(|value| {
+                        if let Value::Integer(number) = value { Some(number as i64) } else { None }
+                    }),
+                ),
+                Kind::Float => {
+                    write_column::<DoubleType>(
+                        &mut group,
+                        values.map(|value| {
+                            if let Value::Float(number) = value { Some(number) } else { None }
+                        }),
+                    )
+                }
             }?;
-            column.close()?;
-            place += 1;
         }
         group.close()?;
     }
     Ok(file.close().map(drop)?)
-}
-
-fn fill<'v, T: DataType>(
-    column: &mut SerializedColumnWriter<'_>,
-    values: impl Iterator<Item = Value<'v>>,
-    convert: impl Fn(Value<'v>) -> Option<T::T>,
-) -> parquet::errors::Result<usize> {
-    let (mut levels, mut present) = (Vec::new(), Vec::new());
-    for value in values.map(convert) {
-        levels.push(value.is_some().into());
-        present.extend(value);
-    }
-    column.typed::<T>().write_batch(&present, Some(&levels), None)
 }

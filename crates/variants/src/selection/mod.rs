@@ -18,7 +18,7 @@ pub use sites::{Block as SiteBlock, SiteRules, Sites, can_shift_left, change};
 pub use subset::SampleChoice;
 pub use table::{Row as TableRow, at as at_line, letters as title_letters, read_table};
 
-use crate::bgzf::{Unzipped, is_named_as_gzip, lacks_end_marker};
+use crate::bgzf::{UnzippedInParallel, is_named_as_gzip, lacks_end_marker};
 use crate::zeros::refuse_zeros;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::{DeserializeOwned, Error as _};
@@ -78,7 +78,7 @@ fn open_text(path: &Path) -> Result<Box<dyn BufRead>> {
         [] if is_named_as_gzip(&path.to_string_lossy()) => {
             Err(unreadable(path)(lacks_end_marker()))
         }
-        [0x1f, 0x8b, ..] => Ok(Box::new(BufReader::new(Unzipped::new(file)))),
+        [0x1f, 0x8b, ..] => Ok(Box::new(BufReader::new(UnzippedInParallel::new(file)))),
         _ => Ok(Box::new(file)),
     }
 }

@@ -1,6 +1,6 @@
 //! The table of sites. It has a row for each allele, with what the VCF's `INFO` says of all samples.
 
-use super::{Alleles, COUNTS, Column, File, Shape, Text, integer, numbers_of};
+use super::{Alleles, COUNTS, Column, File, Shape, Text, integer, numbers_of, write_column};
 use crate::output::frequencies::AlleleCount;
 use crate::output::record::{self, Record};
 use crate::output::schema::{Schema, not_the_jobs};
@@ -8,7 +8,7 @@ use crate::output::select::Places;
 use crate::output::table::Table;
 use crate::output::vcf::Info;
 use parquet::basic::{Repetition, Type as Physical};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
 use parquet::file::writer::SerializedRowGroupWriter;
 use std::io::{self, Write};
 
@@ -64,12 +64,12 @@ impl RowGroup {
     fn write(self, schema: &Schema, file: &mut File<'_>) -> io::Result<()> {
         let (RowGroup { alleles, infos, frequencies }, mut out) = (self, file.next_row_group()?);
         let texts = |which| alleles.texts(which).map(|text| text.map(ByteArray::from));
-        column::<ByteArrayType>(&mut out, texts(Text::Contig))?;
+        write_column::<ByteArrayType>(&mut out, texts(Text::Contig))?;
         integers(&mut out, alleles.positions.iter().copied())?;
         for which in
             [Text::Reference, Text::Allele].into_iter().chain(schema.has_ids.then_some(Text::Id))
         {
-            column::<ByteArrayType>(&mut out, texts(which))?;
+            write_column::<ByteArrayType>(&mut out, texts(which))?;
         }
         integers(&mut out, infos.iter().map(|info| info.samples))?;
         for count in 0..COUNTS.len() {
@@ -80,7 +80,7 @@ impl RowGroup {
             let counts = || frequencies[group..].iter().step_by(groups);
             integers(&mut out, counts().map(|count| count.copies.into()))?;
             integers(&mut out, counts().map(|count| count.called.into()))?;
-            column::<DoubleType>(&mut out, counts().map(|count| count.frequency()))?;
+            write_column::<DoubleType>(&mut out, counts().map(|count| count.frequency()))?;
         }
         Ok(out.close().map(drop)?)
     }
@@ -90,18 +90,5 @@ fn integers(
     group: &mut SerializedRowGroupWriter<'_, impl Write + Send>,
     values: impl Iterator<Item = u64>,
 ) -> io::Result<()> {
-    column::<Int64Type>(group, values.map(|value| Some(value as i64)))
-}
-
-fn column<T: DataType>(
-    group: &mut SerializedRowGroupWriter<'_, impl Write + Send>,
-    values: impl Iterator<Item = Option<T::T>>,
-) -> io::Result<()> {
-    let mut column = group.next_column()?.ok_or_else(|| io::Error::other("too many columns"))?;
-    let mut levels = Vec::new();
-    let present = values.inspect(|value| levels.push(i16::from(value.is_some()))).flatten();
-    let (present, writer) = (Vec::from_iter(present), column.typed::<T>());
-    let is_optional = writer.get_descriptor().max_def_level() > 0;
-    writer.write_batch(&present, is_optional.then_some(&levels), None)?;
-    Ok(column.close()?)
+    write_column::<Int64Type>(group, values.map(|value| Some(value as i64)))
 }

@@ -165,27 +165,33 @@ impl RowGroups<'_, '_> {
 
     fn write_full(&mut self) -> io::Result<()> {
         let (columns, samples) = (self.file.schema_descr().columns(), self.samples);
-        let first_of_cells = columns.iter().take_while(|column| column.name() != COUNTS[0]).count();
+        let of_samples = columns.iter().take_while(|column| column.name() != "sample").count();
         let encode_group = |slabs: Vec<Slab>| {
             let encode_column = |at: usize| {
                 let pages = Pages::new(columns[at].clone())?;
                 let texts = |which| slabs.iter().flat_map(move |slab| slab.alleles.texts(which));
                 let positions = slabs.iter().flat_map(|slab| &slab.alleles.positions);
-                let cells = || slabs.iter().map(|slab| &slab.cells[at - first_of_cells]);
+                let cells = || slabs.iter().map(|slab| &slab.cells[at - of_samples - 1]);
                 match columns[at].name() {
                     "chrom" => pages.runs(texts(Text::Contig), samples.len()),
                     "pos" => pages.runs(positions.copied().map(Some), samples.len()),
                     "ref" => pages.runs(texts(Text::Reference), samples.len()),
                     "alt" => pages.runs(texts(Text::Allele), samples.len()),
                     "id" => pages.runs(texts(Text::Id), samples.len()),
-                    "sample" => pages.cycles(samples, positions.count()),
                     "genotype" => {
                         pages.numbers(cells(), |at| Genotype::NAMES[at as usize].as_bytes())
                     }
                     _ => pages.numbers(cells(), |number| number),
                 }
             };
-            (0..columns.len()).into_par_iter().map(encode_column).collect()
+            let others = (0..columns.len()).into_par_iter().filter(|at| *at != of_samples);
+            let mut encoded = others.map(encode_column).collect::<io::Result<Vec<_>>>()?;
+            let alleles = slabs.iter().map(|slab| slab.alleles.positions.len()).sum();
+            drop(slabs);
+            let other_bytes = encoded.iter().map(|(bytes, _)| bytes.len()).sum();
+            let pages = Pages::new(columns[of_samples].clone())?;
+            encoded.insert(of_samples, pages.cycles(samples, alleles, other_bytes)?);
+            Ok(encoded)
         };
         let groups = std::mem::take(&mut self.full).into_par_iter().map(encode_group);
         for columns in groups.collect::<io::Result<Vec<Vec<EncodedColumn>>>>()? {

@@ -21,8 +21,9 @@ use super::schema::Schema;
 use super::table::Table;
 use super::vcf::Counts;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, Type as Physical, ZstdLevel};
+use parquet::data_type::DataType;
 use parquet::file::properties::WriterProperties;
-use parquet::file::writer::SerializedFileWriter;
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::Type;
 use std::io::{self, Write};
 
@@ -51,20 +52,43 @@ pub fn write(
     let mut columns = vec![text("chrom"), integer("pos"), text("ref"), text("alt")];
     columns.extend(schema.has_ids.then(|| optional(text("id"))));
     columns.extend(shape.columns(schema));
+    let mut file = begin_file("variants", columns, out)?;
+    fill(&mut file)?;
+    Ok(file.close().map(drop)?)
+}
+
+/// Begins the file of a table that has this name.
+pub fn begin_file<'a>(
+    table: &str,
+    columns: Vec<Column>,
+    out: &'a mut (dyn Write + Send),
+) -> io::Result<File<'a>> {
     let field = |(name, kind, repetition): Column| {
         let field = Type::primitive_type_builder(&name, kind).with_repetition(repetition);
         let meaning = (kind == Physical::BYTE_ARRAY).then_some(LogicalType::String);
         field.with_logical_type(meaning).build().map(Into::into)
     };
     let fields = columns.into_iter().map(field).collect::<Result<_, _>>()?;
-    let message = Type::group_type_builder("variants").with_fields(fields).build()?;
+    let message = Type::group_type_builder(table).with_fields(fields).build()?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_column_dictionary_enabled("pos".into(), false)
         .set_column_encoding("pos".into(), Encoding::DELTA_BINARY_PACKED);
-    let mut file = File::new(out, message.into(), properties.build().into())?;
-    fill(&mut file)?;
-    Ok(file.close().map(drop)?)
+    Ok(File::new(out, message.into(), properties.build().into())?)
+}
+
+/// Has the library encode the next column of a row group.
+pub fn write_column<T: DataType>(
+    group: &mut SerializedRowGroupWriter<'_, impl Write + Send>,
+    values: impl Iterator<Item = Option<T::T>>,
+) -> io::Result<()> {
+    let mut column = group.next_column()?.ok_or_else(|| io::Error::other("too many columns"))?;
+    let mut levels = Vec::new();
+    let present = values.inspect(|value| levels.push(i16::from(value.is_some()))).flatten();
+    let (present, writer) = (Vec::from_iter(present), column.typed::<T>());
+    let is_optional = writer.get_descriptor().max_def_level() > 0;
+    writer.write_batch(&present, is_optional.then_some(&levels), None)?;
+    Ok(column.close()?)
 }
 
 fn text(name: &str) -> Column {

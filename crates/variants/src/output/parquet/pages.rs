@@ -152,18 +152,26 @@ impl Pages {
         self.finish(&dictionary.values)
     }
 
-    /// A column that goes through these names so many times.
-    pub fn cycles(mut self, names: &[&str], times: usize) -> io::Result<EncodedColumn> {
-        /// The first cycle of indexes does not compress, which matters if few follow it.
-        const MAX_PLAIN_CYCLES: usize = 16;
-        const MAX_PLAIN_BYTES: usize = 32 << 20;
+    /// A column that goes through these names so many times, beside columns that take `other_bytes`.
+    ///
+    /// Indexes are quicker to read than names in full, but their first cycle does not compress. So they are
+    /// used only where that is a small share of the row group.
+    pub fn cycles(
+        mut self,
+        names: &[&str],
+        times: usize,
+        other_bytes: usize,
+    ) -> io::Result<EncodedColumn> {
+        const COMPRESSED_INDEX_BYTES: usize = 2;
+        const MAX_PLAIN_BYTES: usize = 64 << 20;
         // They are one page, in which zstd must find each cycle in the one before.
         self.zstd.set_compression_level(3)?;
         self.zstd.set_parameter(CParameter::WindowLog(23))?;
         self.zstd.set_parameter(CParameter::HashLog((names.len().ilog2() + 4).clamp(12, 22)))?;
         let names = Vec::from_iter(names.iter().map(|name| name.as_bytes()));
         let (rows, cycle) = (names.len() * times, plain(&names));
-        if times <= MAX_PLAIN_CYCLES && cycle.len() * times <= MAX_PLAIN_BYTES {
+        let indexes_matter = COMPRESSED_INDEX_BYTES * names.len() > other_bytes / 10;
+        if indexes_matter && cycle.len() * times <= MAX_PLAIN_BYTES {
             self.write_data(Encoding::PLAIN, rows, &[], cycle.repeat(times))?;
         } else {
             let (width, mut cycle) = (self.write_dictionary(&names)?, Vec::new());
