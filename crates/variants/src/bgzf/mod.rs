@@ -161,7 +161,7 @@ impl<W: Write> Writer<W> {
 
     /// A writer for binary counts, in which a longer search finds little.
     pub fn for_numbers(out: W) -> Writer<W> {
-        let level = CompressionLvl::fastest();
+        let level = CompressionLvl::new(1).unwrap_or_default();
         Writer::with(Deflater::General(Some(Compressor::new(level))), out)
     }
 

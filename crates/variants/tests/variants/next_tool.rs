@@ -42,7 +42,9 @@ fn assert_bcf_is_the_vcf(bench: &Bench, options: &str) {
     };
     bench.write("text", bench.run(options, &["s.sam"]).unwrap().vcf);
     let expected = view("out/variants.vcf.gz");
+    let vcf_bytes = bench.read("out/variants.vcf.gz").len();
     bench.run(&format!("{options} --format bcf"), &["s.sam"]).unwrap();
+    assert!(bench.read("out/variants.bcf").len() < 2 * vcf_bytes, "it is not compressed");
     assert_same_lines(view("out/variants.bcf").lines(), expected.lines());
 }
 
