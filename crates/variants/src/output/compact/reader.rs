@@ -45,7 +45,10 @@ impl<'a> Part<'a> {
             match &mut joined {
                 None => joined = Some(manifest),
                 Some(first) if manifest.text_bytes == 0 && manifest.samples == first.samples => {
-                    first.blocks.extend(manifest.blocks)
+                    first.blocks.extend(manifest.blocks);
+                    let both = first.contigs.take().zip(manifest.contigs);
+                    first.contigs =
+                        both.map(|(known, more)| known.into_iter().chain(more).collect());
                 }
                 Some(_) => return Err(damaged()),
             }

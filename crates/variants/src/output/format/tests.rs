@@ -20,11 +20,14 @@ fn of_text(text: &[u8]) -> Vec<u8> {
 
 /// A first part with two contigs of so many rows each, and counts of every kind.
 fn compact_part(samples: usize, rows: u64) -> Vec<u8> {
+    part_that_declares(&crate::output::vcf::definitions(false), samples, rows)
+}
+
+fn part_that_declares(definitions: &str, samples: usize, rows: u64) -> Vec<u8> {
     let names = Vec::from_iter((0..samples).map(|sample| format!("s{sample}")));
     let header = format!(
-        "##contig=<ID=a,length=999999>\n##contig=<ID=b,length=999999>\n{}\
+        "##contig=<ID=a,length=999999>\n##contig=<ID=b,length=999999>\n{definitions}\
          #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n",
-        crate::output::vcf::definitions(false),
         names.join("\t")
     );
     let mut file = of_text(header.as_bytes());
@@ -73,7 +76,7 @@ fn rendered(format: Rendering, part: &Vec<u8>) -> (Vec<u8>, Vec<u8>) {
 #[test]
 fn a_part_that_was_committed_in_the_first_compact_form_is_still_read() {
     let stored = include_bytes!("first-compact-form.part").to_vec();
-    assert!(printed(&stored) == printed(&compact_part(5, 40)));
+    assert!(printed(&stored) == printed(&part_that_declares("", 5, 40)));
 }
 
 #[test]
