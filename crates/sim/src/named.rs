@@ -46,6 +46,7 @@ impl Cohort {
 impl NightlyJob {
     /// The cluster and job of this name: `customer`, `customer-first-night`, `customer-10g`,
     /// `customer-fast`, `customer-16`, `customer-64`, `biobank-night`, `biobank-night-uncached`, `biobank-rebuild`,
+    /// `biobank-three-rounds`,
     /// `thousand`, `thousand-16` or `four-thousand`
     /// at full size, `machines-64` or `machines-192`, or `lab-` and the name of a benchmark.
     pub fn named(name: &str) -> Option<NightlyJob> {
@@ -87,6 +88,9 @@ impl NightlyJob {
                 Self::named("customer-64")?.at_a_biobank(crate::Biobank::UncachedNight)
             }
             "biobank-rebuild" => Self::named("customer-64")?.at_a_biobank(crate::Biobank::Rebuild),
+            "biobank-three-rounds" => {
+                Self::named("customer-64")?.at_a_biobank(crate::Biobank::ThreeRounds)
+            }
             "thousand" => Self::customer(1000),
             "thousand-16" => Self::customer(1000).on_large_machines(16, 2e9, 1250e6),
             "four-thousand" => Self::customer(4000),

@@ -11,9 +11,10 @@ use std::time::UNIX_EPOCH;
 #[derive(Debug, clap::Args)]
 pub struct Simulate {
     /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
-    /// customer-16, customer-64, biobank-night, biobank-night-uncached, biobank-rebuild,
     /// customer-undisturbed, customer-worker-lost, customer-worker-and-leader-lost, customer-rack-lost,
     /// customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
+    /// customer-16, customer-64, biobank-night, biobank-night-uncached,
+    /// biobank-rebuild (one rack's share of it), biobank-three-rounds (its start, at full size),
     /// thousand, thousand-16 or four-thousand; machines-64 or
     /// machines-192; or, to compare with `bench`, lab-congested,
     /// lab-congested-loss-late, lab-rack-loss,

@@ -13,7 +13,7 @@ use crate::world::{Node, OPERATOR, World, ms};
 use crate::{Cores, NightlyJob, NightlyResult};
 use sluice_coordinator::cohort::{MemberKey, NewVersion, Placement, StoreChange, StoreId, Version};
 use sluice_coordinator::{Change, Ending};
-use sluice_plan::{Load, Mapper};
+use sluice_plan::{Load, Mapper, Switch};
 use sluice_protocol::{
     AdoptOptions, BasePart, BlobId, CohortStep, CohortTask, ContentHash, Copies, DataFile, Dataset,
     Edit, FileId, FoundFile, Input, JobId, JobSpec, LEDGER, Location, Member, Members, PlainFile,
@@ -61,27 +61,53 @@ pub enum Biobank {
     /// The same, but they are read from the storage again.
     UncachedNight,
     /// It counts its whole cohort, which is adopted already, and delivers only the sites.
+    ///
+    /// That has some ten million transfers, and would take the simulator hours. So this is one rack's share: an
+    /// eighth of the machines, slots and storage, on an eighth of each genome. There are as many rounds, and each
+    /// machine and each range has as many bytes, but the leader has far less to do.
     Rebuild,
+    /// The first three rounds of that at full size, by which that share can be checked.
+    ThreeRounds,
+}
+
+impl Biobank {
+    /// The model has one part in so many of the cluster and of the genome.
+    fn scale(self) -> u32 {
+        if self == Biobank::Rebuild { RACKS as u32 } else { 1 }
+    }
+
+    /// How many genomes the store has, and how many the job adds.
+    fn genomes(self) -> (usize, usize) {
+        match self {
+            Biobank::Night | Biobank::UncachedNight => (COHORT, NEW_GENOMES),
+            Biobank::Rebuild => (0, COHORT),
+            Biobank::ThreeRounds => (0, 3 * BATCH_MEMBERS),
+        }
+    }
 }
 
 impl NightlyJob {
     /// The same machines, 256 of them, with a cohort of 100,000. They share 100 GB/s of storage.
     pub(crate) fn at_a_biobank(self, what: Biobank) -> NightlyJob {
-        let (genomes, columns) = match what {
-            Biobank::Rebuild => (COHORT as f64, 0.0),
-            _ => (NEW_GENOMES as f64, NEW_GENOMES as f64),
-        };
+        let ((stored, added), scale) = (what.genomes(), what.scale());
+        let genomes = added as f64 / f64::from(scale);
+        let columns = if stored > 0 { genomes } else { 0.0 };
         let core_speed = MAP_SPEED * CRAM_BYTES / BAM_BYTES;
         let rendering_s = SUMMARY_BYTES / SITES_SPEED + columns * PILEUP_BYTES / COLUMNS_SPEED;
         let (input_bytes, shuffle_bytes) = (genomes * CRAM_BYTES, genomes * PILEUP_BYTES);
         let merge_speedup = REDUCE_SPEED / core_speed;
         NightlyJob {
-            workers: 256,
+            workers: 256 / scale,
+            switch: Switch { slots: self.switch.slots / scale, ..self.switch },
             biobank: Some(what),
             mean_speed: 100e9 / 256.0,
             cores: Cores::Alike(core_speed),
             merge_speedup,
-            load: Load { input_bytes, shuffle_bytes, output_bytes: SUMMARY_BYTES },
+            load: Load {
+                input_bytes,
+                shuffle_bytes,
+                output_bytes: SUMMARY_BYTES / f64::from(scale),
+            },
             staged: None,
             unsorted_every: 0,
             rendering_work: rendering_s * core_speed / SUMMARY_BYTES,
@@ -98,17 +124,18 @@ impl NightlyJob {
         let name = |sample: usize, lane: u32| format!("night{lane}.{sample} s{sample}");
         let file = |sample: usize| {
             let FoundFile { name, bytes, hash, file, id, .. } =
-                found(name(sample, 0), CRAM_BYTES as u64 + sample as u64);
+                found(name(sample, 0), CRAM_BYTES as u64 / u64::from(what.scale()) + sample as u64);
             let reader = |rank| format!("w{}", (sample + rank) % workers);
             let copies = (0..3).map(|rank| (reader(rank), file.clone())).collect();
             let ids = id.into_iter().map(|id| (reader(0), id)).collect();
             DataFile { ids, ..DataFile::new(name, bytes, Some(hash), Location::Adopted(copies)) }
         };
-        let files = Vec::from_iter((0..COHORT).map(file));
+        let (stored, added) = what.genomes();
+        let files = Vec::from_iter((0..if stored > 0 { stored } else { added }).map(file));
         let dataset = Arc::new(Dataset { name: DATASET.into(), files, copies: Copies::Default });
         world.add_public(dataset.clone());
         let mut script = Vec::new();
-        if what != Biobank::Rebuild {
+        if stored > 0 {
             world.lay_store(&dataset.files, workers);
             let touched = (0..TOUCHED_SAMPLES).map(|nth| nth * COHORT / TOUCHED_SAMPLES);
             let lanes = touched.clone().map(|sample| (sample, 1, CRAM_BYTES / 4.0));
@@ -130,7 +157,10 @@ impl NightlyJob {
             });
         }
         let job = JobId(1 + world.quorum.meta.jobs.len() as u64);
-        script.extend([Request::Submit(night("tonight")), Request::Trace(job)]);
+        script.extend([
+            Request::Submit(night("tonight", RANGES / what.scale())),
+            Request::Trace(job),
+        ]);
         world.checker.stores.storage_speed = self.mean_speed;
         for node in (0..workers).filter(|_| what == Biobank::Night) {
             let worker = world.worker(node);
@@ -168,11 +198,11 @@ fn found(name: String, bytes: u64) -> FoundFile {
     }
 }
 
-fn night(token: &str) -> JobSpec {
+fn night(token: &str, ranges: u32) -> JobSpec {
     let spec = spec(token.into(), vec![Input::Dataset(DATASET.into())]);
     JobSpec {
         user: OPERATOR.into(),
-        cohort: fit(RANGES, 0),
+        cohort: fit(ranges, 0),
         changes: Some(Since::LastDelivered),
         ..spec
     }
@@ -205,7 +235,7 @@ impl World {
 
     /// Leaves the catalog and the disks as a first job over these files would, once it is delivered.
     fn lay_store(&mut self, files: &[DataFile], workers: usize) {
-        let (job, spec) = (JobId(1), Arc::new(night("first")));
+        let (job, spec) = (JobId(1), Arc::new(night("first", RANGES)));
         let homes = |range: u32| (0..3).map(move |rank| (range as usize + rank * 85) % workers);
         let placement = |range| {
             (
