@@ -23,10 +23,10 @@ fn a_job_with_too_many_or_too_long_names_of_samples_fails() {
     let sandbox = cluster();
     sandbox.write("long.sam", samples('a', 1, 70 << 20));
     sandbox.write("many.sam", samples('a', 150_000, 240));
-    sandbox.write("half-1.sam", samples('a', 20_000, 240));
-    sandbox.write("half-2.sam", samples('b', 20_000, 240));
+    sandbox.write("half-1.sam", samples('a', 40_000, 240));
+    sandbox.write("half-2.sam", samples('b', 40_000, 240));
     for files in ["long.sam", "many.sam", "half-1.sam half-2.sam"] {
-        sandbox.fails(&format!("{VARIANTS} -o out {files}"), "take more than 8 MiB");
+        sandbox.fails(&format!("{VARIANTS} -o out {files}"), "take more than 16 MiB");
     }
     sandbox.write("sound.sam", samples('a', 10_000, 240));
     sandbox.ok(&format!("{VARIANTS} -o out sound.sam"));
