@@ -131,6 +131,15 @@ impl Client {
     /// Leaves notes in the earlier outputs of which a data set has just adopted files, as far as this
     /// user can write there.
     pub async fn note_adoption(&mut self, name: &str, folder: &str, options: &AdoptOptions) {
+        // A cohort's whole list may be long, so it is not fetched for a folder that has no output in it.
+        let top = PathBuf::from(folder);
+        if top.is_absolute() && options.only.is_empty() {
+            let has_none =
+                move || Ok(delivered_among(files_to_adopt(top, &BTreeSet::new())).is_empty());
+            if blocking(has_none).await.unwrap_or(false) {
+                return;
+            }
+        }
         // After a lazy adoption the catalog has no files yet.
         let is_listed = !options.is_lazy
             && options.only.is_empty()
