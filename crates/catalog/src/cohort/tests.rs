@@ -1,6 +1,7 @@
 //! Random edits and jobs, whose changes are made long before they are applied, and often twice.
 
 use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
+use crate::limits::{check_job, needs_store};
 use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -261,6 +262,54 @@ fn only_a_reader_herself_builds_on_her_version() {
     for other in [of("ada", true), of("eve", true), of("bob", false)] {
         assert_eq!(trusted(other), [1].into());
     }
+}
+
+/// A data set of so many files of this size, which have long names.
+fn with_files(count: u32, bytes: u64) -> MetaState {
+    let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
+    let file = |number: u32| {
+        let hash = Some(ContentHash::of(&number.to_le_bytes()));
+        DataFile::new(format!("{number:4000}"), bytes, hash, Location::Adopted(Vec::new()))
+    };
+    let dataset = Dataset {
+        name: NAME.into(),
+        files: (0..count).map(file).collect(),
+        copies: Copies::Default,
+    }
+    .into();
+    meta.apply(&Change::Add { dataset, owner, token, absences });
+    meta
+}
+
+#[test]
+fn only_a_job_that_has_a_store_may_be_too_large_for_one_plan_and_it_then_needs_that() {
+    for (petabytes, without, with) in [(1, true, true), (10, false, true), (11, false, false)] {
+        let mut meta = with_files(petabytes, 10u64.pow(15));
+        assert_eq!(check_job(&meta, &spec(0)).is_ok(), without);
+        meta.apply(&StoreChange::Open(spec(0)).of(StoreId(1)));
+        assert_eq!(
+            (check_job(&meta, &spec(0)).is_ok(), needs_store(&meta, &spec(0))),
+            (with, !without)
+        );
+    }
+}
+
+#[test]
+fn the_pages_of_a_long_list_make_it_up_unless_an_edit_comes_between() {
+    let mut meta = with_files(3000, 1);
+    let first = meta.datasets[NAME].page(0);
+    let second = meta.datasets[NAME].page(first.dataset.files.len());
+    assert!(!first.is_last && second.is_last && first.state == second.state);
+    assert!(
+        [&first.dataset.files[..], &second.dataset.files].concat()
+            == meta.datasets[NAME].dataset.files
+    );
+    // This only moves some files to the end.
+    let (owner, edit, token, request, absences) = Default::default();
+    meta.apply(&Change::Edit(
+        DatasetEdit { added: first.dataset, owner, edit, token, request, absences }.into(),
+    ));
+    assert_ne!(meta.datasets[NAME].page(0).state, first.state);
 }
 
 /// Prints the figures of `journal/homes.md`.
