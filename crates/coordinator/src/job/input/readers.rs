@@ -303,7 +303,7 @@ impl MapStage {
         let is_fit = |id| {
             workers[id].is_schedulable(now) && !cx.cluster.is_stalled(id) && !cx.job.seems_hung(id)
         };
-        if self.locality.call_up_standbys(is_fit) {
+        if self.locality.call_up_standbys(now, is_fit) {
             self.checks.relist();
             self.shares.invalidate();
         }
