@@ -274,6 +274,22 @@ fn a_transfer_that_nobody_waits_for_gives_way_to_a_job_once_its_sender_has_stopp
 }
 
 #[test]
+fn an_idle_flow_that_is_closed_leaves_no_transfer_in_the_way() {
+    let mut scenario = Scenario::with_slots(1);
+    let [idle, job] = [1, 2].map(|job| Flow::Job(JobId(job)));
+    [idle, job].into_iter().for_each(|flow| scenario.table.close(scenario.now, flow));
+    scenario.table.open(idle, "", IDLE_PRIORITY);
+    scenario.want(1, 0, 1);
+    scenario.receiver_says(0, TransferEvent::Progress(500));
+    scenario.table.close(scenario.now, idle);
+    scenario.table.open(job, "bo", 0);
+    scenario.want(2, 0, 1);
+    scenario.sender_says(0, TransferEvent::Stopped);
+    scenario.pass(Duration::from_millis(200));
+    assert_eq!(scenario.granted[1].1.flow, job);
+}
+
+#[test]
 fn a_client_cannot_free_the_slot_of_its_download() {
     for lie in [TransferEvent::Drained, TransferEvent::Skipped, TransferEvent::Sent] {
         let mut scenario = Scenario::with_slots(1);

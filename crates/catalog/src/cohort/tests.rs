@@ -305,9 +305,9 @@ fn the_pages_of_a_long_list_make_it_up_unless_an_edit_comes_between() {
             == meta.datasets[NAME].dataset.files
     );
     // This only moves some files to the end.
-    let (owner, edit, token, request, absences) = Default::default();
+    let (owner, edit, token, request, absences, consent) = Default::default();
     meta.apply(&Change::Edit(
-        DatasetEdit { added: first.dataset, owner, edit, token, request, absences }.into(),
+        DatasetEdit { added: first.dataset, owner, edit, token, request, absences, consent }.into(),
     ));
     assert_ne!(meta.datasets[NAME].page(0).state, first.state);
 }

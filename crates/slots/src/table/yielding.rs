@@ -44,6 +44,19 @@ impl SlotTable {
         }
     }
 
+    /// Ends the transfers of an idle flow that is being closed. Afterwards nothing would tell that they must give way.
+    pub(super) fn stop_if_unhurried(&mut self, now: Time, flow: Flow) {
+        let must_stop = |Transfer { batch: Batch { route, .. }, phase, .. }: &Transfer| {
+            route.flow == flow
+                && self.is_unhurried(*route)
+                && matches!(phase, Phase::Granted { .. })
+        };
+        for id in self.select(must_stop) {
+            self.abort(now, id);
+            self.grace_periods.last_mut().expect("it had not drained").has_yielded = true;
+        }
+    }
+
     /// Returns a batch whose turn has come, unless it has to rest.
     pub(super) fn unless_yielding(&mut self, now: Time, batch: Batch) -> Option<Batch> {
         // While there are jobs, it is they that ask for these.
