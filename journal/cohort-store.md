@@ -21,10 +21,57 @@ number of alleles in the sums. A top-up or a withdrawal must also read that samp
 | How is a file recognized? | By a serial number in its data set; or by its name and hash. | By name and hash. Serial numbers were the first idea, and make a night's difference trivial. But adopting a whole folder again is ordinary use, and would have made every file new. |
 | How does a format get a version's part? | A new trait; or the blobs as one file. | As one file, whose trailers lead from the last blob to the first. Rendering, selection and delivery needed no second path. |
 
-## What still grows with the cohort
+## A million files
 
-The review reads one record for each member. The leader goes over the data set's list a few times for an edit or a submission, at some tens of nanoseconds a file, and each worker's
-adopted copies are looked at now and then, whether or not a job runs.
+A data set keeps an index of its files' names and keys, so an edit, the check of a job and the search for its new files look only at what has changed. Lists travel in pages,
+and a worker is asked about a slice of its copies at a time.
+
+I ran 1,000,000 tiny SAM files of 250,000 samples through four workers of two threads (one run, a lightly optimized build, a load of 100 to 150 on 32 cores).
+
+| | seconds |
+|---|---|
+| adopting each 100,000 | 70 to 140 |
+| listing them all | 26 |
+| the first count | 878 |
+| an edit that adds 100 and drops one | 1.3, 0.7 |
+| the night after it | 22, 18 |
+
+The first try showed the leader spending about 60% of its time on going over all earlier answers about copies whenever one came in. It also showed the client fetching the whole list after it had adopted a folder, which took 132 s.
+Both are mended. A scheduler took 6.7 GB, and one edit of 100,000 files held the leader up for 3.5 s, which was long enough to lose its workers for a moment.
+
+These still grow with the cohort:
+
+- The review, on one worker, reads a record for each member. That is probably most of the night above, but I did not profile it.
+- Dropping a file shifts the data set's list, and a new leader builds the index anew.
+- `--overwrite` asks for the input's folders. A data set with equal, unhashed or uploaded files is gone over in full.
+
+## Hashing on shared storage
+
+Every worker used to hash a file that was adopted from shared storage, so 256 machines read a night's input 256 times. Now one hashes it, and the files are spread over all.
+The hashing still comes before the map, since a member is known by its hash. A night therefore reads its files once only if they stay in the page cache.
+
+## Ageing
+
+`ageing-cohort` runs 365 nights of ten new samples on a cohort of 1,000, with a top-up lane and a withdrawal in every fifth. The store then had 12 batches, against 5 for one that is
+built at once, and every answer was right. This is one run of a lightly optimized build on a busy machine, so the CPU times say more than the clock.
+
+| | by the clock | by CPU time |
+|---|---|---|
+| the last nights ÷ the first | 1.32 | 1.11 |
+| a look-up ÷ one in the new store | 1.02 | 0.98 |
+| the whole VCF ÷ that of the new store | 1.01 | 1.00 |
+
+## Regions
+
+A job with `--regions` or `--only-sites` needs a subset of the whole genome's pileups, so it reads that store unless it has its own. It cannot add files to it, since its map leaves the rest of the genome out.
+
+## Erasure
+
+After a restart of all schedulers, the workers set aside what the catalog does not account for. Pileups of a sample who was then withdrawn stayed there until a purge. Scratch blobs now
+have a trace to the files or the output that they came from, and go when those are withdrawn.
+
+The model test once waited in vain for an erasure. Its story had replaced the reference three times, so the head could not be made anew and kept its members. I found that by reading, and the story
+now passes. Erasure also ran at idle priority and waited up to two minutes for a quiet cluster. It now waits ten seconds, has a user's share, and the status says what holds it up.
 
 ## The edit cost more than the night
 

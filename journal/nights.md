@@ -36,30 +36,37 @@ small, and members are rewritten five times at most on average. An erasure rewri
 Six nights of 100 tiny SAM files each, on four workers of two threads, were committed after 0.10 to 0.17 s.
 The machine had a load of about 100 on 32 cores.
 
-`sluice-lab simulate biobank-night` adds 500 genomes to 100,000, with five top-up lanes and five withdrawals.
-`biobank-round` adds 1,019 instead, which fills a batch. These are single runs, in which the leader's own time was not charged.
+`sluice-lab simulate biobank-night` adds 500 genomes to 100,000, with five top-up lanes and five withdrawals. Its clock begins with their adoption.
+The roofline is 75 s, in which the storage delivers their 7.5 TB at 100 GB/s. The 852 GB of pileups and their 914 GB of copies could cross the switch meanwhile.
 
-| seconds from the submission | `biobank-night` | `biobank-round` |
+| single runs, in seconds | committed | delivered |
 |---|---|---|
-| the roofline: reading the new files at 100 GB/s | 75 | 153 |
-| mapped | 76 | 155 |
-| appended, with two copies | 104 | 203 |
-| committed | 124 | 242 |
-| delivered | 146 | 282 |
+| `biobank-night`: the map finds the hashed files in the page cache | 125 | 141 |
+| the same with `--charged`, lightly optimized, at a load of over 100 on 32 cores | 167 | 184 |
+| `biobank-night-uncached`: it reads them again | 190 | 207 |
 
-The model's costs were not measured on the store. A map costs what it does in `customer` for a BAM file of 48 GB.
-An append, a summary and a rendering cost what a reduce of one stage does for each byte that they read. A genome has 1.7 GB of
-pileups, and the sums are assumed to have 62 GB. Each new file can be read by 32 of the 256 workers.
+Of the 141 s, hashing takes 77, mapping 13, the rest of the append 13, the sums 22 and the delivery 16. To come near the roofline, the map would have to hash as it reads, and a range's
+sums be shared among threads. Neither is built. In the charged run the leader used 58 CPU seconds, 41 of them for flushes, and its longest step took 0.42 s.
 
-Most of the 71 s above the roofline go in reducing and rendering. There are 1,024 ranges, so a machine works
-on four of them with four of its 64 cores. Sharing a range among threads would gain most. In the first run
-the shuffle also sent 1,080 GB for 852 GB of map output. The leader took a worker for sick there, which moves its partitions, but I did not
-confirm that this was the cause.
+The store's costs come from real processes of an optimized build on a busy machine. They counted 300 samples of 400 kb, which had 2 GB of BAM, 72 MB of pileups and 2.1 MB of sums.
 
-Counting everything anew was not simulated, since one round takes the simulator two minutes. By the table, 98
-rounds take 5.5 hours, and the pass that makes the first summaries takes another. That misses the target of six hours. A store has one
-append at a time, so the storage idles for a quarter of each round. Beginning the next round when the last is mapped
-should bring the whole to about 5.2 hours.
+| for one core | MB/s |
+|---|---|
+| hashing | 1,700 |
+| pileups that are written into a batch; merged | at least 170; 270 |
+| pileups that are added to the sums; rendered as columns | 54 to 58; 85 |
+| sums that are brought up to date | 10 |
+
+Rendering sums as sites, at 21 MB/s, is derived from a measurement within one process. A map costs what it does in `customer` for a BAM file of 48 GB.
+A genome has 1.7 GB of pileups, and the sums are assumed to have 62 GB.
+
+## What a rebuild costs
+
+`biobank-three-rounds` counts 3,072 genomes from nothing, at full size. Uncharged, its appends took 547 s, against 461 s for reading, and its first sums 95 s.
+**By extrapolation**, 100,000 genomes take 4.9 and 0.9 hours, which is just under the target of six. The roofline is 4.2 hours.
+Rounds do not overlap, so the storage idles for a sixth of each.
+
+`biobank-rebuild` runs all 98 rounds on one rack's share. It had not ended after 14 CPU minutes of a lightly optimized build, so it has given no figure yet.
 
 ## What the simulator found
 

@@ -27,7 +27,7 @@ gives a worker to return, although no worker had left. Such a blob is now repair
 
 **Tests that count copies** on the disks ask for `--copies 2`, so their scenes are as they were. The simulator and the checker demand three at rest.
 
-**Not measured.** The time that a job loses if it arrives while third copies are under way. By the design it is one blob's crossing for each port.
+A job that arrives while third copies are under way [has them give way](cohort-store.md#the-stores-third-copies-held-up-the-next-night).
 
 ## Across a cut link
 
