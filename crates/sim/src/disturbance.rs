@@ -5,7 +5,6 @@ use crate::nightly::{NightlyJob, NightlyResult};
 use crate::world::{World, ms};
 use std::time::Duration;
 
-const LEADER_FOLLOWS_AFTER: Duration = ms(30_000);
 const ELECTION: Duration = ms(2000);
 const RACK_IS_CUT_FOR: Duration = ms(10_000);
 /// A rolling restart takes a worker down this often, and each for a second.
@@ -19,8 +18,8 @@ const DAY: [Duration; 2] = [ms(3_600_000), ms(600_000)];
 pub enum Disturbance {
     /// The fastest reducer is lost for good.
     WorkerLost(f64),
-    /// The same, and the leader is killed 30 s later.
-    WorkerAndLeaderLost(f64),
+    /// The same, and the leader is killed so much later.
+    WorkerAndLeaderLost(f64, Duration),
     /// Its whole rack is lost for good.
     RackLost(f64),
     /// Its rack is cut off for 10 s, and loses nothing.
@@ -71,11 +70,9 @@ impl World {
                 let victim = self.victim_at(share);
                 self.kill(victim);
             }
-            Disturbance::WorkerAndLeaderLost(share) => {
+            Disturbance::WorkerAndLeaderLost(share, later) => {
                 self.disturb_night(Disturbance::WorkerLost(share));
-                self.after(LEADER_FOLLOWS_AFTER, |world| {
-                    world.depose(LeaderFault::Killed, ELECTION)
-                });
+                self.after(later, |world| world.depose(LeaderFault::Killed, ELECTION));
             }
             Disturbance::RackLost(share) => {
                 let victim = self.victim_at(share);

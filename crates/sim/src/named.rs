@@ -68,7 +68,9 @@ impl NightlyJob {
             },
             "customer-undisturbed" => in_racks,
             "customer-worker-lost" => disturbed(Disturbance::WorkerLost(0.95)),
-            "customer-worker-and-leader-lost" => disturbed(Disturbance::WorkerAndLeaderLost(0.9)),
+            "customer-worker-and-leader-lost" => {
+                disturbed(Disturbance::WorkerAndLeaderLost(0.9, ms(30_000)))
+            }
             "customer-rack-lost" => disturbed(Disturbance::RackLost(0.95)),
             "customer-rack-cut" => disturbed(Disturbance::RackCut(0.95)),
             "customer-rolling-restart" => disturbed(Disturbance::RollingRestart(0.3)),

@@ -1,7 +1,9 @@
 //! A failure costs about its share of the work: the customer's night on a twentieth of its machines.
 
 use rayon::prelude::*;
-use sluice_sim::NightlyJob;
+use sluice_protocol::Purpose;
+use sluice_sim::{Disturbance, NightlyJob};
+use std::time::Duration;
 
 #[test]
 fn no_fault_of_a_large_site_adds_much_to_the_night() {
@@ -18,4 +20,25 @@ fn no_fault_of_a_large_site_adds_much_to_the_night() {
     for ((name, limit), took_s) in limits.iter().zip(&times_s) {
         assert!(*took_s <= limit * times_s[0], "{name} took {took_s} s, against {} s", times_s[0]);
     }
+}
+
+/// The part of the output that is copied under a leader which takes over so long after a worker's loss.
+fn copied_by_the_next_leader(later: Duration) -> f64 {
+    let disturbance = Some(Disturbance::WorkerAndLeaderLost(0.9, later));
+    let night = NightlyJob::named("customer-undisturbed").unwrap().scaled_to(11);
+    let report = NightlyJob { disturbance, ..night }.run(1).report;
+    report.bytes[&Purpose::OutputCopy] as f64 / report.output_bytes as f64
+}
+
+#[test]
+fn finished_waves_outlive_a_worker_and_then_the_leader() {
+    let copied = copied_by_the_next_leader(Duration::from_secs(30));
+    assert!(copied < 0.4, "{copied} of the output was made after the failover");
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "finished waves are made again"]
+fn finished_waves_outlive_a_worker_that_is_lost_with_the_leader() {
+    assert!(copied_by_the_next_leader(Duration::ZERO) < 0.4, "finished waves are made again");
 }

@@ -243,6 +243,11 @@ impl InputCoverage {
         claim.is_some()
     }
 
+    /// Notes that a split which was given up did not have to be mapped again after all.
+    pub fn note_recovered(&mut self, split: &Split) {
+        self.remapped_bytes = self.remapped_bytes.saturating_sub(split.bytes());
+    }
+
     fn remove_claim(&mut self, split: &Split) -> Option<Claim> {
         let file = &mut self.files[split.file as usize];
         self.unverified_files += usize::from(std::mem::take(&mut file.is_verified));

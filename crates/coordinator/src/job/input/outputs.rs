@@ -212,7 +212,14 @@ impl MapStage {
         for id in self.attempts_in_the_way(&output).unwrap_or_default() {
             self.abandon(cx, id);
         }
+        let (id, was_in_use) = (output.id, self.outputs.contains_key(&output.id));
         self.flushed(cx, worker, output);
+        if let Some(lineage) = self.outputs.get(&id)
+            && !was_in_use
+            && cx.job.absentees.departures(worker) > 0
+        {
+            lineage.splits.iter().for_each(|split| self.input.note_recovered(split));
+        }
     }
 
     /// The attempts that keep a map output out of the job, if nothing else does.

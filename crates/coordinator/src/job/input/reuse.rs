@@ -415,6 +415,9 @@ impl MapStage {
                 let (id, state) =
                     (AttemptId(cx.cluster.fresh_id()), AttemptState::Mapped(run_bytes));
                 self.input.set_mapped(&split, boundaries, cuts);
+                if is_own || self.input.lost(&split).is_some() {
+                    self.input.note_recovered(&split);
+                }
                 if let Some(lost) = self.input.lost(&split) {
                     replacements.entry(lost.of).or_default().push(id);
                 } else {
