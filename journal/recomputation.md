@@ -22,7 +22,7 @@ has read the lost output, it counts as having read these replacements. Wherever 
   not depend on any file telling the truth about its order.
 - If a split begins or ends at another record than before, the lost output is invalidated after all.
 - Nothing is replicated, and workers know nothing of it. To a new leader a replacement is an ordinary map output.
-  It finds the results of the finished waves stale and makes them again, which is slow and safe.
+  It finds the results of the finished waves stale and makes them again, which is slow and safe. [Checkpoints](checkpoints.md) have since changed that.
 - The job must say that its mapper is deterministic. The leader cannot check that, since records are combined.
 - A map output with no closed wave is invalidated as before, because its input can then be cut afresh.
 

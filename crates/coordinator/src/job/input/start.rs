@@ -24,8 +24,17 @@ impl MapStage {
                 Help::Steal { helper, group, bytes } => self.start(cx, helper, group, bytes),
                 Help::Race { helper, straggler } => {
                     if let Some(rival) = self.attempts[straggler].rival {
-                        cx.set_seems_hung(self.attempts[rival].worker, true);
+                        let (loser, flow) = (self.attempts[rival].worker, cx.job.flow());
+                        cx.set_seems_hung(loser, true);
                         self.abandon(cx, rival);
+                        // Input that is still crawling to it would keep a holder's port busy.
+                        let is_its_input = |route: &Route| {
+                            (route.flow, route.purpose, route.to.node)
+                                == (flow, Purpose::RemoteRead, loser)
+                        };
+                        let routes =
+                            Vec::from_iter(cx.cluster.table().crossing().filter(is_its_input));
+                        routes.into_iter().for_each(|route| cx.cluster.recall_route(route));
                     }
                     self.attempts
                         .update_running(straggler, |it| it.raced_by.push((helper, cx.now())));
