@@ -25,6 +25,6 @@ On 100 workers, the two faults added 19 and 13 s, against 13 and 8 s for the wor
 ## Checks
 
 The simulator kills leaders soon after they have logged a checkpoint. In 600 seeds a wave was inherited 364 times, and had to go through the stages after all 57 times. The rest of a partly replaced map output was inherited 44 times.
-If a wave's sources are not compared, 36 of those seeds fail (`scripts/mutations/inherited-for-ever.patch`). @MUT@
+If a wave's sources are not compared, 36 of those seeds fail (`scripts/mutations/inherited-for-ever.patch`). If its labels are not, 4 of 4,000 do. No seed fails if the rest of a map output keeps the name of the whole, so that rule rests on the argument alone.
 
 **Not done.** A worker that is lost together with the leader, or within a second before it, is in no checkpoint. That is a known issue. A checkpoint takes 16 MiB of map outputs at most.

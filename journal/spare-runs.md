@@ -57,7 +57,7 @@ A second night without one worker took 399 and 314 s before, and 148 and 146 s a
 
 ## What it costs
 
-The undisturbed night at full size took @CALM@. The simulator charges a copy its slot and its ports, and not its receiver's disk or the encryption.
+The undisturbed night at full size took 1,428 and 1,422 s with spare runs, and 1,427 and 1,422 s without. The simulator charges a copy its slot and its ports, and not its receiver's disk or the encryption.
 A fifth of the pileups is 1.7% of the bytes that the night reads.
 
 ## Checks

@@ -25,8 +25,8 @@ With the long stalls, the fixed engine passed nine runs of nine, which is too fe
 The torture test is unchanged.
 
 **Attack.** An independent tester raced maps with draining, stale and missing copies and killed nodes, and every answer was right. But a rival on a crawling link keeps an idle holder
-from racing, so that one job took 95 s in place of 23 s. That takes two faults, and the old bug took one, so the fix is kept. No fix for it was built.
-`known-issues/rival-on-a-slow-link-shuts-out-the-holder` shows it.
+from racing, so that one job took 95 s in place of 23 s. That takes two faults, and the old bug took one, so the fix is kept.
+It was [fixed later](../returning-workers.md#the-other-waits).
 
 **Cost.** A sound split that takes far longer than its size suggests may cross the switch and be mapped twice after 10 s, where that took two minutes. Five simulated nights
 of the lab's size gave the same figures as before, with the shipped strategy and with equal shares.
