@@ -73,7 +73,7 @@ impl World {
             later,
             ..Delivery::default()
         };
-        let look_up = (selects && !is_rendering && node % 2 == 0).then_some(Reach::Rows);
+        let look_up = (selects && !is_rendering && node.is_multiple_of(2)).then_some(Reach::Rows);
         let setup =
             ExportSetup { kind: program.kind.clone(), look_up, ..ExportSetup::default() }.into();
         let destination = Some(format!("/{node}"));
