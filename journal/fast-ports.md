@@ -26,5 +26,8 @@ Records are sealed in the socket's buffer and opened in the disk's (`records.rs`
 | Those on the sessions' threads | 1.13, 1.09, 1.16 | 0.001 |
 | Seconds to upload 1 GB in two copies | 5.1, 3.3, 3.3 | 2.5, 2.7, 2.4 |
 
+Small transfers cost about the same. On a busy machine and at `opt-level` 1, `bench exchange --workers 100 --port-rate 10Mbit` made its 10,000 transfers with 34.9, 32.3 and 33.0 CPU seconds before,
+and 34.9, 32.7 and 33.3 after. The two were not compared with 400 workers.
+
 **The target is missed.** In a profile on another machine, the sending thread had 47% of the time and the receiving one 39%. AES was 16 points of each, and most of the rest was copying and the kernel.
 So 20 Gbit/s needs the cipher and the socket on separate threads, at both ends.

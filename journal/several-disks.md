@@ -19,4 +19,6 @@ and the leader has no new rule. A failed disk's blobs are reported as damaged, n
 **Limits.**
 - A job's received segments share one file, and so one disk. So do the caches.
 - A blob must fit on one disk, and nothing is moved to even the disks out.
-- The tests kill a disk by taking its folder away and emptying its open files. None has a disk that hangs, and no gain in speed has been measured.
+- The tests kill a disk by taking its folder away and emptying its open files. No gain in speed has been measured.
+- A disk that hangs was tried only by hand, as a paused FUSE mount. At first that stopped the whole worker, whose session asked each disk for its room. Now the session takes each disk's last measure:
+  the job ended in 11 s, and the disk was given up after 150.

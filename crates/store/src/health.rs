@@ -20,7 +20,18 @@ pub enum Health {
     Hung,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Measure {
+    pub free_bytes: u64,
+    pub disk_bytes: u64,
+}
+
 impl Volume {
+    pub(crate) fn measure(&self) {
+        let measure = Measure { free_bytes: self.free_bytes(), disk_bytes: self.disk_bytes() };
+        *lock(&self.0.last_measure) = measure;
+    }
+
     /// What was last found of it.
     pub fn health(&self) -> Health {
         *lock(&self.0.health)
@@ -30,6 +41,7 @@ impl Volume {
     pub fn probe(&self) -> io::Result<()> {
         let write = || {
             self.0.folder.check_disk()?;
+            self.measure();
             fs::read_dir(self.folder())?.next().transpose()?;
             tempfile::tempfile_in(self.root())?.write_all(&[0])
         };

@@ -4,6 +4,7 @@
 //! lost or added, and nothing says where a blob lies but the disk that has it. New files go to the sound
 //! disks in turn. The last sound disk is never given up, so a store of one is just that volume.
 
+use crate::health::Measure;
 use crate::volume::lock;
 use crate::{Health, Volume};
 use sluice_protocol::{BlobId, ContentHash, Failure};
@@ -89,6 +90,7 @@ impl Store {
     }
 
     fn of(all: Vec<Volume>, unopened: usize) -> Store {
+        all.iter().for_each(Volume::measure);
         Store(Arc::new(Volumes {
             all,
             unopened,
@@ -192,16 +194,21 @@ impl Store {
 
     /// The room left for blobs and scratch files.
     pub fn free_bytes(&self) -> u64 {
-        self.sum(Volume::free_bytes)
+        self.sum(Volume::free_bytes, |last| last.free_bytes)
     }
 
     /// The size of the disks.
     pub fn disk_bytes(&self) -> u64 {
-        self.sum(Volume::disk_bytes)
+        self.sum(Volume::disk_bytes, |last| last.disk_bytes)
     }
 
-    /// Folders that share a file system count once.
-    fn sum(&self, bytes: fn(&Volume) -> u64) -> u64 {
+    /// Folders that share a file system count once. Of several disks none is asked, since one that hangs would
+    /// stop the caller: each counts as it was last [probed](Volume::probe).
+    fn sum(&self, ask: fn(&Volume) -> u64, recall: fn(Measure) -> u64) -> u64 {
+        if let [only] = self.volumes() {
+            return ask(only);
+        }
+        let bytes = |volume: &Volume| recall(*lock(&volume.0.last_measure));
         let mut devices = BTreeSet::new();
         let distinct =
             self.sound().into_iter().filter(|volume| devices.insert(volume.0.folder.device));

@@ -1,7 +1,7 @@
 //! The blobs on one disk. Questions about it are answered from memory, so they never wait for the disk.
 
 use crate::folder::{Folder, sync_folder};
-use crate::health::Health;
+use crate::health::{Health, Measure};
 use crate::trash::Trash;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::collections::{BTreeSet, HashMap};
@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     pub folder: Folder,
     pub trash: Trash,
     pub health: Mutex<Health>,
+    pub last_measure: Mutex<Measure>,
     cluster: OnceLock<u128>,
     /// How often the marks or the folders have been made, and how many of those times are synced.
     layouts: AtomicU64,
@@ -73,6 +74,7 @@ impl Volume {
             folder,
             trash: Trash::default(),
             health: Mutex::new(Health::Sound),
+            last_measure: Mutex::default(),
             cluster,
             layouts,
             synced_layouts: AtomicU64::new(0),

@@ -31,3 +31,12 @@ fn a_dead_disk_is_left_out_but_a_mistake_is_refused() {
     let given_up = store.volumes().iter().map(|volume| store.set_health(volume, Health::Failing));
     assert_eq!(Vec::from_iter(given_up), [true, false], "the last disk is kept");
 }
+
+#[test]
+fn the_room_of_several_disks_is_known_without_asking_any() {
+    let top = tempfile::tempdir().unwrap();
+    let store = Store::open_all(&["a", "b"].map(|name| top.path().join(name))).unwrap();
+    let before = (store.free_bytes(), store.disk_bytes());
+    top.close().unwrap();
+    assert!(before.1 > 0 && (store.free_bytes(), store.disk_bytes()) == before);
+}

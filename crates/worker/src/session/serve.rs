@@ -321,7 +321,9 @@ impl Node {
     }
 
     fn follow_disks(&mut self) {
-        self.sync_timer = SyncTimer::new(&self.worker.store);
+        let old = std::mem::replace(&mut self.sync_timer, SyncTimer::new(&self.worker.store));
+        // Even closing a file may wait for its disk.
+        tokio::task::spawn_blocking(|| drop(old));
         for volume in self.worker.store.sound() {
             // Without this file, the others and the leader still have the revocations.
             _ = self.security.keep_revocations_in(volume.root());
