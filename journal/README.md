@@ -72,6 +72,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [The cohort store](cohort-store.md)
 - [A cohort's sums are stored, and its cells are not](sums-and-cells.md)
 - [The homes of a cohort store's ranges](homes.md)
+- [Samples, not files](samples-not-files.md), and [finding bad ones](sample-quality.md)
 - [Copies in two racks](racks.md), and [a third copy after the commit](third-copies.md)
 - [Stand-ins for adopted files](stand-ins.md)
 - [Several disks in one worker](several-disks.md)
