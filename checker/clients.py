@@ -43,7 +43,8 @@ def upload(lab, random, workload):
     name = lab.unique("upload")
     lab.expect(name, read_files(workload.files))
     options = ["--token", name, "--block-size", random.choice(["64kB", "256kB", "1MB"])]
-    call = lab.insist("data", "put", name, *workload.files, *options, subject=name)
+    subject = workload.name if workload.answer is None else name  # Bad input may be refused here already.
+    call = lab.insist("data", "put", name, *workload.files, *options, subject=subject)
     return name if call.status == 0 else None
 
 

@@ -278,6 +278,7 @@ def p5_nothing_fails_without_a_cause(record):
             yield f"job {job['job']} ended as {job['state']}: {job['message']}"
     for call in record.calls("put", "adopt", "submit", "run", "wait"):
         is_excused = call.get("state") in ("failed", "cancelled") or call.subject in doubtful
+        is_excused |= call.verb == "put" and call.subject in bad
         if call.status == 1 and not is_excused:
             yield f"{call} failed: {call.get('error')}"
 

@@ -72,8 +72,10 @@ class Client(unittest.TestCase):
         first, second, third = self.cluster.samples("people")["sample"].to_pylist()
         pair = self.cluster.submit("variants", people, reference="cohort/reference.fa", samples=[first, third])
         self.assertEqual(set(pair.to_arrow()["sample"].to_pylist()), {first, third})
-        self.assertEqual(self.cluster.withdraw("people", second)["outputs"], [])
-        self.assertEqual([output["job"] for output in self.cluster.withdraw("people", [third])["outputs"]], [pair.id])
+        for leaving, holders in (second, []), ([third], [pair.id]):
+            # Other tests' outputs have the same names, and so may hold her.
+            named = [output["job"] for output in self.cluster.withdraw("people", leaving)["outputs"]]
+            self.assertEqual([job for job in named if job >= pair.id], holders)
         expected = [(first, [f"{first}.bam"], [pair.id], False), (third, [], [pair.id], True)]
         self.assertEqual(rows(self.cluster.samples("people")), expected)
         self.cluster.readmit("people", third)
