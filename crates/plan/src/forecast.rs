@@ -1,7 +1,7 @@
 //! How long a job will take, given the [`Profile`]s of earlier jobs of its kind.
 //!
 //! The sizes of the most similar job are scaled to the new input, and go through the planner's own
-//! models: [`balance`] for the maps, and [`StagedLoad`] for what follows. The models leave much out,
+//! models: [`balance()`] for the maps, and [`StagedLoad`] for what follows. The models leave much out,
 //! so each profile also has a [`Fit`] of them to its own job, and that corrects the prediction. A job
 //! that repeats an earlier one is thus predicted to take as long, and the models only have to be right
 //! about what has changed. `journal/forecast.md` has the evidence.
@@ -27,7 +27,7 @@ const SAME_TAIL: f64 = 1.25;
 const STEALING_GAIN: f64 = 2.0 / 3.0;
 /// What the models leave out beyond this is taken to grow with the job.
 const MAX_DELAY_S: f64 = 0.5;
-/// The pools of all sweeps of [`balance`] together, and the most sweeps.
+/// The pools of all sweeps of [`balance()`] together, and the most sweeps.
 const POOLS_LEVELLED: usize = 200_000;
 const MAX_SWEEPS: usize = 20;
 /// Until some job has had stages, the early ones are taken to shuffle this part of the map output,

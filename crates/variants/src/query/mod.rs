@@ -11,7 +11,7 @@
 //! | module | has |
 //! |---|---|
 //! | [`args`], [`groups`] | the options of `sluice fetch`, and the files that they name |
-//! | [`plan`], [`names`] | checking a query against the output's header |
+//! | [`mod@plan`], [`names`] | checking a query against the output's header |
 //! | [`piece`] | one part, cut to the rows and samples of a plan |
 //! | [`holder`] | that part's answer to each question |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
