@@ -58,6 +58,20 @@ One sample takes about 60 ms and the sites 48. The profile is flat after that.
 All frequencies take 1,740 ms. We guessed that calling the genotypes was their cost, and gave plain cases a short cut. That gained nothing that could be measured.
 It stays for depths of 128 and more, which have no table.
 
+## On a quiet machine
+
+[Performance](../docs/reference/performance.md#look-ups) has the one run of `sluice-lab bench look-ups --seed 61207`.
+Its first round misses both targets: 29 of 400 look-ups took over a second. None did in the two harder rounds that followed.
+Cheap questions were as late as dear ones, so they probably waited for something. We have not found what.
+A run with `--reuse none`, whose nights count everything, had 58 that late when we ended it. Its host was short of processors.
+
+Python was timed on a plain local cluster of 16 workers with the same cohort. These are medians of five, in seconds.
+
+| | Region | Carriers | One sample | Sites | Frequencies |
+|---|---|---|---|---|---|
+| The command, as text | 0.215 | 0.157 | 0.075 | 0.069 | 0.479 |
+| Python, as an Arrow table | 0.265 | 0.170 | 0.102 | 0.088 | 0.499 |
+
 ## What the checks found
 
 The plain model asks every kind of question of each version. It found that an allele past its contig's end was given a row.
