@@ -63,6 +63,7 @@ It stays for depths of 128 and more, which have no table.
 [Performance](../docs/reference/performance.md#look-ups) has the one run of `sluice-lab bench look-ups --seed 61207`.
 Its first round misses both targets: 29 of 400 look-ups took over a second. None did in the two harder rounds that followed.
 Cheap questions were as late as dear ones, so they probably waited for something. We have not found what.
+We suspect the third copies of the new store's 2 GB. The benchmark does not wait for them, and they give way to jobs, but not to look-ups.
 A run with `--reuse none`, whose nights count everything, had 58 that late when we ended it. Its host was short of processors.
 
 Python was timed on a plain local cluster of 16 workers with the same cohort. These are medians of five, in seconds.
