@@ -368,8 +368,14 @@ impl Study<'_> {
                 night.is_kept = false;
             }
         }
+        let mut waits = Vec::new();
         until(&format!("all is erased, after {}", self.story), || {
-            self.stores().iter().all(|store| store.files_to_erase == 0 && !store.summary_to_erase)
+            let stores = self.stores();
+            let now = Vec::from_iter(stores.iter().filter_map(|store| store.erasure_waits_for));
+            if std::mem::replace(&mut waits, now) != waits {
+                eprintln!("the erasures of {} wait for {waits:?}", self.dataset);
+            }
+            stores.iter().all(|store| store.files_to_erase == 0 && !store.summary_to_erase)
         });
         let sources = |is_kept| {
             let versions =
