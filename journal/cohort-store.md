@@ -33,8 +33,9 @@ I ran 1,000,000 tiny SAM files of 250,000 samples through four workers of two th
 | adopting each 100,000 | 70 to 140 |
 | listing them all | 26 |
 | the first count | 878 |
-| an edit that adds 100 and drops one | 1.3, 0.7 |
-| the night after it | 22, 18 |
+| an edit that adds 100 and drops one | 1.3, 0.7, 1.1 |
+| the night after it | 22, 18, 37 |
+| the whole VCF, of 250,300 samples | 27 |
 
 The first try showed the leader spending about 60% of its time on going over all earlier answers about copies whenever one came in. It also showed the client fetching the whole list after it had adopted a folder, which took 132 s.
 Both are mended. A scheduler took 6.7 GB, and one edit of 100,000 files held the leader up for 3.5 s, which was long enough to lose its workers for a moment.
@@ -70,8 +71,8 @@ A job with `--regions` or `--only-sites` needs a subset of the whole genome's pi
 After a restart of all schedulers, the workers set aside what the catalog does not account for. Pileups of a sample who was then withdrawn stayed there until a purge. Scratch blobs now
 have a trace to the files or the output that they came from, and go when those are withdrawn.
 
-The model test once waited in vain for an erasure. Its story had replaced the reference three times, so the head could not be made anew and kept its members. I found that by reading, and the story
-now passes. Erasure also ran at idle priority and waited up to two minutes for a quiet cluster. It now waits ten seconds, has a user's share, and the status says what holds it up.
+The model test once waited in vain for an erasure. Its story had replaced the reference three times, so the head could not be made anew and kept its members. I found that by reading, and such a head is
+now given up. That is not the whole cause: seed 6 has since failed twice at a load of 150, and then passed seven times. Erasure also ran at idle priority and waited up to two minutes for a quiet cluster. It now waits ten seconds, has a user's share, and the status says what holds it up.
 
 ## The edit cost more than the night
 
@@ -91,8 +92,32 @@ Together these gave 0.45 to 0.57 s; they were not timed one by one. With `--over
 
 Once a first night was followed by a fill, `second-night` took 21 to 23 s in place of 2.9 s. The fill had taken 33 s and 841 MB, and the first sums 10 s more. The night came while the batch's third copies were
 due. Each began in a pause between two of its stages, when the slots looked idle, and then held a port for five seconds. No such shipment now begins while a job runs, unless it is overdue.
-One run then took 8.4 s, with 63 MB metered in place of 7.6. The rest is probably the shipments that were under way when it began, which do not give way.
+One run then took 8.4 s, with 63 MB metered in place of 7.6. Shipments that were under way when it began did not give way.
 
-## Bases stay for now
+Now every transfer that nobody waits for is suspended when a job begins (`slots/src/table/yielding.rs`). Its sender says when it has stopped, so the slot is free before the lease ends.
+It rests until no job is left, or for ten seconds. A fill that an edit gives up has its transfers stopped too: in one small run, the night after it had got only six of twelve slots.
+
+| the second night begins | MB metered | seconds | conditions |
+|---|---|---|---|
+| at `43c42085`, which has no store | 7.4, 7.4 | 2.8, 2.9 | a quiet machine |
+| as soon as the first is delivered | 8.9, 8.8 | 4.9, 4.6 | the same, but shared with two or three more labs of 100 workers |
+| while the store fills | 13.1, 13.1 | 5.8, 8.6 | lightly optimized, at a load of 110 on 32 cores |
+| when the store is full | 8.1 | 9.2 | the same |
+
+So the foreign bytes are nearly gone. **The times cannot be compared**, and do not show that the night is as fast as it was. That needs a run alone on a quiet machine.
+
+Labs that run at once must not share `--cohorts`. They make hard links to its files, so one that ends changes the others' times of change, and those read everything again. Two such nights took 65 s.
+
+The first night's own third copies are meant to go before the fill, and took 1 to 5 s in eight runs. In three later ones on the busy machine they still waited for it, 23 to 36 s. I have not found why.
+
+## Bases stay
 
 A job over a data set and some files on shared storage has no store, and neither has one that comes straight after a first night. Both still build on the earlier output.
+These are single runs of `second-night` on the busy machine, while the store filled.
+
+| | MB metered | CPU seconds | seconds |
+|---|---|---|---|
+| on its base | 13 | 57 | 8.6 |
+| from kept pileups alone (`--reuse pileups`) | 87 | 109 | 17.1 |
+
+A base saves five sixths of the bytes and half of the work, in the very job that Sluice was made for. That is worth its code.
