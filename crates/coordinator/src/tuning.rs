@@ -290,6 +290,8 @@ pub const MAX_PARTS_PER_WAVE: (u32, u32) = (4, 16);
 /// partition, since the leader follows every segment.
 pub const MAX_STAGED_PARTITIONS: u32 = 2048;
 pub const MAX_STAGED_SEGMENTS: u32 = 400_000;
+/// A long job may have more: so many for each second of its maps.
+pub const STAGED_SEGMENTS_A_SECOND: f64 = 2000.0;
 /// Besides following events, the leader goes over all waves this often in the time of the maps, or
 /// at every tick if that is less often.
 pub const WAVE_CHECKS_PER_JOB: f64 = 2000.0;
