@@ -38,9 +38,9 @@ impl Worker {
         self.map_threads.running.len() as u32
     }
 
-    /// Into how many pieces it divides a task over so many partitions.
+    /// Into how many pieces it divides a task over so many partitions. Its maps keep one core.
     pub fn pieces(&self, partitions: usize) -> u32 {
-        (partitions as u32).clamp(1, self.threads)
+        (partitions as u32).min(self.threads - self.maps().min(1)).max(1)
     }
 
     /// How long a task takes that is so much work for one thread, and has so many equal pieces.

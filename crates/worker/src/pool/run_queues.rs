@@ -3,7 +3,8 @@
 //! There are `threads + 2` places. Maps may take `threads` of them and so may reduces, but together
 //! they leave one free. So neither kind can starve the other, and a flush, which the switch is
 //! waiting for, never queues behind them. A map that preempts another is short, and may have that
-//! last place. Help with another task takes the place of a map.
+//! last place. Help with another task takes the place of a map, but leaves the maps one core, so that
+//! the disk does not idle.
 //!
 //! While a large job maps, slices of its splits are always waiting. So they come last.
 //!
@@ -142,7 +143,9 @@ impl<K: Copy + Ord, W, R> RunQueues<K, W, R> {
                 Queue::Preempting => preempting + maps <= threads,
                 Queue::Expedited => expedited < threads && leaves_one_free,
                 Queue::Reduce => reduces < threads && leaves_one_free,
-                Queue::Help => help + flushes.max(preempting + maps + reduces) < threads,
+                Queue::Help => {
+                    help + (flushes + maps.min(1)).max(preempting + maps + reduces) < threads
+                }
                 Queue::Map => maps + help < threads && leaves_one_free,
             }
     }
@@ -182,7 +185,7 @@ mod tests {
     fn help_takes_only_the_places_of_maps() {
         let started = |tasks| started(Duration::ZERO, &[("ada", tasks)]);
         assert_eq!(started(&[Flush, Help, Help, Map]), [1, 0, 1, 0, 1]);
-        assert_eq!(started(&[Map, Flush, Help, Map]), [1, 0, 1, 0, 1]);
+        assert_eq!(started(&[Map, Flush, Help, Map]), [1, 0, 2, 0, 0]);
         assert_eq!(started(&[Map, Map, Flush, Help]), [1, 0, 2, 0, 0]);
     }
 
