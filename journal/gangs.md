@@ -42,3 +42,44 @@ These four were measured together. The figure beside each is what led us to it.
 - **Mappers send ahead only as often as the leader can afford.** `thousand-16` made 798,000 transfers, and now makes 439,000.
 
 The longest steps are then 0.05, 0.03 and 0.13 s, where they were 0.20, 0.27 and 2.0.
+With everything else that had changed by `da238688`, the ratios were 1.27, 1.22 and 1.48.
+
+## What it cost small machines
+
+`customer`, whose machines have two threads, at first rose from 1.045 to 1.061, and `thousand` from 1.062 to 1.084. We had limited a job to 400,000 segments however long it ran.
+That left `customer` 576 large parts, whose delivery ended 30 s after the commit. The limit now grows with the job's length, and with 1,728 parts that takes 20 s, for 1.054.
+We blamed the rest on the strips, and then on the model of waiting for a thread, but it stayed without either. In the model, a shared stage map took both cores, and the disk idled.
+Help now leaves the maps one core, there and in the real pool. They then end 18 s sooner, for 1.040. `customer-16` gives 1.28 with that, and `customer-64` 1.23.
+The larger clusters have not been run again.
+
+## On real processes
+
+**Nothing here has been timed on a quiet machine.** This is `big-machines` with 25 workers, 1 GB, 100 samples and 3 slots: one run each, side by side on a very busy machine.
+The earlier build was fully optimized and the later one had optimization level 1, so the times favour the earlier. Both answers were right.
+
+| | Before | After |
+|---|---|---|
+| Splits | 11,221 | 1,229 |
+| Bytes read, over the input's | 1.09 | 1.01 |
+| Seconds until all is mapped, committed and delivered. Tm is 20 | 22.8, 23.4, 23.7 | 21.1, 22.5, 23.1 |
+| The leader's CPU seconds, and its peak in MB | 2.8, 70 | 1.6, 48 |
+| MB to and from the schedulers | 7.1 | 2.6 |
+
+So the targets at full size, 1.06 × Tm and 3 s, are probably missed. Here 64 threads share 2 MB/s, and even the least split for each of them lasts 3 s. The first wave thus closed only just before the last.
+
+The simulator starts slices in the real pool's order, and gives a shared task each further thread only when a slice ends. **Its costs for scanning and joining strips are assumed.**
+
+**Sessions now run on the leader's thread while that has time to spare,** since [threads of their own](control-traffic.md) cost so much in waking.
+In `congested` with 50 workers, 1 GB and 12 waves, the leader used 3.5 CPU seconds in place of 3.9. That is one run each, side by side, of builds that also differed in other ways.
+We had hoped for a quarter. The profile that remains is flat: no function has more than about 3%.
+
+**The leader's memory.** With 50 workers its heap peaked at 41 MB. Of that, 25 MB were the sessions' zstd streams, which we left, since a smaller window would cost bytes.
+Next came the [fingerprints of reads](same-reads-twice.md), at 2.8 kB for each map output, in nearly empty tree nodes. They are now kept encoded. The peak has not been measured since.
+
+## What is left
+
+- **The leader still arranges every transfer,** with six or seven messages. `thousand-16` has 3.4 million messages, which take 78 CPU seconds against 27 for deciding.
+  `four-thousand` now ends, and loses no worker. But it takes 1.52 × Tm, with 59 million messages and 1,945 CPU seconds, and has steps of up to 1.8 s in its last waves, whose cause we have not found.
+  We expect that both need slots that are leased to receivers, and so do the targets of 12 CPU seconds and 35 MB in `congested-400`. No message was made smaller.
+- **A small file is still a split of its own,** so many of them cost the leader what they did.
+- **A reduce that builds on a base runs on one thread,** and so do a cohort store's appends and summaries. A base that large machines have written now has fewer parts, so the next night may use fewer of their threads.
