@@ -49,8 +49,8 @@ With everything else that had changed by `da238688`, the ratios were 1.27, 1.22 
 `customer`, whose machines have two threads, at first rose from 1.045 to 1.061, and `thousand` from 1.062 to 1.084. We had limited a job to 400,000 segments however long it ran.
 That left `customer` 576 large parts, whose delivery ended 30 s after the commit. The limit now grows with the job's length, and with 1,728 parts that takes 20 s, for 1.054.
 We blamed the rest on the strips, and then on the model of waiting for a thread, but it stayed without either. In the model, a shared stage map took both cores, and the disk idled.
-Help now leaves the maps one core, there and in the real pool. They then end 18 s sooner, for 1.040. `customer-16` gives 1.28 with that, and `customer-64` 1.23.
-The larger clusters have not been run again.
+Help now leaves the maps one core, there and in the real pool. They then end 18 s sooner, for 1.040. `customer-16` gives 1.28 with that, `customer-64` 1.23 and `thousand-16` 1.50.
+`thousand` and `four-thousand` have not been run again.
 
 ## On real processes
 

@@ -1,7 +1,7 @@
 //! How a modelled worker's maps share its threads with each other, and with its other tasks.
 //!
 //! Slices wait for a thread in the order of their arrival, as in the real pool. A task that is shared gets
-//! each further thread only when a slice ends. `journal/gangs.md` compares this with real workers.
+//! each further thread only when a slice ends. The costs of strips are assumed (`journal/gangs.md`).
 
 use crate::stages::MAP_SPEED;
 use crate::worker::{Lanes, Worker};

@@ -84,7 +84,10 @@ fn first_steps(text: &str) -> Vec<&str> {
 
 #[test]
 fn each_layer_of_the_coordinator_uses_only_those_below_it() {
-    Layers::check("coordinator", "tuning settings strategy cluster transfers data job leader");
+    Layers::check(
+        "coordinator",
+        "tuning settings spare_time strategy cluster transfers data job leader",
+    );
 }
 
 #[test]
