@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from . import aimed, judge, recorder
+from . import aimed, hardware, judge, recorder
 from .record import Record
 
 
@@ -42,6 +42,7 @@ def parse(arguments):
     add(
         "--also", nargs="+", default=[], choices=recorder.EXTRAS, help="further requests and faults"
     )
+    hardware.add_arguments(parser)
     return parser.parse_args(arguments)
 
 
@@ -54,7 +55,7 @@ def main():
             recorder.record(options)
     record = Record.load(options.folder)
     violations = judge.violations(record)
-    print(json.dumps(judge.summary(record) | {"violations": violations}, indent=2))
+    print(json.dumps(judge.summary(record) | judge.recount(record) | {"violations": violations}, indent=2))
     return 1 if violations else 0
 
 

@@ -12,6 +12,7 @@ cd "$(dirname "$0")/.."
 
 owners="edits lazy-adoption links overwrite users"
 rules="racks replacements roll-call refusals unshare admission trash"
+hardware="--threads 8 --disks 2 --slots 2 --uplink-slots 1 --worker-kbit 8000 2000 8000 4000"
 runs() {
     cat <<END
 rollback --seconds 120 --analysts 4 --nightly 1 --also $owners wrong-clock rollback
@@ -26,13 +27,15 @@ power --cuts 18
 nights --seconds 150
 rules --seconds 150 --analysts 4 --also $rules users rollback
 rules-restore --seconds 150 --analysts 4 --workers 12 --schedulers 5 --also $rules edits lazy-adoption restore
+mornings --seconds 150 --mornings --read-rates 150kB/s $hardware
+links --seconds 150 --analysts 6 --workers 9 $hardware --also racks double-losses
 END
 }
 
 run() {
     local check=(checker "$folder/$2")
     [[ $2 != power ]] || check=(checker.power)
-    [[ $2 != nights ]] || check[0]=checker.nights
+    [[ $2 != nights && $2 != mornings ]] || check[0]=checker.nights
     if python3 -m "${check[@]}" --programs "$programs" --seed "$1" "${@:3}" >"$folder/$2.json" 2>&1; then
         echo "$2, seed $1: held"
         rm -rf "${folder:?}/$2"

@@ -3,6 +3,7 @@
 import struct
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from itertools import accumulate
 from pathlib import Path
 from socket import inet_ntoa
 from typing import NamedTuple
@@ -29,6 +30,8 @@ class Transfer(NamedTuple):
     end_ns: int
     sender: str
     receiver: str
+    # The rate of its slower port.
+    bytes_per_s: int
 
 
 def read(path: Path) -> list[Packet]:
@@ -53,18 +56,19 @@ def read(path: Path) -> list[Packet]:
     return sorted(packets)
 
 
-def transfers(packets, port_bytes_per_s) -> list[Transfer]:
-    longest_gap_ns = 10 * FULL_PACKET_BYTES * 10**9 // port_bytes_per_s
+def transfers(packets, port_bytes_per_s, other_rates=None) -> list[Transfer]:
     found = []
     for flow in flows(packets):
+        ends = flow[0].sender, flow[0].receiver
+        rate = min((other_rates or {}).get(end, port_bytes_per_s) for end in ends)
+        longest_gap_ns = 10 * FULL_PACKET_BYTES * 10**9 // rate
         for burst in bursts(with_new_payload(flow), longest_gap_ns):
             # Tiny packets at the start of a burst are a request or a handshake, up to 4 KiB.
             sent = 0
             for packet in burst:
                 sent += packet.payload_bytes
                 if packet.payload_bytes > SIGNAL_BYTES or sent > 4096:
-                    ends = packet.sender, packet.receiver
-                    found.append(Transfer(packet.time_ns, burst[-1].time_ns, *ends))
+                    found.append(Transfer(packet.time_ns, burst[-1].time_ns, *ends, rate))
                     break
     return found
 
@@ -108,3 +112,18 @@ def peak(transfers) -> int:
     """The most transfers at one time. Two that only touch count as overlapping."""
     starts, ends = sorted(t.start_ns for t in transfers), sorted(t.end_ns for t in transfers)
     return max((n + 1 - bisect_left(ends, start) for n, start in enumerate(starts)), default=0)
+
+
+def peak_rate(transfers) -> int:
+    """The same, but each counts as the rate of its slower port."""
+    edges = [(t.start_ns, -t.bytes_per_s) for t in transfers] + [(t.end_ns, t.bytes_per_s) for t in transfers]
+    return max(accumulate(-change for _, change in sorted(edges)), default=0)
+
+
+def by_uplink(transfers, racks) -> dict[str, list[Transfer]]:
+    found = defaultdict(list)
+    for transfer in transfers:
+        for way, end in ("out of", transfer.sender), ("into", transfer.receiver):
+            if end in racks:
+                found[f"{way} {racks[end]}"].append(transfer)
+    return found

@@ -4,6 +4,7 @@ import time
 from random import Random
 
 from .lab import Lab
+from .record import Doubt, Refusal
 from .workloads import Workload, read_files
 
 
@@ -42,9 +43,12 @@ def count_nightly(lab: Lab, random: Random, nights: list[Workload]):
 def upload(lab, random, workload):
     name = lab.unique("upload")
     lab.expect(name, read_files(workload.files))
+    if is_truncated := workload.answer is None:
+        lab.note(Doubt(name, "a truncated file", []))
     options = ["--token", name, "--block-size", random.choice(["64kB", "256kB", "1MB"])]
-    subject = workload.name if workload.answer is None else name  # Bad input may be refused here already.
-    call = lab.insist("data", "put", name, *workload.files, *options, subject=subject)
+    call = lab.insist("data", "put", name, *workload.files, *options, subject=name)
+    if is_truncated:
+        lab.note(Refusal(str(call), call.status, call.get("error"), [workload.name, "truncated"]))
     return name if call.status == 0 else None
 
 

@@ -144,7 +144,7 @@ def in_order(reads, contigs):
     return sorted(reads, key=lambda entry: (rank[entry[1].contig], entry[1].position))
 
 
-def write_bam(path, contigs, reads, order="coordinate"):
+def write_bam(path, contigs, reads, order="coordinate", tags=str):
     """Writes pairs of a sample and a read. The header states `order`, whether or not it is true."""
     lines = [f"@HD\tVN:1.6\tSO:{order}"]
     lines += [f"@SQ\tSN:{name}\tLN:{len(bases)}" for name, bases in contigs.items()]
@@ -152,6 +152,6 @@ def write_bam(path, contigs, reads, order="coordinate"):
     for number, (sample, read) in enumerate(reads):
         place = f"{read.contig}\t{read.position}\t60\t{read.cigar}\t*\t0\t0"
         group = f"\tRG:Z:g{sample}" if sample else ""
-        lines.append(f"r{number}\t{read.flag}\t{place}\t{read.bases}\t{read.qualities}{group}")
+        lines.append(f"r{number}\t{read.flag}\t{place}\t{read.bases}\t{read.qualities}{group}{tags()}")
     command = ["samtools", "view", "--no-PG", "-b", "-o", path]
     subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from random import Random
 
 from .lab import Lab
-from .record import Lasting, Outage
+from .record import Fault, Lasting, Outage
 
 KEEP_OUTPUTS_H = 24 * 30
 
@@ -69,6 +69,16 @@ def roll_back(lab, random, node):
 
 def flip_bit(lab, random, node):
     lab.fault("corrupt", node, "--under", "blobs", "--seed", str(random.randrange(1000)))
+
+
+def lose_a_worker_and_then_the_leader(lab, random, leader):
+    """The worker returns to a leader that has only the log to tell what it had done."""
+    worker = random.choice(lab.workers)
+    lab.fault("kill", worker)
+    time.sleep(random.uniform(0, 5))
+    lab.note(Fault(["lose-both", worker, leader], lab.now(), hit=True))
+    kill(lab, random, leader)
+    lab.fault("restart", worker)
 
 
 def mislead_a_clock(lab, random, leader):

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from . import capture
-from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
+from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory, Meter
 from .record import Absence, Expiry, Outage, Panic, Record, Refusal, Replacement, Spared, Version
 
 PROMISES = []
@@ -218,19 +218,32 @@ def p3_no_blob_has_all_its_copies_in_one_rack(record):
 
 @promise
 def p4_transfers_never_outnumber_the_slots(record):
-    if (peak := capture.peak(record.transfers())) > record.setup.slots:
-        yield f"{peak} transfers were in {record.setup.slots} slots"
+    """Each counts as its slower port's share of the full rate."""
+    for link, peak in weighed_peaks(record, record.transfers()).items():
+        slots = record.setup.slots if link == "core" else record.links.uplink_slots
+        if peak > slots:
+            yield f"{link}: {peak:g} transfers were in {slots} slots"
+
+
+@promise
+def p4_the_meter_shows_no_less_than_the_packets(record):
+    for meter in record.all(Meter):
+        for link, peak in weighed_peaks(record, record.transfers()).items():
+            if peak > (shown := meter.core if link == "core" else meter.uplink):
+                yield f"{link}: the packets show {peak:g} transfers, and the meter {shown}"
 
 
 @promise
 def p4_a_port_has_one_transfer_each_way(record):
+    """Or several with slower ports, which together have no more than its rate."""
     ports = defaultdict(list)
     for transfer in record.transfers():
-        ports[f"out of {transfer.sender}"].append(transfer)
-        ports[f"into {transfer.receiver}"].append(transfer)
-    for port, transfers in ports.items():
-        if (peak := capture.peak(transfers)) > 1:
-            yield f"{peak} transfers went {port} at once"
+        ports["out of", transfer.sender].append(transfer)
+        ports["into", transfer.receiver].append(transfer)
+    for (way, port), transfers in ports.items():
+        rate = record.links.bytes_per_s.get(port, record.setup.port_bytes_per_s)
+        if (peak := capture.peak_rate(transfers) / rate) > 1:
+            yield f"{peak:g} transfers went {way} {port} at once"
 
 
 @promise
@@ -278,7 +291,6 @@ def p5_nothing_fails_without_a_cause(record):
             yield f"job {job['job']} ended as {job['state']}: {job['message']}"
     for call in record.calls("put", "adopt", "submit", "run", "wait"):
         is_excused = call.get("state") in ("failed", "cancelled") or call.subject in doubtful
-        is_excused |= call.verb == "put" and call.subject in bad
         if call.status == 1 and not is_excused:
             yield f"{call} failed: {call.get('error')}"
 
@@ -404,6 +416,27 @@ def summary(record):
     } | {what: count for extra in record.setup.also for what, count in tried(record, extra)}
 
 
+def weighed_peaks(record, transfers):
+    links = {"core": transfers} | capture.by_uplink(transfers, record.links.racks)
+    return {link: capture.peak_rate(own) / record.setup.port_bytes_per_s for link, own in sorted(links.items())}
+
+
+def recount(record):
+    """The peaks by the packets beside the meter's, and those around the faults of schedulers."""
+    transfers, found = record.transfers(), {}
+    blows = [it for it in record.all(Fault) if it.hit and it.words[0] in ("kill", "pause", "partition", "wipe")]
+    for meter in record.all(Meter):
+        times = [(meter.began_unix_s + it.time) * 1e9 for it in blows if it.words[1].startswith("scheduler")]
+        near = [it for it in transfers if any(at - 1e9 < it.end_ns and it.start_ns < at + 10e9 for at in times)]
+        found = {
+            "meter": {"core": meter.core, "uplink": meter.uplink},
+            "weighed peaks": weighed_peaks(record, transfers),
+            "transfers around failovers": len(near),
+            "weighed peaks around failovers": weighed_peaks(record, near),
+        }
+    return found
+
+
 def tried(record, extra):
     """What shows that a run did what `--also` asked of it."""
     calls, reasons = record.all(Call), [doubt.reason for doubt in record.all(Doubt)]
@@ -435,6 +468,8 @@ def tried(record, extra):
         yield "blobs in a trash", sum(len(it.trashed) for it in record.all(Expiry))
     elif extra in ("rollback", "restore"):
         yield "calls in a lost history", len(record.detour())
+    elif extra == "double-losses":
+        yield "leaders lost after a worker", sum(it.words[0] == "lose-both" for it in record.all(Fault))
     elif extra == "wrong-clock":
         clocks = [it.words for it in record.all(Fault) if it.words[0] == "clock"]
         yield "wrong clocks", sum(words[2] not in ("0", "1h", "-1h") for words in clocks)

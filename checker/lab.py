@@ -55,8 +55,9 @@ class Lab:
 
     def blobs(self, kind="blobs"):
         """The ids of the blobs in each worker's store, or in its `trash`."""
-        folders = {worker: self.node_folder(worker) / "disk" / kind for worker in self.workers}
-        names = {worker: [f.name for f in folder.glob("*")] for worker, folder in folders.items()}
+        names = {worker: [] for worker in self.workers}
+        for worker, disk in itertools.product(self.workers, ["disk", "disk/mount-*/sluice"]):
+            names[worker] += [f.name for f in self.node_folder(worker).glob(f"{disk}/{kind}/*")]
         if kind == "trash":
             # There a blob's name begins with its id, and the empty file `minute-N` is the trash's clock.
             ids = {worker: [name.split("-")[0] for name in names[worker]] for worker in names}

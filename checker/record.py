@@ -6,6 +6,7 @@ on the recorder's monotonic clock.
 
 import json
 from dataclasses import asdict, dataclass, field, is_dataclass
+from functools import cached_property
 from pathlib import Path
 
 from . import capture
@@ -25,6 +26,24 @@ class Setup:
     also: list[str] = field(default_factory=list)
     # Each worker's rack, if they were told any.
     racks: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass
+class Links:
+    """How the lab was told to shape its network: by address, the ports of other rates and the racks with uplinks."""
+
+    bytes_per_s: dict[str, int] = field(default_factory=dict)
+    racks: dict[str, str] = field(default_factory=dict)
+    uplink_slots: int = 0
+
+
+@dataclass
+class Meter:
+    """The lab's own peaks, and when the record began by the capture's clock."""
+
+    core: int
+    uplink: int
+    began_unix_s: float
 
 
 @dataclass
@@ -248,6 +267,37 @@ class Delivery:
 
 
 @dataclass
+class LookUp:
+    """A question about a job, or `by_name` about a cohort, and the digest of its answer."""
+
+    cohort: str
+    by_name: bool
+    user: str | None
+    # The fields of a `nights.questions.Question`.
+    question: dict
+    start: float
+    end: float
+    status: int | None
+    job: int | None
+    found: str | None
+    error: str | None = None
+    warns_of_an_edit: bool = False
+
+
+@dataclass
+class Withdrawal:
+    """The outputs that `data withdraw` named, and the files that the cohort had afterwards."""
+
+    cohort: str
+    samples: list[str]
+    start: float
+    end: float
+    outputs: list[dict]
+    removes_them: bool
+    files: list[str]
+
+
+@dataclass
 class Erasure:
     """What the workers' disks had of withdrawn samples once no output had them, and what the status still showed."""
 
@@ -295,5 +345,9 @@ class Record:
     def setup(self) -> Setup:
         return self.all(Setup)[0]
 
+    @cached_property
+    def links(self) -> Links:
+        return (self.all(Links) or [Links()])[-1]
+
     def transfers(self):
-        return capture.transfers(self.packets, self.setup.port_bytes_per_s)
+        return capture.transfers(self.packets, self.setup.port_bytes_per_s, self.links.bytes_per_s)

@@ -1,17 +1,18 @@
 """Runs clients against a lab while its nodes fail, lets it recover, and records it all."""
 
 import itertools
+import json
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from . import clients, faults, history, owners, stories, workloads
+from . import clients, faults, hardware, history, owners, stories, workloads
 from .lab import Lab
-from .record import AUDIT, Disks, Panic, Setup, Spared
+from .record import AUDIT, Disks, Meter, Panic, Setup, Spared
 
 STORIES = owners.STORIES | stories.STORIES
-EXTRAS = [*STORIES, *history.WAYS, *faults.LASTING, "wrong-clock", "admission", "trash"]
+EXTRAS = [*STORIES, *history.WAYS, *faults.LASTING, "wrong-clock", "admission", "trash", "double-losses"]
 RACKS = 3
 USERS = ["ada", "bob"]
 
@@ -50,6 +51,8 @@ def record_load(options, jobs, load, *flags):
 def collect(lab: Lab) -> None:
     """Adds the packets, and any panic in a node's log, to the record."""
     lab.command("meter", "--pcap", lab.folder / "capture.pcap")
+    meter = json.loads(lab.command("meter", "--json").stdout)
+    lab.note(Meter(meter["peak_transfers"], meter["peak_uplink_transfers"], time.time() - lab.now()))
     for node in lab.schedulers + lab.workers:
         log = (lab.node_folder(node) / "log").read_text(errors="replace")
         for line in log.splitlines():
@@ -86,6 +89,7 @@ def start(lab, options, flags):
         *["--policy=planned"] * (not (options.aim_at or options.nightly or options.also)),
         *(f"--scheduler-flag={flag}" for flag in own),
         "--worker-flag=--allow-stream",
+        *hardware.prepare(lab, options),
         *flags,
     )
 
@@ -164,7 +168,10 @@ def load(lab, jobs, options):
         others = [faults.mislead_a_clock] * 2 * ("wrong-clock" in options.also) + others
         unremembered = [way] if way else []
         outages = [faults.empty_most_schedulers] * ("admission" in options.also) + faults.OUTAGES
-        for fault in itertools.cycle(outages + others):
+        kinds = outages + others
+        if "double-losses" in options.also:
+            kinds = [fault for other in kinds for fault in (faults.lose_a_worker_and_then_the_leader, other)]
+        for fault in itertools.cycle(kinds):
             time.sleep(random.uniform(5, 10))
             if unremembered and lab.now() >= deadline - options.seconds * 0.6:
                 unremembered.pop().remember()
@@ -185,7 +192,8 @@ def load(lab, jobs, options):
     else:
         actors += [scheduler_faults]
         actors += [deal(faults.ON_WORKERS, lambda random: random.choice(lab.workers[1:]), 2)] * 2
-        actors += [deal(faults.ON_THE_FIRST_WORKER, lambda _: lab.workers[0], 8)]
+        on_the_first = faults.ON_THE_FIRST_WORKER + [hardware.lose_a_disk] * 4 * (options.disks > 1)
+        actors += [deal(on_the_first, lambda _: lab.workers[0], 8)]
     actors += [nightly_analyst] * options.nightly
     actors += [owner(STORIES[name]) for name in options.also if name in STORIES]
     if lab.racks and not lasting:

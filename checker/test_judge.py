@@ -5,7 +5,7 @@ from dataclasses import asdict, replace
 
 from . import capture, judge
 from .capture import Packet
-from .record import Answer, Call, Detour, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory
+from .record import Answer, Call, Detour, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Links, Memory, Meter
 from .record import Absence, Outage, Panic, Record, Refusal, Replacement, Setup, Spared, Version
 
 MS = 10**6
@@ -38,6 +38,7 @@ COMMITTED, FAILED = job(1, "committed"), job(2, "failed", "cut.bam is truncated"
 IN_STAGES = {"report": {"stages": [{}, {}], "waves": [{}, {}]}}
 FAILURE = {"error_kind": "failed"}
 RACKS = {"worker-0": "a", "worker-1": "b", "worker-2": "b", "worker-3": "b"}
+LINKS = Links({"s1": 500_000, "s2": 500_000}, {"s1": "a", "s2": "a", "fast": "a"}, uplink_slots=1)
 REPLACED = Replacement("fetch", 0, "", "old", "new", "new", {"out.previous": "old"})
 HONEST = [
     Setup(seed=1, slots=2, port_bytes_per_s=10**6, max_running=1, max_queued=1, racks=RACKS),
@@ -173,8 +174,21 @@ FORGERIES = {
     judge.p4_transfers_never_outnumber_the_slots: [
         stream("c", "d", 1),
         stream("c", "d", -10, sizes=[400] * 12),
+        [Links({"d": 10**3}), *stream("c", "d", 1)],
+        [LINKS, *stream("s1", "d", 90), *stream("fast", "e", 90)],
+        [LINKS, *stream("d", "s1", 90), *stream("e", "fast", 90)],
+        # On a slow port so long a gap does not end a transfer.
+        [LINKS, *stream("s1", "d", 90, gap_ms=30), *stream("fast", "e", 100)],
     ],
-    judge.p4_a_port_has_one_transfer_each_way: [stream("a", "d", 0), stream("d", "b", 0)],
+    judge.p4_the_meter_shows_no_less_than_the_packets: [
+        [Meter(1, 0, 0)],
+        [LINKS, Meter(2, 0, 0), *stream("s1", "d", 90)],
+    ],
+    judge.p4_a_port_has_one_transfer_each_way: [
+        stream("a", "d", 0),
+        stream("d", "b", 0),
+        [LINKS, *stream("s1", "d", 90), *stream("s1", "e", 90)],
+    ],
     judge.p4_payload_crosses_only_on_the_data_port: [stream("c", "d", 9, ports=(50000, 80))],
     judge.p5_jobs_beyond_the_limits_are_queued_or_refused: [
         [listing(3, job(1, "running"), job(2, "running"))],
@@ -252,6 +266,10 @@ class Recount(unittest.TestCase):
     def test_a_gap_of_over_ten_packets_ends_a_transfer(self):
         self.assertEqual(self.spans_ms(stream("a", "b", 0, gap_ms=15)), [(0, 15)])
         self.assertEqual(self.spans_ms(stream("a", "b", 0, gap_ms=16)), [(0, 0), (16, 16)])
+
+    def test_two_transfers_of_half_the_rate_weigh_one(self):
+        record = Record([*HONEST, LINKS], sorted(stream("s1", "d", 0) + stream("s2", "d", 0)))
+        self.assertEqual(judge.weighed_peaks(record, record.transfers()), {"core": 1, "out of a": 1})
 
     def test_a_handshake_is_left_out(self):
         self.assertEqual(self.spans_ms(stream("a", "b", 0, sizes=[60, 19, 68, 5])), [(2, 3)])

@@ -5,6 +5,8 @@ import json
 import sys
 from pathlib import Path
 
+from .. import hardware
+from ..judge import recount
 from ..record import Record
 from . import judge, recorder, truth
 
@@ -21,13 +23,17 @@ def main() -> int:
     add("--threads", type=int, default=1, help="of each worker")
     add("--slots", type=int, default=3)
     add("--port-kbit", type=int, default=8000, help="each port's rate, in kbit/s")
+    add("--read-rates", help="of the workers' disks in turn, such as 200kB/s,1GB/s")
+    add("--mornings", action="store_true", help="also look-ups, withdrawals, and files on the workers' own disks")
+    hardware.add_arguments(parser)
     options = parser.parse_args()
     options.folder, options.programs = options.folder.resolve(), options.programs.resolve()
     if not options.folder.exists():
         recorder.record(options)
     case = judge.Case(Record.load(options.folder), truth.Truth(truth.count_lanes(options.folder / "input")))
     violations = judge.violations(case)
-    print(json.dumps(judge.summary(case) | judge.chances(case) | {"violations": violations}, indent=2))
+    counts = judge.summary(case) | judge.chances(case) | recount(case.record)
+    print(json.dumps(counts | {"violations": violations}, indent=2))
     return 1 if violations else 0
 
 

@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
@@ -23,13 +24,25 @@ class Cohort:
     def __init__(self, lab: Lab, number: int, genome: dict[str, str], lanes: dict[str, list[cohort.Read]]) -> None:
         self.lab, self.genome, self.lanes = lab, genome, lanes
         self.name, self.owner, self.reader = f"cohort-{number}", f"owner-{number}", f"reader-{number}"
-        # These three are replaced and never changed, since several threads read them.
+        # These four are replaced and never changed, since several threads read them.
         self.files: dict[str, dict[str, str]] = {}
         self.sheet: dict[str, str] = {}
         self.ever_had: set[str] = set()
+        self.withdrawn: set[str] = set()
         self.nights: list[Night] = []
         self.removed: set[int] = set()
         self.shared: set[int] = set()
+        self.open_to_the_guest: set[int] = set()
+
+    def counted(self) -> dict[str, dict[str, str]]:
+        """The files, without the lanes of those who were taken out with `data withdraw`."""
+        return {
+            file: {sample: lane for sample, lane in lanes.items() if sample not in self.withdrawn}
+            for file, lanes in self.files.items()
+        }
+
+    def may_rename(self, sample: str) -> bool:
+        return True
 
     def kept(self) -> list[Night]:
         return [night for night in self.nights if night.job not in self.removed]
@@ -42,7 +55,7 @@ class Cohort:
 
     def edit(self, random: Random) -> None:
         file = random.choice(sorted(self.files))
-        sample = random.choice(sorted(self.files[file]))
+        sample = random.choice(sorted(self.counted()[file]))
         hers = [name for name, lanes in self.files.items() if sample in lanes]
         growth = [
             (self.new_files([self.new_sample()], [self.new_sample()]), []),
@@ -62,13 +75,11 @@ class Cohort:
         random.shuffle(unused)
         added = {file: {sample: unused.pop() for sample in samples} for file, samples in new.items()}
         for file, lanes in added.items():
-            reads = [(sample, read) for sample, lane in lanes.items() for read in self.lanes[lane]]
-            cohort.write_bam(folder / file, self.genome, cohort.in_order(reads, self.genome))
-        uploads = [folder / file for file in added]
+            self.write(folder / file, lanes)
         if not self.files:
-            words = ["put", self.name, *uploads]
+            words = ["put", self.name, *(folder / file for file in added)]
         elif added:
-            source = random.choice([uploads, ["--adopt", folder, "--shared"]])
+            source = self.source(random, folder, added)
             words = ["add", self.name, "--replace", *(f"--remove={file}" for file in gone), *source]
         else:
             words = ["drop", self.name, *gone]
@@ -79,11 +90,19 @@ class Cohort:
         if call.status == 0:
             self.files = {file: lanes for file, lanes in self.files.items() if file not in gone} | added
             self.ever_had = self.ever_had | set(samples_of(added, {}))
-            lab.note(Holding(self.name, start, call.end, self.files))
+            lab.note(Holding(self.name, start, call.end, self.counted()))
+
+    def write(self, file: Path, lanes: dict[str, str], tags: Callable[[], str] = str) -> None:
+        reads = [(sample, read) for sample, lane in lanes.items() for read in self.lanes[lane]]
+        cohort.write_bam(file, self.genome, cohort.in_order(reads, self.genome), tags=tags)
+
+    def source(self, random: Random, folder: Path, added: dict[str, dict[str, str]]) -> list:
+        """The words that give `data add` these files of the folder."""
+        return random.choice([[folder / file for file in added], ["--adopt", folder, "--shared"]])
 
     def rename(self, random: Random) -> None:
         """The sheet parts some lanes from their samples, and may join them to each other."""
-        single = [file for file, lanes in self.files.items() if len(lanes) == 1]
+        single = [file for file, lanes in self.files.items() if len(lanes) == 1 and self.may_rename(*lanes)]
         chosen = random.sample(single, min(len(single), random.randrange(4)))
         self.sheet = {file: f"alias-{random.randrange(2)}" for file in chosen}
 
@@ -171,7 +190,7 @@ class Cohort:
             contig, first = random.choice(list(LENGTHS)), random.randint(1, 500)
             region = f"{contig}:{first}-{random.randint(first, LENGTHS[contig])}"
             # The output may lack one of these, and must then refuse.
-            names = sorted(samples_of(self.files, night.sheet))
+            names = sorted(samples_of(self.counted(), night.sheet))
             samples = random.sample(names, min(2, len(names)))
             region, samples = random.choice([(region, None), (None, samples), (region, samples)])
             with self.lab.acting_as(night.user):
@@ -185,6 +204,7 @@ class Cohort:
         is_version = lab.insist("status", night.job).get("is_version")
         if lab.insist("share", name, GUEST).status != 0:
             return
+        self.open_to_the_guest.add(night.job)
         reference = lab.folder / "input" / "reference.fa"
         forbidden = [["data", "ls", self.name]]
         forbidden += [["submit", "variants", "--reference", reference, "--deliver=changes", f"data:{self.name}"]]

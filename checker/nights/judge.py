@@ -1,11 +1,14 @@
 """The promises about nights. Each is a function of the record and of samtools' counts, and yields its violations."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from .. import capture, judge
-from ..record import Call, Delivery, Erasure, Fault, Holding, Night, Record
-from .truth import OPTIONS, Truth, samples_of
+from ..record import Call, Delivery, Erasure, Fault, Holding, LookUp, Night, Record, Withdrawal
+from . import questions
+from .questions import Question
+from .truth import OPTIONS, Allele, Truth, digest_of, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -14,6 +17,7 @@ GENERAL = [
     judge.p2_no_job_is_forgotten,
     judge.p2_one_token_is_one_job,
     judge.p4_transfers_never_outnumber_the_slots,
+    judge.p4_the_meter_shows_no_less_than_the_packets,
     judge.p4_a_port_has_one_transfer_each_way,
     judge.p4_payload_crosses_only_on_the_data_port,
     judge.p5_nothing_is_answered_without_a_quorum,
@@ -37,16 +41,44 @@ class Case:
         self.possible: dict[int, list[Holding]] = {}
         self.unexplained: list[Delivery] = []
         for job, night in sorted(self.nights.items()):
-            history = [holding for holding in record.all(Holding) if holding.cohort == night.cohort]
-            ends = [holding.end for holding in history[1:]] + [math.inf]
-            spans = zip(history, ends, strict=True)
-            self.possible[job] = [held for held, gone in spans if held.start < night.accepted and night.start < gone]
+            self.possible[job] = self.holdings(night.cohort, night.start, night.accepted)
             for delivery in self.deliveries:
                 if delivery.job == job and delivery.found is not None:
                     if fitting := [held for held in self.possible[job] if delivery.found in self.right(delivery, held)]:
                         self.possible[job] = fitting
                     else:
                         self.unexplained.append(delivery)
+        self.look_ups = record.all(LookUp)
+        self.wrong: list[LookUp] = []
+        for asked in self.look_ups:
+            if asked.found:
+                if fitting := [held for held in self.possible[asked.job] if asked.found in self.answers(asked, held)]:
+                    self.possible[asked.job] = fitting
+                else:
+                    self.wrong.append(asked)
+
+    def holdings(self, cohort: str, start: float, end: float) -> list[Holding]:
+        """Those that the cohort may have had at some time in this span."""
+        history = [holding for holding in self.record.all(Holding) if holding.cohort == cohort]
+        ends = [holding.end for holding in history[1:]] + [math.inf]
+        return [held for held, gone in zip(history, ends, strict=True) if held.start < end and start < gone]
+
+    def rows(self, job: int) -> list[set[Allele]]:
+        """For each holding that the job may have counted."""
+        night = self.nights[job]
+        options = OPTIONS[night.options]
+        return [self.truth.rows(samples_of(held.files, night.sheet), options) for held in self.possible[job]]
+
+    def answers(self, asked: LookUp, held: Holding) -> Iterator[str | None]:
+        """The digests that a look-up may give if its job counted these files, or None for a refusal."""
+        night, question = self.nights[asked.job], Question(**asked.question)
+        samples, options = samples_of(held.files, night.sheet), OPTIONS[night.options]
+        for old in self.rows(question.new_since) if question.new_since else [set()]:
+            text = questions.answer(question, self.truth, samples, options, old)
+            yield None if text is None else digest_of(text)
+
+    def needs_pileups(self, asked: LookUp) -> list[bool]:
+        return [Question(**asked.question).needs_pileups(rows) for rows in self.rows(asked.job or 0)]
 
     def right(self, delivery: Delivery, held: Holding) -> Iterator[dict[str, str]]:
         """What the folder may have, if its job counted these files."""
@@ -149,6 +181,75 @@ def no_night_fails_without_a_cause(case: Case) -> Iterator[str]:
 
 
 @promise
+def a_look_up_gives_what_samtools_counts(case: Case) -> Iterator[str]:
+    yield from (f"{asked} is wrong" for asked in case.wrong)
+    for asked in case.look_ups:
+        if (asked.status == 0) != bool(asked.found):
+            yield f"{asked} has a status that belies its folder"
+
+
+@promise
+def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
+    versions = {job["job"] for _, job in judge.sightings(case.record) if job.get("is_version")}
+    for asked in case.look_ups:
+        if not (asked.status and asked.job):
+            continue
+        question, region = Question(**asked.question), OPTIONS[case.nights[asked.job].options].region
+        is_gone = case.is_removed(asked.job, asked.end) or case.is_removed(question.new_since, asked.end)
+        is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
+        has_pileups = asked.job in versions and asked.user != "guest" and not question.leaves(region)
+        if not is_gone and not is_invalid and (has_pileups or not any(case.needs_pileups(asked))):
+            yield f"{asked} failed"
+
+
+@promise
+def a_share_of_an_output_gives_only_its_rows(case: Case) -> Iterator[str]:
+    for asked in case.look_ups:
+        if asked.user == "guest" and asked.found and all(case.needs_pileups(asked)):
+            yield f"{asked} was answered from the pileups"
+
+
+@promise
+def a_data_sets_name_stands_for_its_owners_newest_whole_output_that_the_caller_may_read(case: Case) -> Iterator[str]:
+    shares = [call for call in case.record.calls("share") if call.words[2] == "guest"]
+    for asked in case.look_ups:
+        if not asked.by_name:
+            continue
+        allowed, newest = {0}, 0
+        for job, night in case.nights.items():
+            is_whole = night.cohort == asked.cohort and not OPTIONS[night.options].region and not night.error
+            own = [call for call in shares if call.words[1] == f"job-{job}"]
+            may_read = asked.user != "guest" or any(call.start < asked.end for call in own)
+            can_read = asked.user != "guest" or any(call.status == 0 and call.end < asked.start for call in own)
+            if is_whole and night.user.startswith("owner") and may_read:
+                allowed.add(job)
+                if can_read and night.end < asked.start and not case.is_removed(job, asked.end):
+                    newest = max(newest, job)
+        if (asked.job or 0) not in allowed or (asked.job or 0) < newest:
+            yield f"{asked} should have been about job {newest}, or a later one of {sorted(allowed)}"
+        elif asked.found and not asked.warns_of_an_edit:
+            counted = [held.files for held in case.possible[asked.job]]
+            if all(held.files not in counted for held in case.holdings(asked.cohort, asked.start, asked.end)):
+                yield f"{asked} does not warn that the data set has changed"
+
+
+@promise
+def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: Case) -> Iterator[str]:
+    gone: set[int] = set()
+    for one in case.record.all(Withdrawal):
+        title, named = f"the withdrawal of {one.samples} at {one.start:.1f} s", {out["job"]: out for out in one.outputs}
+        if set(one.files) != set(case.holdings(one.cohort, one.start, one.end)[-1].files):
+            yield f"{title} left the files {one.files}"
+        for job, night in case.nights.items():
+            is_kept = not night.error and job not in gone and not case.is_removed(job, one.end)
+            if night.cohort == one.cohort and night.accepted < one.start and is_kept:
+                has_her = all(samples_of(held.files, {}).keys() & one.samples for held in case.possible[job])
+                if has_her and (job not in named or named[job]["removed"] != one.removes_them):
+                    yield f"{title} says of job {job}, which has her: {named.get(job)}"
+        gone |= {job for job in named if named[job]["removed"]}
+
+
+@promise
 def a_withdrawn_sample_is_erased_once_no_output_has_her(case: Case) -> Iterator[str]:
     for erasure in case.record.all(Erasure):
         yield from erasure.pending
@@ -170,7 +271,11 @@ def summary(case: Case) -> dict[str, int]:
     record, folders = case.record, [delivery for delivery in case.deliveries if delivery.found]
     commits = [job for _, job in judge.sightings(record) if job["state"] == "committed"]
     faults = [fault.time for fault in record.all(Fault) if fault.hit]
-    return {
+    mornings = {
+        "look-ups answered": sum(bool(asked.found) for asked in case.look_ups),
+        "withdrawals": len(record.all(Withdrawal)),
+    }
+    return (mornings if "mornings" in record.setup.also else {}) | {
         "faults": len(faults),
         "faults in a night": sum(any(one.start < time < one.end for one in case.nights.values()) for time in faults),
         "calls": len(record.all(Call)),
@@ -188,7 +293,20 @@ def chances(case: Case) -> dict[str, int]:
     """What a short run may happen to miss."""
     folders = [delivery for delivery in case.deliveries if delivery.found]
     torn = {(one.job, one.user) for one in case.deliveries if one.status is None and one.litter and not one.found}
-    return {
+    answered = [asked for asked in case.look_ups if asked.found]
+    of_alleles = [asked for asked in answered if asked.question["alleles"]]
+    of_guests = [asked for asked in case.look_ups if asked.user == "guest" and asked.job]
+    moved = [call.get("bytes", {}) for call in case.record.calls("nodes")]
+    listed = [dataset for call in case.record.calls("ls") for dataset in call.get("datasets", [])]
+    return dict(Counter(f"look-ups of {asked.question['kind']}" for asked in answered)) | {
+        "look-ups of alleles without a row": sum(all(case.needs_pileups(asked)) for asked in of_alleles),
+        "look-ups of what is new": sum(bool(asked.question["new_since"]) for asked in answered),
+        "look-ups by a data set's name": sum(asked.by_name for asked in answered),
+        "look-ups of guests": sum(bool(asked.found) for asked in of_guests),
+        "guests who asked for pileups": sum(all(case.needs_pileups(asked)) for asked in of_guests),
+        "most bytes of spare runs in a term": max((sent.get("spare_run", 0) for sent in moved), default=0),
+        "most stand-ins of a cohort": max((dataset.get("stand_ins", 0) for dataset in listed), default=0),
+        "lost disks": sum(fault.words[0] == "lose-disk" for fault in case.record.all(Fault)),
         "pieces": sum(bool(delivery.region or delivery.samples) for delivery in folders),
         "folders of guests": sum(delivery.user == "guest" for delivery in folders),
         "changes of readers": sum(one.of_changes and (one.user or "").startswith("reader") for one in folders),

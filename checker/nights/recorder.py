@@ -1,28 +1,35 @@
 """Runs the cohorts' clients while nodes and racks fail. Then it destroys a rack, and has samples erased."""
 
 import itertools
+import re
 import subprocess
 import time
+import zlib
 from argparse import Namespace
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from random import Random
 
-from .. import faults
+from .. import faults, hardware
 from ..judge import ENDS
 from ..lab import Lab
-from ..record import Disks, Erasure, Setup
+from ..record import Disks, Erasure, Night, Setup
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
 from . import truth
 from .clients import GUEST, SAMPLE_NAME, Cohort, fetch
+from .mornings import MorningCohort
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
 # How long the workers may take to delete what the status no longer shows.
 DELETION_S = 45
+# The id of a read group, and then its sample, as in a file's header.
+READ_GROUP = re.compile(rb"g(donor-\d+-z).\1", re.DOTALL)
+BGZF_MAGIC = b"\x1f\x8b\x08\x04"
 
 Step = Callable[[Random], None]
 
@@ -33,13 +40,23 @@ def record(options: Namespace) -> None:
     genome, lanes = truth.make_lanes(options.folder / "input", random)
     lab = Lab(options.programs, options.folder, options.workers, 3)
     lab.racks = {worker: f"rack-{number * RACKS // options.workers}" for number, worker in enumerate(lab.workers)}
-    lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, racks=lab.racks))
+    also = ["mornings"] * options.mornings
+    lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
-    others = [f"--clients={5 * options.cohorts + 6}", "--keep-files", "--worker-flag=--allow-stream"]
+    others = [f"--clients={(5 + 2 * options.mornings) * options.cohorts + 6}"]
+    others += ["--keep-files", "--worker-flag=--allow-stream"]
+    others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
+    others += hardware.prepare(lab, options)
     lab.command("up", *shape, *switch, *others)
     try:
         cohorts = [Cohort(lab, number, genome, lanes) for number in range(options.cohorts)]
+        if options.mornings:
+            alt_reads = truth.Truth(truth.count_lanes(options.folder / "input")).alt_reads
+            seen = sorted(allele for reads in alt_reads.values() for allele in reads.elements())
+            cohorts = [MorningCohort(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
+            for worker in lab.workers:
+                lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
         for user in [GUEST, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
             issue = ["--cluster=", "credentials", "issue", lab.credentials, "--user", user]
             subprocess.run([options.programs / "sluice", *issue], check=True, capture_output=True)
@@ -51,6 +68,8 @@ def record(options: Namespace) -> None:
             cohort.plain_night(tells_changes=number % 2 == 1)
         load(lab, cohorts, options)
         lose_a_rack(lab, cohorts)
+        if options.mornings:
+            lose_another_rack(lab, cohorts)
         erase(lab, cohorts, random)
         for dataset in datasets(lab):
             lab.insist("data", "rm", dataset["name"])
@@ -92,10 +111,12 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
     doomed = [worker for worker, rack in lab.racks.items() if rack == DOOMED_RACK]
     on_the_leader = [faults.pause, restart_schedulers, faults.kill, faults.cut_off, faults.wipe, faults.kill_everything]
     on_workers = [faults.kill, faults.pause, faults.cut_off, drain, faults.cut_pair, faults.fill_disk]
+    on_the_leader = [faults.lose_a_worker_and_then_the_leader] * 2 * options.mornings + on_the_leader
+    on_the_doomed = [hardware.lose_a_disk] * 2 * (options.disks > 1) + [faults.wipe, faults.roll_back]
     actors = [
         (deal(on_the_leader, whole_leader), 20, False),
         (deal(on_workers, lambda random: random.choice(lab.workers)), 4, False),
-        (deal([faults.wipe, faults.roll_back], lambda random: random.choice(doomed)), 25, False),
+        (deal(on_the_doomed, lambda random: random.choice(doomed)), 25, False),
         (deal(faults.ON_RACKS, lambda random: f"rack-{random.randrange(RACKS)}"), 30, False),
         (deal([wipe_after_a_commit], lambda _: DOOMED_RACK), 40, False),
     ]
@@ -103,10 +124,15 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
         actors += [(cohort.edit, 3, True), (cohort.prune, 3, True), (cohort.browse, 1.5, True)]
         actors += [(partial(cohort.random_night, user=cohort.owner), 0.5, True)]
         actors += [(partial(cohort.random_night, user=cohort.reader), 2, True)]
+    actors += [(cohort.ask, 0.5, True) for cohort in with_mornings(cohorts)] * 2
     with ThreadPoolExecutor(len(actors)) as pool:
         randoms = (Random(f"{options.seed} {number}") for number in itertools.count())
         for running in [pool.submit(repeat, *actor, next(randoms)) for actor in actors]:
             running.result()
+
+
+def with_mornings(cohorts: list[Cohort]) -> list[MorningCohort]:
+    return [cohort for cohort in cohorts if isinstance(cohort, MorningCohort)]
 
 
 def restart_schedulers(lab: Lab, _random: Random, _leader: str) -> None:
@@ -133,11 +159,28 @@ def read_all(lab: Lab, cohorts: list[Cohort]) -> None:
 def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
     lab.wait_until(lambda: lab.all_up("workers"))
     lab.wait_until(lambda: all(job["state"] in ENDS for job in lab.insist("jobs").get("jobs", [])))
+    for cohort in with_mornings(cohorts):
+        cohort.adopt_again()
     # Three copies are in two racks at least. The count for a data set is no use, since some of its files are adopted.
     lab.wait_until(lambda: not any(map(lacks_copies, datasets(lab))), every_s=1)
     lab.fault("destroy", "rack-1")
     read_all(lab, cohorts)
     lab.fault("restart", "rack-1")
+    lab.wait_until(lambda: lab.all_up("workers"))
+
+
+def lose_another_rack(lab: Lab, cohorts: list[Cohort]) -> None:
+    """Every file is read again, though some have now lost both of their own copies and have only a stand-in."""
+
+    def is_safe(dataset: dict) -> bool:
+        return dataset["copies"] >= 2 and not lacks_copies(dataset)
+
+    lab.wait_until(lambda: all(map(is_safe, datasets(lab))), every_s=1)
+    lab.fault("kill", "rack-2")
+    for cohort in cohorts:
+        with lab.acting_as(cohort.owner):
+            cohort.run(Night(cohort.name, cohort.owner, "usual", {}, False, None, lab.now()), ["--reuse=none"])
+    lab.fault("restart", "rack-2")
     lab.wait_until(lambda: lab.all_up("workers"))
 
 
@@ -150,7 +193,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     """First a version stays, which must outlive the rewriting of its batches. Then everyone is withdrawn."""
 
     def withdrawn() -> set[str]:
-        return {name for cohort in cohorts for name in cohort.ever_had - set(truth.samples_of(cohort.files, {}))}
+        return {name for cohort in cohorts for name in cohort.ever_had - set(truth.samples_of(cohort.counted(), {}))}
 
     def pending() -> list[str]:
         stores = [store for dataset in datasets(lab) for store in dataset["stores"]]
@@ -158,8 +201,12 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         return [f"store {store['id']} has {key}: {store[key]}" for store in stores for key in keys if store[key]]
 
     def remove_outputs(spared: set[int], blobs: set[str]) -> None:
-        before, away = len(traces(lab, withdrawn(), blobs)), random.choice(lab.workers)
+        in_files = {name for cohort in cohorts for name in truth.samples_of(cohort.files, {})}
+        left = partial(traces, lab, withdrawn(), blobs, in_files)
+        before, away = len(left()), random.choice(lab.workers)
         lab.fault("kill", away)
+        for one in with_mornings(cohorts):
+            one.remove_outputs_of_the_withdrawn()
         for dataset in datasets(lab):
             if dataset["name"].startswith("job-") and int(dataset["name"][4:]) not in spared:
                 lab.insist("data", "rm", dataset["name"])
@@ -170,33 +217,62 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         lab.fault("restart", away)
         lab.wait_until(lambda: lab.all_up("workers") and not pending(), every_s=1)
         limit = lab.now() + DELETION_S
-        while (left := traces(lab, withdrawn(), blobs)) and lab.now() < limit:
+        while left() and lab.now() < limit:
             time.sleep(2)
-        lab.note(Erasure(sorted(withdrawn()), traces(lab, withdrawn(), blobs), pending(), before))
+        lab.note(Erasure(sorted(withdrawn()), left(), pending(), before))
 
+    hers: set[str] = set()
+    for one in with_mornings(cohorts):
+        for sample in one.last_to_withdraw(random):
+            # Those of a file that stays are made anew, without her pileups.
+            hers |= {Path(trace.split()[0]).name for trace in traces(lab, {sample}, set(), set())}
+            one.withdraw(sample)
     for cohort in cohorts:
         # The first of these may name somebody as withdrawn.
         cohort.plain_night(tells_changes=True)
         cohort.plain_night(tells_changes=True)
-    remove_outputs({night.job for cohort in cohorts for night in cohort.nights[-1:]}, set())
+    remove_outputs({night.job for cohort in cohorts for night in cohort.nights[-1:]}, hers)
     read_all(lab, cohorts)
 
     # Not every blob has its samples' names in it. But all of these are made of samples that are now withdrawn.
     blobs = {blob for kind in ("blobs", "trash") for names in lab.blobs(kind).values() for blob in names}
+    blobs |= {run for names in lab.blobs("kept").values() for run in names} - {"in-use"}
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))
     remove_outputs(set(), blobs)
 
 
-def traces(lab: Lab, samples: set[str], blobs: set[str]) -> list[str]:
-    """The workers' files that name one of these samples, or are one of these blobs."""
+def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> list[str]:
+    """The workers' files that name one of these samples, or are one of these blobs.
+
+    A file of reads stays whole while it has another sample. Of those `in_files`, its read groups may be listed too.
+    """
+
+    def unless_in_files(read_group: re.Match) -> bytes:
+        return b"" if read_group[1].decode() in in_files else read_group[0]
+
     found = []
     for worker in lab.workers:
         disk = lab.node_folder(worker) / "disk"
         listing = subprocess.run(["find", disk, "-type", "f", "-printf", "%P\n"], capture_output=True, text=True)
         for name in listing.stdout.splitlines():
             with suppress(FileNotFoundError):
-                named = samples & {match.decode() for match in SAMPLE_NAME.findall((disk / name).read_bytes())}
-                if named or (disk / name).name.split("-")[0] in blobs:
+                content, own_name = (disk / name).read_bytes(), (disk / name).name
+                in_header = names_in(bam_header(content))
+                named = samples & names_in(READ_GROUP.sub(unless_in_files, content))
+                named |= in_header if in_header <= samples else set()
+                if named or {own_name, own_name.split("-")[0]} & blobs:
                     found.append(" ".join([f"{worker}/{name}", *sorted(named)]))
     return found
+
+
+def names_in(content: bytes) -> set[str]:
+    return {match.decode() for match in SAMPLE_NAME.findall(content)}
+
+
+def bam_header(content: bytes) -> bytes:
+    """Of the BAM file that this holds, if it is an upload or a stand-in."""
+    try:
+        return zlib.decompressobj(31).decompress(content[content.index(BGZF_MAGIC) :])
+    except (ValueError, zlib.error):
+        return b""

@@ -4,9 +4,10 @@ import unittest
 from collections import Counter
 from dataclasses import replace
 
-from ..record import Call, Delivery, Erasure, Holding, Night, Record
+from ..record import Call, Delivery, Erasure, Holding, LookUp, Night, Record, Withdrawal
 from . import judge
-from .truth import OPTIONS, Truth
+from .questions import CARRIERS, Question
+from .truth import OPTIONS, Truth, digest_of, text_of
 
 
 def lane(position, reads):
@@ -33,6 +34,21 @@ def changes(since, lines, **new):
     return {"changes": text, "sites": table([], bo="b", cy="cd"), "new-samples": table(**new)}
 
 
+def look_up(job, question, found, **rest):
+    return replace(LookUp("cohort", False, "owner", question._asdict(), 50, 51, int(not found), job, found), **rest)
+
+
+def withdrawal(outputs, removes_them=False, files=("2", "3")):
+    return Withdrawal("cohort", ["al"], 20, 21, outputs, removes_them, list(files))
+
+
+SITES, SITES_1, SITES_3 = Question("sites"), table([], al="a"), table([], bo="b", cy="cd")
+DEPTH = Question("coverage", region="chr2:1-4", samples=["cy"])
+DEPTH_3 = digest_of(text_of([["cy", 4, 18, 1, 1, 0]]))
+CARRIERS_1 = digest_of(text_of([CARRIERS, ["chr2", 1, "A", "C", "al", 9, 0, 0, 3, 0]]))
+# In the first job, two reads are too few for a row.
+ROWLESS = Question("sites", alleles=["chr2:3:A:C"])
+ROWLESS_1 = digest_of(text_of([[], "chr2 3 A C AD=0,2 ADF=0,2 ADR=0,0 DP=9 NS=1".split()]))
 FIRST, SECOND = {"variants": table(al="a", cy="c")}, {"variants": table(bo="b", cy="cd")}
 CHANGES = changes("job-1", "al\twithdrawn\nbo\tadded\ncy\tchanged\n", bo="b", cy="cd")
 # The second night's client is killed, so the third tells its changes again.
@@ -46,6 +62,16 @@ HONEST = [
     night(3, 40),
     delivery(3, 42, CHANGES),
     delivery(3, 44, None, status=1, samples=["al"]),
+    Call(["status", "3"], 45, 46, 0, False, {"job": 3, "state": "committed", "is_version": True}, ""),
+    Call(["share", "job-1", "guest"], 45, 46, 0, False, {}, ""),
+    withdrawal([{"job": 1, "removed": False}]),
+    look_up(3, DEPTH, DEPTH_3, by_name=True),
+    look_up(1, DEPTH, None),
+    look_up(1, Question("carriers"), CARRIERS_1),
+    look_up(1, ROWLESS, ROWLESS_1),
+    look_up(3, SITES._replace(new_since=1), SITES_3),
+    look_up(3, DEPTH, None, user="guest"),
+    look_up(1, SITES, SITES_1, by_name=True, user="guest", warns_of_an_edit=True),
     Call(["data", "rm", "job-1"], 60, 61, 0, False, {}, ""),
     delivery(1, 62, None, status=1),
     Erasure(["al"], [], [], 3),
@@ -79,6 +105,34 @@ FORGERIES = {
         [night(4, 50, error="a blob is missing")],
         [night(None, 50, error="only its owner may")],
         [night(4, 50, error="the sample sheet lacks a file")],
+    ],
+    judge.a_look_up_gives_what_samtools_counts: [
+        [look_up(3, SITES, SITES_1)],
+        [look_up(3, Question("carriers"), CARRIERS_1)],
+        [look_up(1, DEPTH, DEPTH_3)],
+        [look_up(3, ROWLESS, ROWLESS_1)],
+        [look_up(1, ROWLESS._replace(unfit=ROWLESS.alleles), ROWLESS_1)],
+        [look_up(3, SITES._replace(new_since=2), SITES_3)],
+        [look_up(3, Question("variants", excluded=["al"]), SECOND["variants"])],
+        [look_up(3, SITES, None, status=0)],
+    ],
+    judge.no_look_up_fails_without_a_cause: [[look_up(1, SITES, None)], [look_up(3, DEPTH, None)]],
+    judge.a_share_of_an_output_gives_only_its_rows: [
+        [look_up(3, DEPTH, DEPTH_3, user="guest")],
+        [look_up(1, ROWLESS, ROWLESS_1, user="guest")],
+    ],
+    judge.a_data_sets_name_stands_for_its_owners_newest_whole_output_that_the_caller_may_read: [
+        [look_up(2, SITES, SITES_3, by_name=True)],
+        [look_up(None, SITES, None, by_name=True)],
+        [look_up(3, SITES, SITES_3, by_name=True, user="guest")],
+        [look_up(1, SITES, SITES_1, by_name=True, user="guest")],
+        [night(4, 45, user="reader"), look_up(4, SITES, SITES_3, by_name=True)],
+        [night(4, 45, options="region"), look_up(4, SITES, table([]), by_name=True)],
+    ],
+    judge.a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her: [
+        [withdrawal([])],
+        [withdrawal([{"job": 1, "removed": False}], removes_them=True)],
+        [withdrawal([{"job": 1, "removed": False}], files="123")],
     ],
     judge.a_withdrawn_sample_is_erased_once_no_output_has_her: [
         [Erasure(["al"], ["worker-1/trash/7 al"], [], 3)],

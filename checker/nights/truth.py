@@ -6,6 +6,7 @@ A *lane* is a third of one person's reads. Samtools counts each lane once, and a
 import hashlib
 import subprocess
 from collections import Counter
+from collections.abc import Iterable
 from fractions import Fraction
 from functools import cache
 from pathlib import Path
@@ -73,6 +74,14 @@ def is_within(allele: Allele, region: str | None) -> bool:
     return allele[0] == contig and int(first) <= allele[1] <= int(last)
 
 
+def text_of(lines: Iterable[Iterable]) -> bytes:
+    return "".join("\t".join(map(str, line)) + "\n" for line in lines).encode()
+
+
+def digest_of(text: bytes) -> str:
+    return hashlib.sha256(text).hexdigest()[:16]
+
+
 class Truth:
     def __init__(self, counts: dict) -> None:
         """`counts` has what `pileup.count` gives, for each lane."""
@@ -83,7 +92,13 @@ class Truth:
                 for key, reads in counted.items():
                     if key != pileup.DEPTH and key[0] != pileup.REFERENCE:
                         self.alt_reads[lane][(*site, *key[0])] += reads
-        self.cell, self.earned = cache(self._cell), cache(self._earned)
+        self.cell, self.earned, self.depths = cache(self._cell), cache(self._earned), cache(self._depths)
+
+    def _depths(self, lanes: frozenset[str]) -> Counter:
+        depths: Counter = Counter()
+        for lane in lanes:
+            depths.update({site: counted[pileup.DEPTH] for site, counted in self.counts[lane].items()})
+        return depths
 
     def _cell(self, lanes: frozenset[str], allele: Allele) -> tuple[int, ...]:
         """The depth, then the reference's and the allele's forward reads, then their reverse reads."""
@@ -106,17 +121,26 @@ class Truth:
     ) -> str:
         """Of these samples' table, or of a piece of it, in the form of `pileup.table_of_vcf`."""
         columns = sorted(samples) if columns is None else columns
-        alleles = set().union(*(self.earned(lanes, options) for lanes in samples.values()))
+        rows = {allele for allele in self.rows(samples, options) if is_within(allele, region)}
+        return digest_of(self.table(samples, rows, columns))
+
+    def rows(self, samples: Samples, options: Options) -> set[Allele]:
+        return set().union(*(self.earned(lanes, options) for lanes in samples.values()))
+
+    @staticmethod
+    def in_order(alleles: set[Allele]) -> list[Allele]:
+        return sorted(alleles, key=lambda allele: (list(LENGTHS).index(allele[0]), allele[1:]))
+
+    def table(self, samples: Samples, rows: set[Allele], columns: list[str]) -> bytes:
         lines = [columns]
-        for allele in sorted(alleles, key=lambda allele: (list(LENGTHS).index(allele[0]), allele[1:])):
-            if is_within(allele, region):
-                cells = {name: self.cell(lanes, allele) for name, lanes in samples.items()}
-                sums = fields(*map(sum, zip(*cells.values(), strict=True)))
-                sums["NS"] = str(sum(cell[0] > 0 for cell in cells.values()))
-                info = sorted(f"{key}={value}" for key, value in sums.items())
-                shown = [":".join(fields(*cells[name]).values()) for name in columns]
-                lines.append([*map(str, allele), *info, *["DP:AD:ADF:ADR"] * bool(columns), *shown])
-        return hashlib.sha256("".join("\t".join(line) + "\n" for line in lines).encode()).hexdigest()[:16]
+        for allele in self.in_order(rows):
+            cells = {name: self.cell(lanes, allele) for name, lanes in samples.items()}
+            sums = fields(*map(sum, zip(*cells.values(), strict=True)))
+            sums["NS"] = str(sum(cell[0] > 0 for cell in cells.values()))
+            info = sorted(f"{key}={value}" for key, value in sums.items())
+            shown = [":".join(fields(*cells[name]).values()) for name in columns]
+            lines.append([*map(str, allele), *info, *["DP:AD:ADF:ADR"] * bool(columns), *shown])
+        return text_of(lines)
 
 
 def fields(depth: int, ref_forward: int, alt_forward: int, ref_reverse: int, alt_reverse: int) -> dict[str, str]:

@@ -1,0 +1,126 @@
+"""Look-ups: what an analyst asks of an output, how its answer is read, and what samtools' counts say that it is."""
+
+import subprocess
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+from .. import cohort, pileup
+from .truth import LENGTHS, Allele, Options, Samples, Truth, is_within, text_of
+
+THRESHOLDS = (1, 4, 30)
+CARRIERS = "CHROM POS REF ALT SAMPLE DEPTH REF_FORWARD REF_REVERSE ALT_FORWARD ALT_REVERSE".split()
+
+
+class Question(NamedTuple):
+    # `variants`, `sites`, `carriers` or `coverage`, which is also the name of the answer's file.
+    kind: str
+    format: str = "tsv"
+    region: str | None = None
+    samples: list[str] | None = None
+    excluded: list[str] | None = None
+    # As CHROM:POS:REF:ALT, and those of them that can have no count: their REF is wrong, or they are not shifted left.
+    alleles: list[str] | None = None
+    unfit: list[str] | None = None
+    new_since: int | None = None
+
+    def words(self) -> list[str]:
+        lists = {"samples": self.samples, "exclude-samples": self.excluded, "alleles": self.alleles}
+        values = {"format": self.format, "regions": self.region, "new-since": self.new_since}
+        values |= {flag: ",".join(names or []) for flag, names in lists.items()}
+        kind = {"variants": [], "sites": ["--no-samples"]}.get(self.kind, [f"--{self.kind}"])
+        thresholds = [f"--thresholds={','.join(map(str, THRESHOLDS))}"] * (self.kind == "coverage")
+        return [*kind, *thresholds, *(f"--{flag}={value}" for flag, value in values.items() if value)]
+
+    def columns(self, samples: Samples) -> list[str]:
+        """There are none if the choice must be refused."""
+        if not {*(self.samples or []), *(self.excluded or [])} <= set(samples):
+            return []
+        return [name for name in self.samples or sorted(samples) if name not in (self.excluded or [])]
+
+    def needs_pileups(self, rows: set[Allele]) -> bool:
+        return self.kind == "coverage" or not parse(self.alleles) <= rows
+
+    def leaves(self, region: str | None) -> bool:
+        """Whether it asks the pileups of a place outside a job's region."""
+        places = parse(self.alleles)
+        if self.kind == "coverage" and self.region:
+            places = {(*place, "", "") for place in positions(self.region)}
+        return not all(is_within(place, region) for place in places)
+
+
+def parse(alleles: list[str] | None) -> set[Allele]:
+    fields = [allele.split(":") for allele in alleles or []]
+    return {(contig, int(position), ref, alt) for contig, position, ref, alt in fields}
+
+
+def positions(region: str | None) -> list[tuple[str, int]]:
+    if not region:
+        return [(contig, position + 1) for contig, length in LENGTHS.items() for position in range(length)]
+    contig, first, last = region.replace("-", ":").split(":")
+    return [(contig, position) for position in range(int(first), int(last) + 1)]
+
+
+def draw(random: Random, genome: dict[str, str], seen: list[Allele], names: list[str], jobs: list[int]) -> Question:
+    """`seen` has an allele for each read that shows one."""
+    kind = random.choice(["variants", "variants", "sites", "carriers", "coverage"])
+    question = Question(kind, random.choice(["vcf", "bcf"]) if kind in ("variants", "sites") else "tsv")
+    some = random.sample(names, min(2, len(names)))
+    if kind != "sites":
+        question = random.choice([question, question._replace(samples=some), question._replace(excluded=some)])
+    contig = random.choice(list(LENGTHS))
+    first, last = sorted(random.randint(1, LENGTHS[contig]) for _ in range(2))
+    choices = [question, question._replace(region=f"{contig}:{first}-{last}")]
+    if kind != "coverage":
+        base = genome[contig][first - 1]
+        other = random.choice([letter for letter in cohort.BASES if letter != base])
+        unseen = (contig, first, other, base) if random.random() < 0.2 else (contig, first, base, other)
+        alleles = {*random.sample(seen, random.randint(1, 3)), *[unseen] * (random.random() < 0.5)}
+        spelt = {":".join(map(str, allele)): is_fit(allele, genome) for allele in sorted(alleles, reverse=True)}
+        asked = question._replace(alleles=list(spelt), unfit=[allele for allele in spelt if not spelt[allele]])
+        choices += [asked, asked, question._replace(new_since=random.choice(jobs))]
+    return random.choice(choices)
+
+
+def is_fit(allele: Allele, genome: dict[str, str]) -> bool:
+    contig, position, ref, alt = allele
+    return genome[contig].startswith(ref, position - 1) and (ref[-1] != alt[-1] or position == 1)
+
+
+def read(question: Question, folder: Path) -> bytes:
+    (file,) = (path for path in folder.iterdir() if path.suffix not in (".csi", ".tbi"))
+    if file.name.removesuffix(".gz") != f"{question.kind}.{question.format}":
+        raise ValueError(f"the answer is called {file.name}")
+    if question.format != "tsv":
+        return pileup.table_of_vcf(subprocess.check_output(["bcftools", "view", file], text=True))
+    if question.kind == "carriers":
+        return file.read_bytes()
+    # The mean and the shares are turned back into counts.
+    rows = [line.split("\t") for line in file.read_text().splitlines()[1:]]
+    return text_of([name, bases, *(round(float(part) * int(bases)) for part in parts)] for name, bases, *parts in rows)
+
+
+def answer(question: Question, truth: Truth, samples: Samples, options: Options, old: set[Allele]) -> bytes | None:
+    """What `read` must give, or None for a refusal. `old` has the rows of the job `new_since`."""
+    columns, rows = question.columns(samples), truth.rows(samples, options)
+    if not columns or parse(question.unfit) - rows:
+        return None
+    if question.kind == "coverage":
+        places, lines = positions(question.region or options.region), []
+        for name in columns:
+            depths = truth.depths(samples[name])
+            reached = [sum(depths[place] >= least for place in places) for least in THRESHOLDS]
+            lines.append([name, len(places), sum(depths[place] for place in places), *reached])
+        return text_of(lines)
+    if question.leaves(options.region):
+        return None
+    rows = {allele for allele in parse(question.alleles) or rows - old if is_within(allele, question.region)}
+    if question.kind != "carriers":
+        return truth.table(samples, rows, [] if question.kind == "sites" else columns)
+    lines = [list(CARRIERS)]
+    for allele in truth.in_order(rows):
+        for name in columns:
+            if allele in truth.earned(samples[name], options):
+                depth, ref_forward, alt_forward, ref_reverse, alt_reverse = truth.cell(samples[name], allele)
+                lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse])
+    return text_of(lines)
