@@ -35,8 +35,8 @@ These are single runs of `mixed-ports` with seed 1, of a build at `opt-level = 1
 
 With all of them, seeds 1 to 3 took 1.25, 1.18 and 1.07 times as long as on equal ports, on the same busy machine.
 
-`racks` was run there only at a fifth of its size (`--size 2GB --samples 400 --port-rate 1Mbit`). No uplink had more than its 3 transfers. Two runs took 1.17 and 1.18 times the map time, and three of
-`congested` at that size 1.16 to 1.23, so the machine's load hides any difference. On 60 workers `exchange` took 23.4 to 24.2 s, against 23.5 to 24.0 s before, and `failover` 27.1 to 27.7 s, against 27.4 to 27.9 s.
+`racks` was run there only at a fifth of its size (`--size 2GB --samples 400 --port-rate 1Mbit`). No uplink had more than its 3 transfers. Three runs took 1.17, 1.18 and 1.48 times the map time. Three of
+`congested` at that size took 1.16 to 1.23, and two of the earlier build 1.14 and 1.42, so the machine's load hides any difference. On 60 workers `exchange` took 23.4 to 24.2 s, against 23.5 to 24.0 s before, and `failover` 27.1 to 27.7 s, against 27.4 to 27.9 s.
 
 Keeping to the uplinks costs little at full size. These are single seeds of `sluice-lab simulate NAME --racks R --uplink-slots U`, in seconds until the delivery.
 
