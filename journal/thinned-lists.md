@@ -17,6 +17,6 @@ maps, and guesses no more in that job. Long reads are thinned only from the star
 and will then cost one repeat. With `--min-cohort-alt-reads` nothing is thinned.
 
 **The gain.** On `congested` with 8 workers and 12 waves, the shuffle fell from 1,206 kB to 1,041 kB, and all metered bytes by 10% (one run each). Taking the last stage to be as large as the output, that is a fifth of the first.
-It is far from the 60% that we had estimated for whole genomes: a third of those samples have lanes, and a file has only a few hundred windows, of which each stretch loses three. The simulator is charged the fifth.
+It is far from the 60% that we had estimated for whole genomes: a third of those samples have lanes, and a file has only a few hundred windows, of which each stretch loses three. The simulator is charged the fifth, but its large shapes gain nothing, since their files share three labels.
 
 Those runs marked every list with a leading byte, which jobs with nothing to thin would have paid for too. Only a thinned list's key has the mark now.

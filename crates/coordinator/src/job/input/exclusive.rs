@@ -42,16 +42,18 @@ impl MapStage {
         let mut splits =
             Vec::from_iter(outputs.flat_map(|output| output.splits.iter().zip(&output.labellings)));
         splits.sort_unstable_by_key(|(split, _)| (split.file, split.range.start));
-        let joined = splits.chunk_by(|(split, _), (next, _)| {
-            (split.file, split.range.end) == (next.file, next.range.start)
-        });
-        for splits in joined {
-            let (first, last) = (splits[0].0, splits[splits.len() - 1].0);
-            let whole = Split { file: first.file, range: first.range.start..last.range.end };
-            let Some(stretch) = self.order.stretch(&whole) else { continue };
+        for splits in splits.chunk_by(|(split, _), (next, _)| split.file == next.file) {
+            // A map output lists a file's label with only one of its splits.
             let labels = splits.iter().flat_map(|(_, (_, labelling))| &labelling.labels);
-            for label in BTreeSet::from_iter(labels) {
-                if self.label_files.has_one_file(label) {
+            let labels =
+                BTreeSet::from_iter(labels.filter(|label| self.label_files.has_one_file(label)));
+            for joined in
+                splits.chunk_by(|(split, _), (next, _)| split.range.end == next.range.start)
+            {
+                let (first, last) = (joined[0].0, joined[joined.len() - 1].0);
+                let whole = Split { file: first.file, range: first.range.start..last.range.end };
+                let Some(stretch) = self.order.stretch(&whole) else { continue };
+                for &label in &labels {
                     exclusive.0.entry(label.clone()).or_default().push(stretch.clone());
                 }
             }
