@@ -8,7 +8,7 @@ from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Fault, Holding, LookUp, Night, Record, Withdrawal
 from . import questions
 from .questions import Question
-from .truth import OPTIONS, Allele, Truth, digest_of, samples_of
+from .truth import OPTIONS, Allele, Truth, digest_of, files_of, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -89,9 +89,10 @@ class Case:
                 yield {"variants": self.truth.digest(samples, options, delivery.samples, delivery.region)}
             return
         since = named_baseline(delivery)
-        befores = [samples_of(old.files, self.nights[since].sheet) for old in self.possible.get(since, [])]
+        befores = [files_of(old.files, self.nights[since].sheet) for old in self.possible.get(since, [])]
+        now = files_of(held.files, night.sheet)
         for before in befores if since else [{}]:
-            new = {name: lanes for name, lanes in samples.items() if before.get(name) != lanes}
+            new = {name: lanes for name, lanes in samples.items() if before.get(name) != now[name]}
             changes = {name: "changed" if name in before else "added" for name in new}
             changes |= {name: "withdrawn" for name in before if name not in samples}
             lines = [("#since", f"job-{since}" if since else "none"), ("sample", "change"), *sorted(changes.items())]

@@ -84,6 +84,12 @@ FORGERIES = {
         [delivery(3, 50, CHANGES | {"sites": table([], al="a", bo="b", cy="cd")})],
         [delivery(3, 50, {"changes": CHANGES["changes"]})],
         [delivery(3, 50, {"variants": table(["al"], al="a", cy="c")}, samples=["al"])],
+        # `cy` shares a file with `bo`, and so has changed.
+        [
+            Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"cy": "d"}}),
+            night(4, 72),
+            delivery(4, 74, changes("job-3", "bo\twithdrawn\n") | {"sites": table([], cy="cd")}),
+        ],
         # Either would be right for a job that races the edit, but not both.
         [night(4, 19.5), delivery(4, 50, FIRST), delivery(4, 52, SECOND)],
     ],

@@ -67,6 +67,15 @@ def samples_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> Sampl
     return samples
 
 
+def files_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> dict[str, set[frozenset]]:
+    """What is counted of each sample's files. She has changed if that has, also by the withdrawal of another."""
+    found: dict[str, set[frozenset]] = {}
+    for file, lanes in files.items():
+        for sample in lanes:
+            found.setdefault(sheet.get(file, sample), set()).add(frozenset(lanes.items()))
+    return found
+
+
 def is_within(allele: Allele, region: str | None) -> bool:
     if not region:
         return True
