@@ -23,4 +23,6 @@ if the catalog lacks it. That makes erasure hold for workers that were down and 
 **The leader's time.** A flag is set when a worker leaves, when a copy is found unsound and at the start of a term. It is cleared by the first review that finds no file short and no stand-in. While it is clear, nothing is looked at.
 While it is set, reviews are 50 µs apart for each adopted file.
 
+**Room.** A worker tells of its room every two seconds. Going by that alone, a small disk was sent eleven files where seven were half of its room. So a worker's room does not grow for ten seconds after a copy to it begins.
+
 **Not measured.** The copying at full size.

@@ -32,6 +32,8 @@ pub(super) struct StandInUpkeep {
     waiting: VecDeque<(StandIn, Shortage)>,
     /// The bytes of stand-ins that each worker may yet be sent.
     room: Vec<u64>,
+    /// Until then a worker's room does not grow, since what it says is free may not reflect its latest copies.
+    recount_at: BTreeMap<NodeId, Time>,
 }
 
 impl StandInUpkeep {
@@ -96,6 +98,8 @@ impl Cluster {
             is_active: !short.is_empty() || !self.meta.stand_ins.is_empty(),
             // However many files there are, this takes a small part of the leader's time.
             next_review: now + Duration::from_micros(50) * files,
+            room: self.stand_ins.room.clone(),
+            recount_at: self.stand_ins.recount_at.clone(),
             ..StandInUpkeep::default()
         };
         let (mut added, mut shortages) = (Vec::new(), BTreeMap::new());
@@ -129,7 +133,11 @@ impl Cluster {
         // Those that fit nowhere must not always be the first.
         self.shuffle(upkeep.waiting.make_contiguous());
         if upkeep.has_waiting() {
-            upkeep.room = self.room_for_stand_ins();
+            let left = std::mem::replace(&mut upkeep.room, self.room_for_stand_ins());
+            upkeep.recount_at.retain(|_, time| now < *time);
+            for index in upkeep.recount_at.keys().map(|worker| worker.0 as usize) {
+                upkeep.room[index] = upkeep.room[index].min(left[index]);
+            }
         }
         self.stand_ins = upkeep;
 
@@ -283,6 +291,7 @@ impl Cluster {
         let (_, to) =
             targets.min_by_key(|(is_ailing, _)| (*is_ailing, self.rng.random::<u32>()))?;
         self.stand_ins.room[to.0 as usize] -= bytes;
+        self.stand_ins.recount_at.insert(to, now + STAND_IN_GRACE);
         self.stand_ins.due.insert(hash, now + STAND_IN_GRACE);
         self.want(Flow::Repair, Purpose::StandIn, from, to, item);
         self.replicas.note_copying(blob, to);

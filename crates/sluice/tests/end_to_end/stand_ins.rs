@@ -105,3 +105,30 @@ fn a_stand_in_goes_with_its_file_and_with_the_right_to_it_even_from_a_worker_tha
     sandbox.cluster().start_node("worker-3").unwrap();
     until("none is left", || holders(&sandbox).is_empty());
 }
+
+#[test]
+fn stand_ins_take_half_of_a_workers_room_and_no_more() {
+    if !crate::full_schedulers::may_mount() {
+        return;
+    }
+    let sandbox = cluster(&["x"; 3]);
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.shell("mount -t tmpfs -o size=32m tmpfs cluster/worker-3");
+    sandbox.restart();
+    sandbox.shell("mkdir root-{1,2}/large");
+    for file in 10..30 {
+        for root in [1, 2] {
+            sandbox.write(&format!("root-{root}/large/{file}"), file.to_string().repeat(1 << 20));
+        }
+    }
+    sandbox.ok("data adopt reads large");
+    sandbox.signal("worker-1", Signal::KILL);
+    // Of its 31 MiB, seven files of 2 MiB are just under half.
+    until("the worker has told of the room that they take", || {
+        let workers = sandbox.nodes().workers;
+        workers.iter().any(|worker| worker.name == "worker-3" && worker.free_bytes < 18 << 20)
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(copies_and_stand_ins(&sandbox), [1, 7]);
+    sandbox.shell("umount --lazy cluster/worker-3");
+}
