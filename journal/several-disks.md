@@ -17,7 +17,7 @@ The leader rebuilds what it knows of a worker from the list with which a session
 and the leader has no new rule. A failed disk's blobs are reported as damaged, not as gone: if one proves to be the last copy, it is read again.
 
 **Limits.**
-- A job's received segments share one file, and so one disk. So do the caches.
+- A job's received segments share one file, and so one disk. So do the caches, which move between jobs if theirs has filled up.
 - A blob must fit on one disk, and nothing is moved to even the disks out.
 - The tests kill a disk by taking its folder away and emptying its open files. No gain in speed has been measured.
 - A disk that hangs was tried only by hand, as a paused FUSE mount. At first that stopped the whole worker, whose session asked each disk for its room. Now the session takes each disk's last measure:

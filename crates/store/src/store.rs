@@ -143,14 +143,28 @@ impl Store {
 
     /// The disk whose turn it is to take a file.
     pub fn place(&self, purpose: Use) -> &Volume {
+        let roomy = self.roomy(room_on);
+        roomy[self.0.turns[purpose as usize].fetch_add(1, Relaxed) % roomy.len()]
+    }
+
+    /// Whether a disk was taking its turns when all were last [probed](Volume::probe).
+    pub fn takes_turns(&self, volume: &Volume) -> bool {
+        let last_room = |volume: &Volume| {
+            let free_bytes = lock(&volume.0.last_measure).free_bytes;
+            free_bytes.saturating_add(volume.trash_bytes())
+        };
+        self.roomy(last_room).iter().any(|roomy| roomy.root() == volume.root())
+    }
+
+    fn roomy(&self, room_on: fn(&Volume) -> u64) -> Vec<&Volume> {
         let sound = self.sound();
-        if let [only] = sound[..] {
-            return only;
+        if sound.len() == 1 {
+            return sound;
         }
         let mut rooms = Vec::from_iter(sound.into_iter().map(|volume| (room_on(volume), volume)));
         let most = rooms.iter().map(|(room, _)| *room).max().unwrap_or(0);
         rooms.retain(|(room, _)| *room >= AMPLE_BYTES.min(most / 2));
-        rooms[self.0.turns[purpose as usize].fetch_add(1, Relaxed) % rooms.len()].1
+        rooms.into_iter().map(|(_, volume)| volume).collect()
     }
 
     /// The disk for a new copy of a blob. It replaces any that is there.

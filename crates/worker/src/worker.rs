@@ -110,11 +110,12 @@ impl Worker {
         lock(&self.host_for_jobs).clone()
     }
 
-    /// Chooses that disk: one whose cache has been used, if there is any.
+    /// Chooses that disk: one that has room, and of those one whose cache has been used, if there is any.
     pub fn open_caches(&self) -> std::io::Result<()> {
         let mut sound = self.store.sound();
         sound.sort_by_cached_key(|volume| {
-            !volume.root().join("cache").read_dir().is_ok_and(|mut files| files.next().is_some())
+            let files = volume.root().join("cache").read_dir();
+            (!self.store.takes_turns(volume), !files.is_ok_and(|mut files| files.next().is_some()))
         });
         let open = |volume: &Volume| -> std::io::Result<Host> {
             Ok(Host {

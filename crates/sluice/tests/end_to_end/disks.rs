@@ -88,6 +88,26 @@ fn a_worker_that_gains_a_disk_keeps_its_data_and_spreads_what_is_new() {
 }
 
 #[test]
+fn the_caches_leave_a_disk_that_has_filled_up() {
+    if !crate::full_schedulers::may_mount() {
+        return;
+    }
+    let sandbox = cluster("--workers 2");
+    sandbox.cohort(3_000_000);
+    let mount = "for disk in cluster/worker-?; do mount -t tmpfs -o size=8m tmpfs $disk; done; \
+                 for disk in disk-?; do mount -t tmpfs -o size=12m tmpfs $disk; done";
+    while_down(&sandbox, || drop(sandbox.shell(mount)));
+    sandbox.reconfigure_workers("s/^root = .*/root = []/");
+    sandbox.shell("for disk in cluster/worker-?; do ! cat /dev/zero 2>&1 >$disk/filler; done");
+    until("they have moved", || {
+        sandbox.path("disk-1/cache").exists() && sandbox.path("disk-2/cache").exists()
+    });
+    sandbox.shell("sluice data put reads cohort/*.bam");
+    count(&sandbox, "data:reads");
+    sandbox.shell("umount --lazy cluster/worker-? disk-?");
+}
+
+#[test]
 fn either_disk_may_die_between_starts_and_only_its_own_files_are_made_again() {
     for (dead, other) in [("cluster/worker-1", "disk-1"), ("disk-1", "cluster/worker-1")] {
         let sandbox = cluster("--workers 2");

@@ -519,6 +519,8 @@ impl Runner<'_> {
         arrivals.unpack(program, host, store)?;
         let executor = self.thread.executor()?;
         executor.open(context, || {
+            // This makes the job's common folder, which may be on another disk than the executor's.
+            context.folder_beside(&host.folder)?;
             // The leader sends no such task. If it did, the output would be wrong without any error.
             if registry.revisions().get(kind).is_some_and(|ours| ours != revision) {
                 let why = format!("this worker lacks revision {revision} of `{kind}`");

@@ -78,6 +78,13 @@ fn step(worker: &Arc<Worker>, volume: &Volume, may_return: bool) -> bool {
     }
     _ = volume.mend();
     volume.tend_trash(STEP);
+    // The caches leave a disk that fills up, but not from under a job.
+    if worker.host_for_jobs().folder == volume.scratch()
+        && !worker.store.takes_turns(volume)
+        && worker.update(|state| state.jobs().next().is_none())
+    {
+        _ = worker.open_caches();
+    }
     outcome.is_ok()
 }
 
