@@ -237,7 +237,8 @@ fn just_after_the_commit(scenario: Scenario) {
 
 fn while_the_output_is_fetched(scenario: Scenario) {
     let tripwire = Tripwire::lay(&scenario.sandbox);
-    scenario.sandbox.ok(&format!("run {VARIANTS} --reducers 4 cohort/*.bam"));
+    // A third of the output trips the wire, but a quarter may not. No third copy must trip it first.
+    scenario.sandbox.ok(&format!("run {VARIANTS} --reducers 3 --copies 2 cohort/*.bam"));
     tripwire.arm(true);
     let fetch = scenario.sandbox.start("fetch 1 -o out --download");
     scenario.sandbox.signal(&tripwire.caught(), Signal::KILL);
