@@ -48,4 +48,5 @@ mod sandbox;
 mod sites;
 mod stand_ins;
 mod store_homes;
+mod thinned_lists;
 mod verdicts;

@@ -8,6 +8,9 @@ use sluice_protocol::{Exclusive, Labelling, MapOutputId, Split};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// A file of many labels has each of its stretches once for each. This keeps an order far below a message's limit.
+const MAX_STRETCHES: usize = 1 << 16;
+
 /// The files that have given each label.
 #[derive(Default)]
 pub(super) struct LabelFiles {
@@ -42,6 +45,7 @@ impl MapStage {
         let mut splits =
             Vec::from_iter(outputs.flat_map(|output| output.splits.iter().zip(&output.labellings)));
         splits.sort_unstable_by_key(|(split, _)| (split.file, split.range.start));
+        let mut room = MAX_STRETCHES;
         for splits in splits.chunk_by(|(split, _), (next, _)| split.file == next.file) {
             // A map output lists a file's label with only one of its splits.
             let labels = splits.iter().flat_map(|(_, (_, labelling))| &labelling.labels);
@@ -53,7 +57,8 @@ impl MapStage {
                 let (first, last) = (joined[0].0, joined[joined.len() - 1].0);
                 let whole = Split { file: first.file, range: first.range.start..last.range.end };
                 let Some(stretch) = self.order.stretch(&whole) else { continue };
-                for &label in &labels {
+                for &label in labels.iter().take(room) {
+                    room -= 1;
                     exclusive.0.entry(label.clone()).or_default().push(stretch.clone());
                 }
             }
