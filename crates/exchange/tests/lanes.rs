@@ -3,8 +3,8 @@
 mod rig;
 
 use rig::*;
-use sluice_protocol::TransferEvent::{Progress, Ready, Stored};
-use sluice_protocol::{End, PeerId, SocketLimits, TransferId, TransferOrder};
+use sluice_protocol::TransferEvent::{Progress, Ready, Stopped, Stored};
+use sluice_protocol::{End, PeerId, SocketLimits, ToLeader, TransferId, TransferOrder};
 use sluice_wire::now;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
@@ -39,12 +39,14 @@ async fn a_lease_ends_on_time_though_the_sessions_thread_stands_still() {
 async fn an_abort_or_the_end_of_the_session_stops_a_sender_without_a_report() {
     let endings: [fn(&Node); 2] =
         [|node| node.exchange.order(TransferOrder::Abort(ID)), |node| node.exchange.detach()];
-    for end in endings {
+    // Any sender tells a leader, if it has one, when its port is clear after a reset.
+    for (end, news) in endings.into_iter().zip([Some(ToLeader::Transfer(ID, Stopped)), None]) {
         let (mut sender, mut stream) = endless_sender().await;
         sender.grant(ID, far_future());
         stream.read_u8().await.unwrap();
         end(&sender);
         assert!(stream.rest().await.len() < 2 << 20);
+        assert_eq!(tokio::time::timeout(HUNG, sender.ups.recv()).await, Ok(news));
         assert!(sender.ups.try_recv().is_err());
     }
 }

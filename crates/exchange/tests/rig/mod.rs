@@ -24,7 +24,7 @@ pub const SOCKET_LIMITS: SocketLimits = SocketLimits {
 };
 
 /// Only a hung test waits this long.
-const HUNG: Duration = Duration::from_secs(60);
+pub const HUNG: Duration = Duration::from_secs(60);
 
 pub fn reporting_every(milliseconds: u64) -> SocketLimits {
     SocketLimits { progress_every: Duration::from_millis(milliseconds), ..SOCKET_LIMITS }
