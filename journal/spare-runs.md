@@ -42,6 +42,10 @@ The lab's `congested` has a far narrower switch, which could carry 72 of its 385
 Three of the eight stay over the target of 1.2. In those, 1.8 to 2.3 GB of input is needed again, which is about all that the rack had mapped: the last workers start only 4 s earlier, and waves wait for them. Ranking by single workers
 in place of racks, and taking a worker that has yet to start for an average one, gave 1.41 and 1.40 where this gave 1.29 and 1.31.
 
+**On real processes both targets are missed.** On a quiet 32-core machine, `rack-loss` gave 1.37, 1.29 and 1.27 with three seeds, and `congested-loss-late` 1.07 and 1.10 with two, against 1.08 to 1.11 on an earlier build. No wave
+was finished at the moment of any of these losses, so each rack's was like the simulator's worst. Undisturbed, `congested` took 27.1 and 27.0 s. With another seed it had taken 26.6 to 27.6 s before, so these runs show no cost, but could not show one of 1%.
+`rack-loss` was not timed without spare runs.
+
 ## What each change gains
 
 These are seconds added to the night on 100 workers (`--workers 100`), with seeds 1 and 2. Each column but the first two leaves one thing out.
