@@ -495,6 +495,15 @@ pub fn authorize(
             return Err(refusal);
         }
     }
+    if let Request::Topic(name) = request
+        && let Err(refusal @ Refusal { code: RefusalCode::Forbidden, .. }) =
+            meta.topic(caller, name)
+    {
+        let object = Object::Resource(Resource::in_catalog(name));
+        let denied = Use { action: Action::List, object, detail: String::new() };
+        audit.push(entry(facts, caller, &denied, false));
+        return Err(refusal);
+    }
     if let Request::Submit(spec) | Request::Plan(spec) = request {
         if !caller.is_operator {
             spec.user.clone_from(&caller.user);

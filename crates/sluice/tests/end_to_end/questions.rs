@@ -138,6 +138,7 @@ fn an_allele_without_a_row_is_counted_from_the_store_for_those_who_may_read_the_
 
     sandbox.ok("credentials issue cluster/credentials --user eve");
     sandbox.fails(&format!("{EVE} fetch data:reads -o none"), "not shared with eve");
+    sandbox.shell("sluice audit | grep 'eve .*REFUSED *data:reads'");
     sandbox.ok("share job-1 eve");
     let with_row =
         sandbox.shell("bcftools query -f '%CHROM:%POS:%REF:%ALT\n' night-1/*.gz | tail -1");
