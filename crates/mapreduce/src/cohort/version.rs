@@ -113,7 +113,9 @@ impl<'a> Version<'a> {
         groups: &KeyRange,
     ) -> Result<impl Records + use<'s, 'a>> {
         self.batches.check(&of.members.intersection(&self.all.members))?;
-        Totals::new(schema, &self.batches, (of, &self.all.members), groups)
+        // A look-up's subset comes from its client, and a member may have labels that the version leaves out.
+        let of = Subset { members: of.members.clone(), except: &of.except | &self.all.except };
+        Totals::new(schema, &self.batches, (&of, &self.all.members), groups)
     }
 }
 

@@ -3,9 +3,10 @@
 use crate::awkward::Awkward;
 use crate::bench::{Bench, SMALL_HEADER, assert_mentions, assert_same_lines, bench, sam_lines};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use sluice_mapreduce::cohort::{CohortSpec, LocalStore, LocalVersion, Members};
+use sluice_mapreduce::cohort::{CohortSpec, LocalStore, LocalVersion, Members, Version};
 use sluice_mapreduce::{
-    Job, JobFactory, LocalHolders, LocalOptions, PartBytes, Reach, ReadAt, Workspace, run_locally,
+    Job, JobFactory, KeyRange, LocalHolders, LocalOptions, PartBytes, Reach, ReadAt, Records,
+    Workspace, run_locally,
 };
 use sluice_protocol::{Baseline, JobId};
 use sluice_variants::Variants;
@@ -277,6 +278,34 @@ fn a_top_up_can_earn_a_row_and_can_take_one_away() {
             last = Some(version);
         }
     }
+}
+
+/// A plan comes from its client, who may have had it made for another output.
+#[test]
+fn no_plan_reads_a_sample_that_its_version_leaves_out_of_a_file() {
+    let bench = bench!();
+    let [of_all, of_ann] = ["", "--samples ann"].map(|options| bench.job(options).unwrap());
+    let (mut cohort, snv) = (Cohort::new(&bench, &*of_all), "0 one 1 4M AGGT *");
+    let reads = [("a", 3), ("b", 77)].map(|(group, count)| {
+        sam_lines(&vec![snv; count]).replace('\n', &format!("\tRG:Z:{group}\n"))
+    });
+    let groups = "@RG\tID:a\tSM:ann\n@RG\tID:b\tSM:bea\n";
+    cohort.put(&*of_all, "both.sam", format!("{SMALL_HEADER}{groups}{}", reads.concat()));
+    let [all, ann] = [&of_all, &of_ann].map(|job| {
+        let version = cohort.store.version(&**job, cohort.present(), None, None);
+        cohort.store.parts(&version.unwrap().unwrap())
+    });
+    let schema = of_all.summarizes().unwrap().schema();
+    let parts_with_bea = |parts: &Parts| {
+        let has_her = |(part, of_all): &(&Vec<u8>, &Vec<u8>)| {
+            let [part, of_all] =
+                [part, of_all].map(|part| Version::open(whole(part)).unwrap().unwrap());
+            let bea = of_all.subset(&["bea"]).unwrap();
+            part.records(schema, &bea, &KeyRange::ALL).unwrap().next().unwrap().is_some()
+        };
+        parts.iter().zip(&all).skip(1).filter(has_her).count()
+    };
+    assert_eq!([&all, &ann].map(parts_with_bea), [1, 0]);
 }
 
 /// Its sums take several chunks, and its rows several bands.
