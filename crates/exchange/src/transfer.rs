@@ -79,6 +79,17 @@ pub(crate) struct Transfer {
     pub store: Arc<dyn ItemStore>,
 }
 
+/// If a sender is ended before its first byte, this says that it has stopped. Its grant may have been on the way.
+struct NothingSent<'a>(Option<&'a Transfer>);
+
+impl Drop for NothingSent<'_> {
+    fn drop(&mut self) {
+        if let Some(sender) = self.0 {
+            sender.tell(TransferEvent::Stopped);
+        }
+    }
+}
+
 impl Transfer {
     /// Runs one end, and tells the leader how it went. A sender that succeeds reports nothing,
     /// unless its receiver is a client.
@@ -119,7 +130,10 @@ impl Transfer {
                 Err(error) = self.report_local_error_first(self.read_ahead(outflow)) => Err(error),
             }
         };
-        let Some((socket, grant)) = self.unless_skipped(preparing).await? else {
+        let mut unsent = NothingSent(Some(self));
+        let turn = self.unless_skipped(preparing).await;
+        unsent.0.take();
+        let Some((socket, grant)) = turn? else {
             stream.outflow = None;
             return Ok(());
         };

@@ -273,6 +273,64 @@ fn a_transfer_that_nobody_waits_for_gives_way_to_a_job_once_its_sender_has_stopp
     }
 }
 
+/// One slot, which a long transfer that nobody waits for has had for a second.
+fn with_an_unhurried_transfer() -> Scenario {
+    let mut scenario = Scenario { item_bytes: 100 * RATE, ..Scenario::with_slots(1) };
+    [1, 2].into_iter().for_each(|job| scenario.table.close(scenario.now, Flow::Job(JobId(job))));
+    scenario.table.open(Flow::Job(JobId(1)), "", IDLE_PRIORITY);
+    scenario.want(1, 0, 1);
+    scenario.pass(Duration::from_secs(1));
+    scenario
+}
+
+#[test]
+fn it_gives_way_to_a_request_too_whichever_end_says_that_it_is_over() {
+    for has_drained in [true, false] {
+        let mut scenario = with_an_unhurried_transfer();
+        let flow = Flow::Request(NodeId(CLIENT), 0);
+        let to = Endpoint { node: NodeId(CLIENT), port: Port(9) };
+        let route = Route { flow, purpose: Purpose::Download, to, ..scenario.granted[0].1 };
+        scenario.table.open(flow, "bo", 0);
+        let answer = Item::Blob { blob: BlobId(1), bytes: 1, hash: Default::default() };
+        scenario.table.want(route, answer);
+        scenario.settle();
+        scenario.sender_says(0, TransferEvent::Drained);
+        assert_eq!(scenario.granted.len(), 1);
+        match has_drained {
+            true => scenario.receiver_says(0, TransferEvent::Drained),
+            false => scenario.sender_says(0, TransferEvent::Stopped),
+        }
+        scenario.pass(Duration::from_millis(200));
+        assert_eq!(scenario.granted[1].1, route);
+    }
+}
+
+#[test]
+fn it_has_its_turns_among_endless_requests_and_gives_way_again_after_each() {
+    for has_pauses in [true, false] {
+        let mut scenario = with_an_unhurried_transfer();
+        let mut tenths_of_tries = std::collections::BTreeMap::<_, u32>::new();
+        for tenth in 0..350 {
+            let flow = Flow::Request(NodeId(CLIENT), tenth);
+            scenario.table.open(flow, "bo", 0);
+            scenario.pass(Duration::from_millis(100));
+            let last = scenario.granted.len() - 1;
+            if scenario.table.crossing().next().is_some() {
+                *tenths_of_tries.entry(last).or_default() += 1;
+                scenario.receiver_says(last, TransferEvent::Progress(tenth * RATE / 10));
+            } else {
+                scenario.sender_says(last, TransferEvent::Stopped);
+            }
+            scenario.table.close(scenario.now, flow);
+            if has_pauses {
+                scenario.settle();
+            }
+        }
+        let turns = Vec::from_iter(tenths_of_tries.into_values());
+        assert!(matches!(turns[..], [9..=11, 9..=11, 9..=11]), "{turns:?}");
+    }
+}
+
 #[test]
 fn an_idle_flow_that_is_closed_leaves_no_transfer_in_the_way() {
     let mut scenario = Scenario::with_slots(1);

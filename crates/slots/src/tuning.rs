@@ -69,8 +69,10 @@ pub(crate) const LAST_COPIES: usize = 3;
 pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// How long its ports stay reserved once it is served again.
 pub(crate) const RESERVED_FOR: Duration = Duration::from_secs(5);
-/// How long the transfers that nobody waits for give way to jobs. A longer job hardly notices them.
+/// How long the transfers that nobody waits for give way to a user who waits. A longer job hardly notices them.
 pub(crate) const YIELD_FOR: Duration = Duration::from_secs(10);
+/// How long they then go on at least, which is enough for a full batch.
+pub(crate) const UNHURRIED_TURN: Duration = Duration::from_secs(1);
 /// For this long, later transfers may take room that is too little for one that is ready. Keeping its
 /// place at once left slow ports idle for a fifth of the time (`journal/links.md`).
 pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(1);

@@ -77,6 +77,11 @@ impl Cluster {
         self.repair.ends_under_way().next().is_some()
     }
 
+    /// The sender and the receiver of each repair, third copy and shipment that has begun.
+    pub fn copies_under_way(&self) -> impl Iterator<Item = [NodeId; 2]> {
+        self.repair.ends_under_way().chain(self.shipments())
+    }
+
     pub(super) fn idle_slots(&mut self) -> Option<IdleSlots> {
         let none_waits = self.third_copies.waiting.is_empty()
             && !self.stand_ins.has_waiting()
@@ -99,7 +104,7 @@ impl Cluster {
         let mut sending = FxHashSet::from_iter(at_work.map(|(id, _)| id));
         let mut receiving = sending.clone();
         let mut free_slots = self.topology().slots().div_ceil(2);
-        for [from, to] in self.repair.ends_under_way().chain(self.shipments()) {
+        for [from, to] in self.copies_under_way() {
             sending.insert(from);
             receiving.insert(to);
             // One that is stuck on a bad disk has given its slot up.
