@@ -95,7 +95,7 @@ due. Each began in a pause between two of its stages, when the slots looked idle
 One run then took 8.4 s, with 63 MB metered in place of 7.6. Shipments that were under way when it began did not give way.
 
 Now every transfer that nobody waits for is suspended when a job begins (`slots/src/table/yielding.rs`). Its sender says when it has stopped, so the slot is free before the lease ends.
-It rests until no job is left, or for ten seconds. A fill that an edit gives up has its transfers stopped too: in one small run, the night after it had got only six of twelve slots.
+It rests until no job is left, or for ten seconds. [Requests later came to count as jobs do](look-ups.md#third-copies-held-the-answers-up). A fill that an edit gives up has its transfers stopped too: in one small run, the night after it had got only six of twelve slots.
 
 | the second night begins | MB metered | seconds | conditions |
 |---|---|---|---|

@@ -62,8 +62,7 @@ It stays for depths of 128 and more, which have no table.
 
 [Performance](../docs/reference/performance.md#look-ups) has the one run of `sluice-lab bench look-ups --seed 61207`.
 Its first round misses both targets: 29 of 400 look-ups took over a second. None did in the two harder rounds that followed.
-Cheap questions were as late as dear ones, so they probably waited for something. We have not found what.
-We suspect the third copies of the new store's 2 GB. The benchmark does not wait for them, and they give way to jobs, but not to look-ups.
+Cheap questions were as late as dear ones, so they [waited for something](#third-copies-held-the-answers-up).
 A run with `--reuse none`, whose nights count everything, had 58 that late when we ended it. Its host was short of processors.
 
 Python was timed on a plain local cluster of 16 workers with the same cohort. These are medians of five, in seconds.
@@ -72,6 +71,24 @@ Python was timed on a plain local cluster of 16 workers with the same cohort. Th
 |---|---|---|---|---|---|
 | The command, as text | 0.215 | 0.157 | 0.075 | 0.069 | 0.479 |
 | Python, as an Arrow table | 0.265 | 0.170 | 0.102 | 0.088 | 0.499 |
+
+## Third copies held the answers up
+
+The benchmark does not wait for the third copies of its new store. They gave way to jobs, and went on between two nights. We repeated it at a tenth of its size
+(`--samples 3000 --new-samples 10 --port-rate 10Mbit/s --untimed`), with the slot table's debug log. We traced the first ten look-ups that took over a second there, on a very busy machine.
+One ended just after a third copy that had held a holder's port for 0.9 s. Five ended together when a port came back into use, 1.7 s after its copy had given way to a night
+at about its last byte. We found no cause for the other four.
+
+Now they give way to whatever a user waits for: a job, a request or loans (`slots/src/table/yielding.rs`). That took three further changes.
+
+- **They keep a turn.** The old limit of ten seconds began anew after any pause, so a stream of short requests would have starved them, and any repair behind one.
+  Now a whole second is never more than ten away.
+- **A look-up prefers a holder that is sending no copy,** since it would have to wait out that turn.
+- **Giving way is always cheap.** A copy that was stopped just before its first byte or after its last held its slot until the lease had run out, about 2 s.
+  Now the sender's or the receiver's word frees it.
+
+The small run then had 0.40 s at 95% and 0.80 s at 99%, at a load of 130 to 260 on 32 cores. Third copies of over 200 kB moved 5.6 MB in its first minute, against 5.3 before.
+The changes were not timed one by one.
 
 ## What the checks found
 
@@ -82,4 +99,4 @@ The plain model asks every kind of question of each version. It found that an al
 - `AC` and `AN` of the whole cohort could be sums in the summary. Frequencies would then cost what sites do.
 - A list of each allele's carriers would spare reading everyone's pileups for a rare allele.
 - The plan decodes the names of all members, once and on one worker, even to find one.
-- A transfer that already has its slot is not interrupted for an answer.
+- A job's transfer, or a repair, that already has its slot is not interrupted for an answer.
