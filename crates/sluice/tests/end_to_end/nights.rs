@@ -254,6 +254,30 @@ fn an_erasure_says_what_it_waits_for_and_ends_in_a_cluster_that_is_never_idle() 
 }
 
 #[test]
+fn a_fill_whose_reference_is_gone_does_not_hold_up_an_erasure() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    // This job puts the fill off until the reference has been replaced.
+    sandbox.write("endless", "#!/bin/sh\nsleep 1000");
+    sandbox.ok("submit stream --file endless --mapper endless reads/f.sam");
+    ["a", "b", "c", "d", "e"].into_iter().for_each(|file| withdraw(&sandbox, file));
+    add(&sandbox, "g", "g", 7000);
+    add(&sandbox, "h", "h", 8000);
+    assert_unused(run(&sandbox, "", "").1, "lacks most");
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "T".repeat(10_000)));
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.restart();
+    sandbox.ok("cancel 2");
+    until("the fill misses the reference", || {
+        !sandbox.shell("grep -h 'a file is lacking' cluster/scheduler-*.log || true").is_empty()
+    });
+    sandbox.ok("data rm job-1");
+    until("they are erased", || {
+        store(&sandbox).is_some_and(|store| store.former_files + store.files_to_erase == 0)
+    });
+}
+
+#[test]
 fn a_check_retires_only_the_store_of_its_own_options() {
     let sandbox = cluster_and_cohort();
     changes(&sandbox, "", "");

@@ -236,9 +236,9 @@ impl Upkeep {
     }
 
     fn is_free(&self, running: &Running, store: StoreId, now: Time) -> bool {
-        // A fill may stand still for ever, and must not hold up an erasure.
-        let at_work = running.values().filter(|job| !matches!(job.core.phase, Phase::Yielding));
-        let mut goals = at_work.map(|job| &job.core.goal).filter(|goal| goal.is_background());
+        // A fill may stand still, or wait for its files, and must not hold up an erasure.
+        let goals = running.values().map(|job| &job.core.goal);
+        let mut goals = goals.filter(|goal| goal.is_background() && !goal.has_input());
         !goals.any(|goal| goal.step().is_some_and(|step| step.store == store))
             && self.stores.get(&store).is_none_or(|tended| now >= tended.rests_until)
     }
