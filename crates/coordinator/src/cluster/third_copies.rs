@@ -26,6 +26,8 @@ pub(super) struct ThirdCopies {
     reserves: Vec<u64>,
     /// When the cluster was last idle, or none waited.
     unhindered: Time,
+    /// Whether other work kept them from being tried the last time.
+    are_held_back: bool,
 }
 
 impl ThirdCopies {
@@ -72,9 +74,9 @@ impl Cluster {
         self.start_third_copies();
     }
 
-    /// Whether some upload or output is getting a further copy.
+    /// Whether some upload or output is getting a further copy, or will as soon as the cluster is idle.
     pub fn is_copying_blobs(&self) -> bool {
-        self.repair.ends_under_way().next().is_some()
+        self.repair.ends_under_way().next().is_some() || self.third_copies.are_held_back
     }
 
     /// The sender and the receiver of each repair, third copy and shipment that has begun.
@@ -116,7 +118,10 @@ impl Cluster {
     }
 
     pub(super) fn start_third_copies(&mut self) {
-        let Some(mut idle) = self.idle_slots() else { return };
+        let idle = self.idle_slots();
+        self.third_copies.are_held_back = !self.third_copies.waiting.is_empty()
+            && idle.as_ref().is_none_or(|idle| idle.is_within_a_job);
+        let Some(mut idle) = idle else { return };
         let (now, mut passed_over) = (self.now, Vec::new());
         while idle.slots > 0 && passed_over.len() < MAX_PASSED_OVER {
             let Some((blob, due)) = self.third_copies.waiting.pop_front() else { break };
