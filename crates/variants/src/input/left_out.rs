@@ -34,7 +34,9 @@ impl LeftOut {
             .into_iter()
             .flatten()
         {
-            if names.iter().any(|names| name_hash(names.given) == withdrawn) {
+            // That the file is called after her says nothing of its groups.
+            let mut telling = names.iter().skip(usize::from(names[0].given == names[0].own));
+            if telling.any(|names| name_hash(names.given) == withdrawn) {
                 continue;
             }
             let hers = Vec::from_iter(
