@@ -32,6 +32,8 @@ One run, on a machine whose 32 cores had a load of over 100, with one scheduler 
 
 The steps were not timed singly. Of 150 runs of `sluice jobs` that began with the two withdrawals, the median took 20 ms and the slowest 182 ms.
 
-## A wrong guess
+## Wrong guesses
+
+A warning seemed enough for a file whose samples are not known, and a header for one that no job has counted yet. But such a file of hers stayed in the data set, and a job that named it otherwise counted her. The withdrawal is now refused until a job has counted that file.
 
 A repeated withdrawal seemed harmless. But it traced her shared file again, now with its mark, and so blamed a pooled output that had been made without her. A marked file is not traced again.

@@ -3,9 +3,9 @@
 use crate::outcome::{Outcome, on_one_line, say};
 use crate::show;
 use anyhow::{Result, anyhow};
-use sluice_client::{Census, Client, Holder, LabelledAs, Unlisted, Withdrawal, own_token};
+use sluice_client::{Census, Client, Error, Holder, LabelledAs, Unlisted, Withdrawal, own_token};
 use sluice_mapreduce::Registry;
-use sluice_protocol::{Consent, JobId, Request};
+use sluice_protocol::{Consent, JobId, Refusal, RefusalCode, Request};
 use std::collections::BTreeSet;
 
 pub async fn list(
@@ -63,13 +63,16 @@ pub async fn withdraw(
         } else if holder.doubt.is_none() {
             match client.change(Request::Remove(output.clone())).await {
                 Ok(()) => holder.removed = true,
+                Err(Error::Refused(Refusal { code: RefusalCode::NotFound, .. })) => {
+                    holder.removed = true
+                }
                 Err(error) => left.push(format!("{output} ({error})")),
             }
         }
     }
     warn_of(
         &done.unknown_files,
-        "these files stay, since their samples are not known; add them again, and repeat this command",
+        "these files stay, since their samples are not known; have a job count them, and repeat this command",
     );
     warn_of(
         &done.renamed_files,

@@ -1,7 +1,8 @@
 //! Whose each file of a data set is.
 //!
 //! A job's options may name a file's records otherwise than the file does. So a file has the labels that
-//! the newest output of the whole data set gave it, and otherwise those that it declares.
+//! the newest output of the whole data set gave it, and otherwise those that it declares. Those prove nothing
+//! if that output has renamed other files.
 
 use crate::Client;
 use crate::error::{Error, Result};
@@ -10,6 +11,7 @@ use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
     ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, Reply, Request,
 };
+use std::collections::{BTreeSet, HashSet};
 
 /// All files of a data set.
 pub(super) struct Naming {
@@ -17,6 +19,8 @@ pub(super) struct Naming {
     /// The job whose names they have.
     pub job: Option<JobId>,
     pub files: Vec<NamedFile>,
+    /// The names of those that may be anybody's.
+    pub unknown: Vec<String>,
 }
 
 pub(super) struct NamedFile {
@@ -24,18 +28,78 @@ pub(super) struct NamedFile {
     pub declared: Vec<String>,
     /// It is empty if nothing is known.
     pub labels: Vec<String>,
+    /// Whether that job is known to have read it.
+    is_counted: bool,
 }
 
-impl Naming {
-    /// The files of which nothing is known.
-    pub fn unknown(&self) -> Vec<String> {
-        let unknown = self.files.iter().filter(|file| file.labels.is_empty());
-        unknown.map(|file| file.name.clone()).collect()
+impl NamedFile {
+    fn new(
+        ListedFile { name, declared, counted }: ListedFile,
+        output: Option<&OutputLabels>,
+    ) -> NamedFile {
+        let given = match (counted, output) {
+            (Some(CountedAs::Labels(labels)), _) => Some(labels),
+            (Some(CountedAs::Member(member)), Some(OutputLabels::ByMember(all))) => {
+                all.get(&member).cloned()
+            }
+            _ => None,
+        };
+        let is_counted = given.is_some();
+        let labels = given.filter(|labels| !labels.is_empty()).unwrap_or_else(|| declared.clone());
+        NamedFile { name, declared, labels, is_counted }
+    }
+
+    pub fn is_nameless(&self) -> bool {
+        !self.is_counted && self.declared.is_empty()
+    }
+
+    /// A withdrawal only takes labels away, and records that the file does not provide for only add some.
+    fn is_renamed(&self) -> bool {
+        let [declared, labels] = [&self.declared, &self.labels].map(BTreeSet::from_iter);
+        !labels.is_subset(&declared) && !labels.is_superset(&declared)
     }
 }
 
+/// The files that this output has not read, and whose own labels are missing or cannot be trusted.
+fn unknown_files(files: &[NamedFile], output: Option<&OutputLabels>) -> Vec<String> {
+    let renames = files.iter().any(NamedFile::is_renamed);
+    // Some outputs have no record of their files. A label that no file declares may then stand for any that they lack.
+    let unrecorded = output.filter(|_| !files.iter().any(|file| file.is_counted));
+    let given = HashSet::<_>::from_iter(unrecorded.into_iter().flat_map(OutputLabels::names));
+    let has_strangers = !given.is_subset(&files.iter().flat_map(|file| &file.declared).collect());
+    let is_unknown = |file: &&NamedFile| {
+        let is_lacking = !file.declared.iter().any(|label| given.contains(label));
+        file.is_nameless() || !file.is_counted && (renames || has_strangers && is_lacking)
+    };
+    files.iter().filter(is_unknown).map(|file| file.name.clone()).collect()
+}
+
 impl Client {
+    /// Traces a data set and some labels, and names its files. It begins again if the output that has their
+    /// names is removed meanwhile.
     pub(super) async fn naming(
+        &mut self,
+        name: &str,
+        labels: &BTreeSet<String>,
+        registry: &Registry,
+    ) -> Result<(Descendants, Naming)> {
+        let mut before = self.descendants(name, labels).await?;
+        loop {
+            let naming = match self.naming_among(name, &before, registry).await {
+                Err(error @ Error::Unreachable(_)) => return Err(error),
+                naming => naming,
+            };
+            let after = self.descendants(name, labels).await?;
+            let is_gone = |job| after.jobs.binary_search_by_key(&job, |left| left.job).is_err();
+            match naming {
+                Ok(naming) if !naming.job.is_some_and(is_gone) => return Ok((after, naming)),
+                Err(error) if !before.jobs.iter().any(|had| is_gone(had.job)) => return Err(error),
+                _ => before = after,
+            }
+        }
+    }
+
+    async fn naming_among(
         &mut self,
         name: &str,
         descendants: &Descendants,
@@ -56,19 +120,9 @@ impl Client {
                 break page.state;
             }
         };
-        let named = |ListedFile { name, declared, counted }| {
-            let given = match (counted, &output) {
-                (Some(CountedAs::Labels(labels)), _) => Some(labels),
-                (Some(CountedAs::Member(member)), Some(OutputLabels::ByMember(all))) => {
-                    all.get(&member).cloned()
-                }
-                _ => None,
-            };
-            let labels =
-                given.filter(|labels| !labels.is_empty()).unwrap_or_else(|| declared.clone());
-            NamedFile { name, declared, labels }
-        };
-        Ok(Naming { state, job, files: files.into_iter().map(named).collect() })
+        let files =
+            Vec::from_iter(files.into_iter().map(|file| NamedFile::new(file, output.as_ref())));
+        Ok(Naming { state, job, unknown: unknown_files(&files, output.as_ref()), files })
     }
 
     /// The owner's, an operator's or the caller's newest output that names all labels. It fails if that

@@ -121,10 +121,10 @@ impl Sighting {
 impl Naming {
     /// The request that withdraws these labels, and what it does to the files.
     fn plan(&self, labels: &BTreeSet<String>, earlier: &BTreeSet<u64>) -> (Consent, Withdrawal) {
-        let mut done = Withdrawal { unknown_files: self.unknown(), ..Withdrawal::default() };
+        let mut done = Withdrawal { unknown_files: self.unknown.clone(), ..Withdrawal::default() };
         let mut files = BTreeMap::from_iter(labels.iter().map(|label| (label.clone(), Vec::new())));
         let is_out = |label: &String| labels.contains(label) || earlier.contains(&name_hash(label));
-        for NamedFile { name, declared, labels: own } in &self.files {
+        for NamedFile { name, declared, labels: own, .. } in &self.files {
             let hers = Vec::from_iter(own.iter().filter(|label| labels.contains(*label)));
             if hers.is_empty() {
                 done.renamed_files.extend(
@@ -141,6 +141,8 @@ impl Naming {
                 false => done.kept_files.insert(name.clone()),
             };
         }
+        done.unknown_files
+            .retain(|file| !done.dropped_files.contains(file) && !done.kept_files.contains(file));
         (
             Consent::Withdraw {
                 state: self.state,
@@ -151,19 +153,44 @@ impl Naming {
         )
     }
 
+    /// A file of hers that was overlooked would stay, with its pileups, and be counted under any other name.
+    /// What a file declares will do only for those who go by the names that their files declare.
+    fn check_files_are_known(&self, dataset: &str, labels: &BTreeSet<&String>) -> Result<()> {
+        let (mut declared, mut is_renamed) = (BTreeSet::new(), false);
+        for file in &self.files {
+            for label in file.labels.iter().filter(|label| labels.contains(label)) {
+                is_renamed |= !file.declared.contains(label);
+                declared.insert(label);
+            }
+        }
+        let unknown = match is_renamed || declared != *labels {
+            true => Vec::from_iter(&self.unknown),
+            false => {
+                self.files.iter().filter(|file| file.is_nameless()).map(|file| &file.name).collect()
+            }
+        };
+        let files = match &unknown[..] {
+            [] => return Ok(()),
+            [file] => file.to_string(),
+            [file, others @ ..] => format!("{file} and {} more", others.len()),
+        };
+        Err(Error::Local(format!(
+            "nobody was withdrawn, since it is not known whose reads are in {files}; first count all of \
+             data:{dataset}, with its sample sheet if it has one, without --count-mates-once, and with \
+             --deliver changes if it is large"
+        )))
+    }
+
     fn no_such_label(&self, dataset: &str, label: &String) -> Error {
         let declaring = self.files.iter().find(|file| file.declared.contains(label));
-        let advice = match (declaring.zip(self.job), self.unknown().len()) {
-            (Some((NamedFile { name, labels, .. }, job)), _) => {
+        let advice = match declaring.zip(self.job) {
+            Some((NamedFile { name, labels, .. }, job)) => {
                 format!(
                     "{name} has that name in its header, but job-{job} calls it {}",
                     labels.join(", ")
                 )
             }
-            (None, 0) => format!("`sluice data ls {dataset} --samples` lists them"),
-            (None, unknown) => format!(
-                "the samples of {unknown} of its files are not known, so first run a job over it, or add those again"
-            ),
+            None => format!("`sluice data ls {dataset} --samples` lists them"),
         };
         Error::Local(format!("{dataset} has no sample {label}, and nobody was withdrawn; {advice}"))
     }
@@ -177,12 +204,16 @@ impl Client {
         labels: &BTreeSet<String>,
         registry: &Registry,
     ) -> Result<Withdrawal> {
-        let before = self.descendants(name, labels).await?;
-        let naming = self.naming(name, &before, registry).await?;
+        let (before, naming) = self.naming(name, labels, registry).await?;
+        let is_new = |label: &String| !before.withdrawn.contains(&name_hash(label));
+        if labels.iter().any(is_new) {
+            naming.check_files_are_known(
+                name,
+                &labels.iter().filter(|label| is_new(label)).collect(),
+            )?;
+        }
         let known = HashSet::from_iter(naming.files.iter().flat_map(|file| &file.labels));
-        let is_missing = |label: &&String| {
-            !known.contains(label) && !before.withdrawn.contains(&name_hash(label))
-        };
+        let is_missing = |label: &&String| !known.contains(label) && is_new(label);
         if let Some(label) = self
             .first_in_no_output(labels.iter().filter(is_missing).collect(), &before, registry)
             .await?

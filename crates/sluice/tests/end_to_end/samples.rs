@@ -107,6 +107,38 @@ fn a_withdrawal_names_what_it_may_not_remove_and_spares_a_namesake() {
 }
 
 #[test]
+fn nobody_is_withdrawn_while_a_file_may_be_anybodys() {
+    let sandbox = three_files();
+    let run = format!("run {VARIANTS} --deliver changes data:cohort");
+    // Its header is not read, as by an earlier release.
+    sandbox.shell("mv cohort/two.sam cohort/two.reads");
+    sandbox.ok("data put cohort cohort/*.sam cohort/two.reads");
+    sandbox.fails("data withdraw cohort S2", "whose reads are in two.reads;");
+
+    // Her new file has a name in its header that the sheet overrules.
+    let sheet = "sample,file\nAda,one.sam\nBea,two.reads\nCleo,mixed.sam\nBea,late.sam\n";
+    sandbox.write("sheet", sheet);
+    sandbox.ok(&format!("{run} --sample-sheet sheet --allow-unused-lines"));
+    write_file(&sandbox, "late", &["S2"]);
+    sandbox.ok("data add cohort cohort/late.sam");
+    sandbox.fails("data withdraw cohort Bea", "whose reads are in late.sam;");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    let answer = sandbox.ok("data withdraw cohort Bea --outputs");
+    assert_eq!(answer["dropped_files"], json!(["late.sam", "two.reads"]));
+}
+
+#[test]
+fn a_sheet_cannot_bring_her_back_from_a_shared_file_that_is_called_after_her() {
+    let sandbox = three_files();
+    sandbox.shell("mv cohort/mixed.sam cohort/S2.sam");
+    sandbox.ok("data put cohort cohort/S2.sam");
+    sandbox.ok("data withdraw cohort S2");
+    sandbox.write("sheet", "sample,file,read_group\nBea,S2.sam,0\nCleo,S2.sam,1\n");
+    let job = sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet data:cohort"));
+    assert_eq!(columns(&sandbox, &job), "Cleo");
+}
+
+#[test]
 fn a_subset_comes_from_the_store_without_its_files_and_leaves_the_nights_alone() {
     let sandbox = three_files();
     sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));

@@ -158,7 +158,16 @@ impl Study<'_> {
         };
         assert_eq!(row["outputs"], serde_json::json!(holders(true)), "{}: {her}", self.story);
         let flag = pick(&mut self.rng, &["", "--outputs"]);
-        let answer = self.command(&format!("data withdraw {dataset} '{her}' {flag}"));
+        let command = format!("data withdraw {dataset} '{her}' {flag}");
+        let answer = self.sandbox.start(&command).ends();
+        self.tell(&format!("sluice {command}"));
+        if let Some(error) = answer["error"].as_str() {
+            // An output that counts mates once has no record of its files.
+            let has_cause = !self.options.sample_sheet.is_empty() || self.options.count_mates_once;
+            let is_due = has_cause && !census["unknown_files"][0].is_null();
+            assert!(is_due && error.contains("whose reads are in"), "{}: {error}", self.story);
+            return;
+        }
         let found = answer["outputs"].as_array().unwrap().iter();
         let found =
             BTreeMap::from_iter(found.map(|output| (output["job"].as_u64().unwrap(), output)));
