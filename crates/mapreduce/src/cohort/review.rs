@@ -42,7 +42,7 @@ pub fn review(
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
         let mut findings = Findings {
             chosen: None,
-            touched: census.subset(census.members.iter(), |label| label.is_touched),
+            touched: census.touched(),
             fresh: order
                 .baseline
                 .as_ref()
@@ -257,6 +257,16 @@ impl<'a> Census<'a> {
         chosen: fn(&Label) -> bool,
     ) -> Subset {
         subset_of(members, |name| chosen(&self.labels[name]))
+    }
+
+    /// The touched labels, and every member that comes or goes. One whose labels are all withdrawn has none.
+    fn touched(&self) -> Subset {
+        let ReviewOrder { members: now, earlier, .. } = self.order;
+        let Subset { members, except } = self.subset(self.members.iter(), |label| label.is_touched);
+        Subset {
+            members: members.union(&now.difference(earlier)).union(&earlier.difference(now)),
+            except,
+        }
     }
 
     fn changes(&self) -> Option<Changes> {

@@ -139,6 +139,26 @@ fn a_sheet_cannot_bring_her_back_from_a_shared_file_that_is_called_after_her() {
 }
 
 #[test]
+fn nights_go_on_when_a_new_file_of_a_withdrawn_sample_comes_and_goes() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok("data withdraw cohort S1");
+    let night = || {
+        sandbox.ok(&format!("run {VARIANTS} --deliver changes --overwrite -o night data:cohort"))
+    };
+    let rows = || sandbox.shell(&format!("sluice fetch {}", night()["job"]));
+    let without_her = rows();
+    write_file(&sandbox, "late", &["S1"]);
+    let add = "data add cohort cohort/late.sam";
+    for edit in [add, "data drop cohort late.sam", add] {
+        sandbox.ok(edit);
+        assert_eq!(rows(), without_her, "{edit}");
+    }
+    sandbox.ok("data readmit cohort S1");
+    assert_eq!(columns(&sandbox, &night()), "S1 S2 S3");
+}
+
+#[test]
 fn a_subset_comes_from_the_store_without_its_files_and_leaves_the_nights_alone() {
     let sandbox = three_files();
     sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
