@@ -38,6 +38,17 @@ With all of them, seeds 1 to 3 took 1.25, 1.18 and 1.07 times as long as on equa
 `racks` was run there only at a fifth of its size (`--size 2GB --samples 400 --port-rate 1Mbit`). No uplink had more than its 3 transfers. Three runs took 1.17, 1.18 and 1.48 times the map time. Three of
 `congested` at that size took 1.16 to 1.23, and two of the earlier build 1.14 and 1.42, so the machine's load hides any difference. On 60 workers `exchange` took 23.4 to 24.2 s, against 23.5 to 24.0 s before, and `failover` 27.1 to 27.7 s, against 27.4 to 27.9 s.
 
+In the simulator neither the plan nor the uplinks hold `racks` up. With seeds 1 to 6, `sluice-lab simulate lab-congested --racks 5 --uplink-slots U` gives:
+
+| Uplink's slots | Delivered ÷ map time | Seconds that the busiest link needs, of 25 |
+|---|---|---|
+| none stated | 1.05 to 1.10 | 5.0 to 5.1 |
+| 3, as in `racks` | 1.04 to 1.08 | 4.3 to 4.5 |
+| 2 | 1.07 to 1.17 | 5.9 to 7.4 |
+| 1 | 1.36 to 1.48 | 11.8 to 16.8 |
+
+With one slot the link's bytes would still fit into the map time, but 9 to 12 s pass after the last map.
+
 Keeping to the uplinks costs little at full size. These are single seeds of `sluice-lab simulate NAME --racks R --uplink-slots U`, in seconds until the delivery.
 
 | | no uplinks | 10 slots | 5 slots |
@@ -55,6 +66,9 @@ waited for two or three of them, although the 0.6 of a slot that they could not 
 **Trying each sender's partners until a link rules them out** (58e751f8). With uplinks, a full core no longer ends the search, since a transfer within a rack needs none of it. So every
 report searched all senders, and nearly always in vain. `bench slots --workers 400 --racks 10 --uplink-slots 8` was stopped after 40 s of CPU, where one switch takes 2.1 to 2.5 s. Now an uplink that is booked up
 masks all of its ports, and each flow remembers which senders may still have something for their own racks. That takes 9 s, with a quarter of the ports slow.
+
+**Preparing whatever finds all of its trunks free.** A transfer between racks needs two uplinks at once. Another flow that took each as soon as it had room starved it for as long as that flow lasted.
+Now the flows behind a starved one leave it the last booking of every trunk. A trunk can be booked for a slot more than it carries, so they can still fill it.
 
 ## A rack that is lost with the leader
 

@@ -122,12 +122,17 @@ impl TrunkUse {
         self.busy(topology, link) + self.prepared.on(link)
     }
 
-    /// Whether no further transfer is prepared for a trunk, if the core takes `total` slots' worth. An
-    /// uplink takes as much in proportion, and one more than it carries at least. The next transfer's
-    /// weight makes no difference here, or light ones would pass a heavy one for ever.
-    pub fn is_booked_up(&self, topology: &Topology, link: Link, total: usize) -> bool {
+    /// What may still be booked on a trunk, if the core takes `total` slots' worth. An uplink takes as
+    /// much in proportion, and one more than it carries at least.
+    pub fn unbooked(&self, topology: &Topology, link: Link, total: usize) -> u64 {
         let spare = topology.capacity(link).saturating_add(topology.full_rate());
-        self.booked(topology, link) >= in_proportion(topology, link, total).max(spare)
+        in_proportion(topology, link, total).max(spare).saturating_sub(self.booked(topology, link))
+    }
+
+    /// Whether no further transfer is prepared for a trunk. The next transfer's weight makes no
+    /// difference here, or light ones would pass a heavy one for ever.
+    pub fn is_booked_up(&self, topology: &Topology, link: Link, total: usize) -> bool {
+        self.unbooked(topology, link, total) == 0
     }
 }
 

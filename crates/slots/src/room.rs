@@ -32,14 +32,15 @@ pub(crate) struct BookedUp {
 }
 
 impl BookedUp {
-    /// `total` is the slots' worth that may be booked on the core.
-    pub fn find(topology: &Topology, trunks: &TrunkUse, total: usize) -> BookedUp {
-        if trunks.is_booked_up(topology, Link::Core, total) {
+    /// `total` is the slots' worth that may be booked on the core. Of each trunk's bookings, the weight
+    /// `kept` is left to another flow.
+    pub fn find(topology: &Topology, trunks: &TrunkUse, total: usize, kept: u64) -> BookedUp {
+        let is_booked_up = |link| trunks.unbooked(topology, link, total) <= kept;
+        if is_booked_up(Link::Core) {
             return BookedUp { core: true, ..BookedUp::default() };
         }
         let [out_of, into] = [Link::Up, Link::Down].map(|link| {
-            let racks =
-                topology.uplinks().filter(|rack| trunks.is_booked_up(topology, link(*rack), total));
+            let racks = topology.uplinks().filter(|rack| is_booked_up(link(*rack)));
             racks.fold(PortSet::default(), |ports, rack| ports.union(topology.ports_in(rack)))
         });
         BookedUp { core: false, out_of, into }

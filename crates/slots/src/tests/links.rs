@@ -172,3 +172,16 @@ fn a_rack_that_is_lost_with_the_leader_idles_only_what_its_transfers_could_have_
     scenario.pass(Duration::from_secs(15));
     assert_eq!(scenario.pairs()[1], (22, 42));
 }
+
+#[test]
+fn transfers_that_take_two_uplinks_by_turns_do_not_starve_one_that_needs_both() {
+    let mut scenario = Scenario::stated(9, 60, Some(1));
+    // One flow keeps the way out of the first rack booked up, and the way into the second.
+    scenario.want_all((0..10).flat_map(|pair| [(pair, 40 + pair), (50 + pair, 20 + pair)]));
+    scenario.want(2, 15, 35);
+    for turn in 0..14 {
+        scenario.pass(Duration::from_millis(400));
+        scenario.receiver_says(turn, TransferEvent::Drained);
+    }
+    assert!(scenario.pairs().contains(&(15, 35)), "{:?}", scenario.pairs());
+}
