@@ -35,7 +35,7 @@ function showCluster(cluster, datasets) {
     [`${up.length} of ${workers.length}`, 'workers up'],
     [`${total('mapping')} of ${total('threads')}`, 'threads mapping'],
     [`${cluster.busy_slots} of ${cluster.slots}`, `slots in use, ${bytes(cluster.port_rate)}/s each`],
-    ...cluster.uplinks.map((uplink) => [`${uplink.busy_out} out, ${uplink.busy_in} in`, `of ${count(uplink.slots, 'slot')} on the uplink of ${uplink.rack}`]),
+    ...cluster.uplinks.map((uplink) => [`${uplink.busy_out} out, ${uplink.busy_in} in`, `uplink of ${uplink.rack}, ${count(uplink.slots, 'slot')}`]),
     [cluster.waiting_transfers.toLocaleString('en'), 'transfers waiting'],
     ...(cluster.bytes.loan ? [[bytes(cluster.bytes.loan), 'moved by other engines on borrowed slots']] : []),
     [bytes(total('stored_bytes')), `stored, ${bytes(total('free_bytes'))} free`],
@@ -61,5 +61,5 @@ function showCluster(cluster, datasets) {
 
 function describeWorker(worker) {
   const state = worker.drained ? 'drained' : !worker.up ? 'down' : worker.draining ? 'draining' : worker.mapping ? `${worker.mapping} of ${worker.threads} mapping` : 'idle';
-  return `${worker.name}${worker.rack ? ` in ${worker.rack}` : ''}${worker.port_rate ? `, port of ${bytes(worker.port_rate)}/s` : ''}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
+  return `${worker.name}${worker.rack ? ` in ${worker.rack}` : ''}${worker.port_rate ? `\nport of ${bytes(worker.port_rate)}/s` : ''}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
 }

@@ -127,6 +127,20 @@ fn an_installer_is_private_and_lets_no_revoked_machine_back_in() {
 }
 
 #[test]
+fn an_installer_states_the_ports_rate_and_the_folder_remembers_it() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("cluster init secrets --schedulers a,b,c");
+    let refusal = sandbox.shell("! sluice cluster installer secrets d --port-rate 10 2>&1");
+    assert!(refusal.contains("with a unit"), "{refusal}");
+    let stated = sandbox.shell(
+        r"sluice cluster installer secrets d --port-rate 100Mbit >d.sh
+        sed '1,/>worker.toml$/d; /^END\./,$d' d.sh | base64 -d | gzip -d | grep ^port-rate
+        grep ^d secrets/ports.toml",
+    );
+    assert_eq!(stated, "port-rate = \"100Mbit\"\nd = \"100Mbit\"\n");
+}
+
+#[test]
 fn unshare_tells_of_a_share_that_still_covers_the_place() {
     let sandbox = Sandbox::with_cluster("--threads 1 --workers 2 --schedulers 1");
     let said = sandbox.shell("sluice share s3://b/co ada >&2; sluice unshare s3://b/co/x ada");
