@@ -14,6 +14,8 @@ pub(crate) struct Crossing {
     id: TransferId,
     /// Its sender and its receiver.
     ends: [usize; 2],
+    /// The racks behind whose uplinks they were when the bytes set out.
+    uplinks: [Option<String>; 2],
     /// The rate of its slower port.
     weight: u64,
     is_in_the_core: bool,
@@ -22,7 +24,8 @@ pub(crate) struct Crossing {
 
 impl World {
     /// Gives the machines ports of several rates, some of which change at a restart. In most runs they
-    /// are also put in racks with uplinks, whose slots an operator lowers and raises again.
+    /// are also put in racks with uplinks, whose slots an operator lowers and raises again, and between
+    /// which some machines move.
     pub fn add_links(&mut self, workers: usize) {
         let has_uplinks = self.rng.random_bool(0.7);
         if has_uplinks {
@@ -30,6 +33,11 @@ impl World {
             self.settings.uplink_slots = Some(slots);
             self.depose(crate::consensus::LeaderFault::Killed, Default::default());
             self.add_named_racks(workers);
+            for _ in 0..self.rng.random_range(0..4) {
+                let (worker, delay) =
+                    (self.rng.random_range(0..workers), self.between(3000, 30_000));
+                self.after(delay, move |world| world.change_rack(worker));
+            }
             for _ in 0..self.rng.random_range(0..3) {
                 let fewer = Some(self.rng.random_range(0..=slots)).filter(|slots| *slots > 0);
                 let mut client =
@@ -61,10 +69,24 @@ impl World {
         // A port that is faster than the whole core would be refused.
         let slots = if self.has_edge_cases { 1 } else { self.settings.slots.into() };
         let rate = rate.min(slots * self.settings.port_rate);
-        let is_there = |node: &usize| self.nodes[*node].machine == self.nodes[worker].machine;
-        let neighbours = Vec::from_iter((0..self.nodes.len()).filter(is_there));
+        let neighbours = self.on_machine_of(worker);
         neighbours.iter().for_each(|node| self.worker(*node).port_rate = Some(rate));
         neighbours
+    }
+
+    /// Restarts a worker's machine in a random rack.
+    fn change_rack(&mut self, worker: usize) {
+        let (outage, rack) = (self.between(50, 2000), self.rng.random_range(0..3));
+        for node in self.on_machine_of(worker) {
+            self.restart(node, outage);
+            self.worker(node).rack = Some(format!("r{rack}"));
+        }
+        self.marks.note("a machine changed its rack");
+    }
+
+    fn on_machine_of(&self, worker: usize) -> Vec<usize> {
+        let is_there = |node: &usize| self.nodes[*node].machine == self.nodes[worker].machine;
+        (0..self.nodes.len()).filter(is_there).collect()
     }
 
     /// What a node's port carries while it is sound.
@@ -103,7 +125,7 @@ impl World {
                 && is_in_the_core
             {
                 check("an uplink", slot * u64::from(slots), &|other| {
-                    other.is_in_the_core && self.uplink_of(other.ends[side]) == Some(rack)
+                    other.is_in_the_core && other.uplinks[side].as_ref() == Some(rack)
                 });
             }
         }
@@ -111,7 +133,8 @@ impl World {
             let capacity = slot * u64::from(self.settings.slots);
             in_core = 1 + check("the core", capacity, &|other| other.is_in_the_core);
         }
-        self.checker.crossing.push(Crossing { id, ends, weight, is_in_the_core, until });
+        let uplinks = ends.map(|node| self.uplink_of(node).cloned());
+        self.checker.crossing.push(Crossing { id, ends, uplinks, weight, is_in_the_core, until });
         self.checker.peak = self.checker.peak.max(in_core);
         for (is_so, mark) in [
             (on_ports > 0, "transfers shared a port"),

@@ -67,8 +67,15 @@ impl World {
         machines: impl IntoIterator<Item = &'w str>,
         rack_of: impl Fn(&'w Node) -> Option<&'w String>,
     ) -> bool {
-        let rack_of_machine =
-            |machine| self.nodes.iter().filter(|node| node.machine == machine).find_map(&rack_of);
+        // After a move, a worker that has yet to come back is still logged in its old rack.
+        let is_stale = |node: &'w Node| {
+            rack_of(node) != node.worker.as_ref().and_then(|worker| worker.rack.as_ref())
+        };
+        let rack_of_machine = |machine| {
+            let there =
+                self.nodes.iter().filter(|node| node.machine == machine && rack_of(node).is_some());
+            there.min_by_key(|node| is_stale(node)).and_then(&rack_of)
+        };
         let racks = BTreeSet::from_iter(machines.into_iter().map(rack_of_machine));
         BTreeSet::from_iter(self.in_service().filter_map(&rack_of)).len() > 1
             && racks.len() == 1

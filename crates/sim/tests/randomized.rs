@@ -112,6 +112,7 @@ fn every_promise_holds_on_mixed_ports_and_uplinks() {
         "transfers shared a slot",
         "a transfer stayed in its rack",
         "a port's rate changed",
+        "a machine changed its rack",
     ];
     check_seeds(Variation::Links, 1500, &rare);
 }
