@@ -129,6 +129,19 @@ fn new_workers_get_their_share_but_only_in_idle_slots() {
 }
 
 #[test]
+fn a_third_copy_that_a_request_holds_back_keeps_a_fill_waiting_until_it_has_been_tried() {
+    let mut rig = Rig::filled(4, 2);
+    let (client, blob) = (Flow::Request(NodeId(1000), 1), rig.store().batches()[0].blobs[0].blob);
+    rig.cluster.open_flow(client, "ada");
+    rig.cluster.third_copies.push(blob, rig.cluster.now);
+    rig.wait(1);
+    assert!(rig.cluster.is_copying_blobs());
+    rig.cluster.close_flow(client);
+    rig.wait(1);
+    assert!(!rig.cluster.is_copying_blobs());
+}
+
+#[test]
 fn ranges_leave_a_disk_that_has_filled_up() {
     let mut rig = Rig::filled(6, 3);
     rig.workers[0].disk_bytes = 0;
