@@ -72,7 +72,10 @@ After a restart of all schedulers, the workers set aside what the catalog does n
 have a trace to the files or the output that they came from, and go when those are withdrawn.
 
 The model test once waited in vain for an erasure. Its story had replaced the reference three times, so the head could not be made anew and kept its members. I found that by reading, and such a head is
-now given up. That is not the whole cause: seed 6 has since failed twice at a load of 150, and then passed seven times. Erasure also ran at idle priority and waited up to two minutes for a quiet cluster. It now waits ten seconds, has a user's share, and the status says what holds it up.
+now given up. Erasure also ran at idle priority and waited up to two minutes for a quiet cluster. It now waits ten seconds, has a user's share, and the status says what holds it up.
+
+That was not the whole cause, for seed 6 went on failing under load. Eight runs at once, with the nodes' logs kept, showed a fill that had begun after its reference was replaced. It waited half an hour for a client
+to send the old one, and its store took no other step meanwhile. Any step that nobody waits for now gives up in that case, and other steps go on beside a fill's append. Four runs at once then passed.
 
 ## The edit cost more than the night
 
@@ -108,7 +111,11 @@ So the foreign bytes are nearly gone. **The times cannot be compared**, and do n
 
 Labs that run at once must not share `--cohorts`. They make hard links to its files, so one that ends changes the others' times of change, and those read everything again. Two such nights took 65 s.
 
-The first night's own third copies are meant to go before the fill, and took 1 to 5 s in eight runs. In three later ones on the busy machine they still waited for it, 23 to 36 s. I have not found why.
+The first night's own third copies are meant to go before the fill, and took 1 to 5 s in eight runs. In three later ones on the busy machine they still waited for it, 23 to 36 s. A look-up that was running when the store was opened held them back, and the fill
+only waited for copies that had begun. It now waits for those too. With 32 workers on the busy machine they took 34 s before that and 0.7 s after, in one run each.
+
+With 32 workers, a second night straight after the first took 4.3 s on the busy machine, against 2.6 s for `43c42085`. For 1.5 s of that nothing moved. Two transfers had sent their last bytes just as they
+were told to give way, and kept their ports until their leases ended. [Either end can now say that it is over](look-ups.md), and the next run had no such pause.
 
 ## Bases stay
 
