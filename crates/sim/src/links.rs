@@ -99,6 +99,11 @@ impl World {
         self.settings.uplink_slots.and(self.nodes[node].worker.as_ref()?.rack.as_ref())
     }
 
+    /// A transfer has no bytes in the network any more.
+    pub fn end_crossing(&mut self, id: TransferId) {
+        self.checker.crossing.retain(|other| other.id != id);
+    }
+
     /// P4: a transfer has bytes in the network from now until `until`.
     pub fn check_crossing(&mut self, id: TransferId, from: usize, to: usize, until: Time) {
         self.checker.crossing.retain(|other| other.id != id && other.until > self.now);
