@@ -67,7 +67,7 @@ The earlier build was fully optimized and the later one had optimization level 1
 
 So the targets at full size, 1.06 × Tm and 3 s, are probably missed. Here 64 threads share 2 MB/s, and even the least split for each of them lasts 3 s. The first wave thus closed only just before the last.
 
-The simulator starts slices in the real pool's order, and gives a shared task each further thread only when a slice ends. **Its costs for scanning and joining strips are assumed.**
+The simulator starts slices in the real pool's order, and gives a shared task each further thread only when a slice ends.
 
 **Sessions now run on the leader's thread while that has time to spare,** since [threads of their own](control-traffic.md) cost so much in waking.
 In `congested` with 50 workers, 1 GB and 12 waves, the leader used 3.5 CPU seconds in place of 3.9. That is one run each, side by side, of builds that also differed in other ways.
@@ -75,6 +75,26 @@ We had hoped for a quarter. The profile that remains is flat: no function has mo
 
 **The leader's memory.** With 50 workers its heap peaked at 41 MB. Of that, 25 MB were the sessions' zstd streams, which we left, since a smaller window would cost bytes.
 Next came the [fingerprints of reads](same-reads-twice.md), at 2.8 kB for each map output, in nearly empty tree nodes. They are now kept encoded. The peak has not been measured since.
+
+## What strips cost
+
+Each of these jobs had one stage and one partition, on two workers of either 1 or 16 threads. The figures are for the reduce alone: the CPU seconds of the workers and their executors, and the time that it took.
+They are medians of three runs of an optimized build. For `kmers` they are the two runs that we made. **The machine had about four times more work than cores, so the times say little.**
+
+| | MB in and out | CPU, 1 thread | CPU, 16 | Seconds, 1 thread | Seconds, 16 |
+|---|---|---|---|---|---|
+| `variants` | 13, 0.2 | 0.14 | 0.25 | 0.57 | 0.34 |
+| `variants --min-alt-reads 1` | 13, 2.1 | 0.38 | 0.51 | 2.2 | 0.49 |
+| `kmers` | 105, 73 | 4.5 and 4.9 | 6.2 and 6.7 | 9.1 and 25 | 3.9 and 8.3 |
+
+So strips add a third to a reduce's work, and up to four fifths if it writes little. The simulator assumes 500 MB/s for scanning and for joining.
+For 32 strips of 28 segments it would charge `variants` 0.14 s more, against the 0.11 and 0.13 s that we measured, so we have kept that rate. These parts are too small to test the rate of joining.
+
+The records of `kmers` are much smaller. In one profile its scan took 1.0 s. Its join took 0.7 s, with the writing of the part. That runs on one thread, so no number of threads makes this reduce more than about seven times as fast.
+
+## How it is checked
+
+Slices and strips need megabytes of input, so the [plain model](plain-model.md) has larger cases for workers of 8 to 32 threads (`sluice/tests/model/many_threads.rs`). That test fails unless the workers have cut both.
 
 ## What is left
 
