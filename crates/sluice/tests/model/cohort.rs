@@ -57,9 +57,19 @@ pub struct Genome {
 
 impl Genome {
     pub fn random(rng: &mut StdRng) -> Genome {
+        Genome::with_lengths(&[30, 500, WINDOW, WINDOW + 1, 3 * WINDOW + 70, 7 * WINDOW], rng)
+    }
+
+    /// One with over a hundred spots.
+    pub fn wide(rng: &mut StdRng) -> Genome {
+        let mut genomes = std::iter::repeat_with(|| Genome::with_lengths(&[100 * WINDOW], rng));
+        genomes.find(|genome| (100..130).contains(&genome.spots.len())).unwrap()
+    }
+
+    fn with_lengths(lengths: &[usize], rng: &mut StdRng) -> Genome {
         let mut genome = Genome { contigs: Vec::new(), spots: Vec::new(), variants: Vec::new() };
         for (contig, name) in CONTIGS[..rng.random_range(1..=3)].iter().enumerate() {
-            let length = pick(rng, &[30, 500, WINDOW, WINDOW + 1, 3 * WINDOW + 70, 7 * WINDOW]);
+            let length = pick(rng, lengths);
             let alphabet = pick(rng, &["ACGT", "ACGTacgt", "AAAC", "AACCGGTTacgtNNnRYk"]);
             let letters = pick_letters(rng, alphabet, length);
             genome.contigs.push(Contig { name: (*name).into(), letters });
@@ -323,7 +333,18 @@ pub struct Draft {
 /// Makes up reads of some of these samples, in any format and order.
 pub fn draft(genome: &Genome, samples: &[&str], rng: &mut StdRng) -> Draft {
     let library = Library::random(genome, rng);
-    let fragments = genome.spots.len() * pick(rng, &[0, 1, 3, 10, 10, 40, 40]);
+    draft_of(&library, pick(rng, &[0, 1, 3, 10, 10, 40, 40]), samples, rng)
+}
+
+/// The same with long reads that are full of errors, so that their pileups are large.
+pub fn noisy_draft(genome: &Genome, samples: &[&str], rng: &mut StdRng) -> Draft {
+    let library = Library { error_rate: 0.15, read_length: 150, ..Library::random(genome, rng) };
+    draft_of(&library, 15, samples, rng)
+}
+
+fn draft_of(library: &Library, depth: usize, samples: &[&str], rng: &mut StdRng) -> Draft {
+    let genome = library.genome;
+    let fragments = genome.spots.len() * depth;
     let mut lines = Vec::from_iter((0..fragments).flat_map(|name| library.fragment(name, rng)));
     let extension = pick(rng, &["sam", "bam", "bam", "cram"]);
     lines.retain(|line| line.suits_cram || extension != "cram");
@@ -413,6 +434,17 @@ impl Draft {
             self.text.replace(&format!("\tSM:{sample}\n"), &format!("\tSM:{sample}.{mark}\n"));
         let text = text.replacen('\n', &format!("\n@CO\t{}{mark}\n", "-".repeat(300)), 1);
         Draft { text, ..self.clone() }
+    }
+
+    /// The same reads, with tags of noise that add so many bytes in all, and compress little.
+    pub fn padded(&self, bytes: usize, rng: &mut StdRng) -> Draft {
+        let each = bytes / self.text.lines().count();
+        let noise = String::from_iter((0..each + (1 << 20)).map(|_| rng.random_range('!'..='~')));
+        let pad = |line: &str| match line.starts_with('@') {
+            true => format!("{line}\n"),
+            false => format!("{line}\tXN:Z:{}\n", &noise[rng.random_range(0..1 << 20)..][..each]),
+        };
+        Draft { text: self.text.lines().map(pad).collect(), ..self.clone() }
     }
 
     /// The same, as it was when half of its reads had been written.

@@ -4,7 +4,7 @@
 //! Each case runs on one machine in both formats, and on a real cluster in one stage and in two.
 //! Its rows, counts and counters must be the model's. Genotypes, which the model does not know,
 //! must be the same under every plan. A second test does the same for [nights] that follow one
-//! another on a cluster, which reuses what it can.
+//! another on a cluster, which reuses what it can. A third has larger cases, for workers of [many_threads].
 //!
 //! ```sh
 //! cargo test --release --workspace --test model              # 300 cases; SEEDS=N for another number
@@ -15,6 +15,7 @@
 //! A seed fixes the input, the options and the cluster's shape, but not the timing on the cluster.
 
 mod cohort;
+mod many_threads;
 mod nights;
 mod options;
 mod output;
@@ -71,6 +72,23 @@ fn every_plan_gives_the_models_table() {
 /// Checks so many cases, unless the environment asks for others. Neighbouring seeds share a
 /// cluster, and each begins with the folder `case` empty.
 fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Tally {
+    explore_on(small_cluster, cases, per_cluster, check)
+}
+
+fn small_cluster(shape: u64) -> Sandbox {
+    let (workers, threads) = (2 + shape % 3, 1 + shape % 2);
+    Sandbox::with_cluster(&format!(
+        "--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"
+    ))
+}
+
+/// The same on other clusters, each of which is made from its number.
+fn explore_on(
+    cluster: fn(u64) -> Sandbox,
+    cases: u64,
+    per_cluster: u64,
+    check: fn(&Sandbox, u64, &Tally),
+) -> Tally {
     let (tally, failed_seeds) = (Tally::default(), Mutex::new(Vec::new()));
     if !sandbox::has_tool("samtools --version") {
         return tally;
@@ -94,10 +112,7 @@ fn explore(cases: u64, per_cluster: u64, check: fn(&Sandbox, u64, &Tally)) -> Ta
         Some(std::mem::replace(&mut seeds.start, end)..end).filter(|taken| !taken.is_empty())
     };
     let check_on_one_cluster = |seeds: Range<u64>| {
-        let (sandbox, shape) = (Sandbox::new(), seeds.start / per_cluster);
-        let (workers, threads) = (2 + shape % 3, 1 + shape % 2);
-        sandbox
-            .up(&format!("--schedulers 1 --workers {workers} --threads {threads} --memory 64MiB"));
+        let sandbox = cluster(seeds.start / per_cluster);
         for seed in seeds {
             let _ = fs::remove_dir_all(sandbox.path("case"));
             fs::create_dir_all(sandbox.path("case/reads")).unwrap();

@@ -58,6 +58,9 @@ impl<D: Disk> SlicedMap<D> {
         let mut slices = Vec::from_iter(task.split.slices(task.cuts).map(slice));
         let told = task.first.map(Start::Certain).or(task.likely_first.map(Start::Likely));
         slices[0].start = told.unwrap_or(Start::Unknown);
+        if task.cuts > 0 {
+            tracing::debug!(split = ?task.split, slices = slices.len(), "a split is cut into slices");
+        }
         SlicedMap { task, slices }
     }
 

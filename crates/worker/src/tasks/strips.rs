@@ -32,7 +32,11 @@ impl Runner<'_> {
         let found: Vec<Vec<Vec<Landmark>>> =
             self.share(calls, |runner, call| runner.call(call, Services::default()))?;
         let strips = input.strips(&Vec::from_iter(found.into_iter().flatten()), count);
-        Ok((strips.len() > 1).then_some(strips))
+        if strips.len() == 1 {
+            return Ok(None);
+        }
+        tracing::debug!(bytes, strips = strips.len(), "a partition is cut into strips");
+        Ok(Some(strips))
     }
 
     /// Returns the broadcast of a stage before the last, and the totals of what it was made from.
