@@ -138,6 +138,8 @@ impl Hashing {
     ) -> Vec<(NodeId, FoundFile)> {
         let (hashed, mut others): (Vec<_>, Vec<_>) =
             copies.iter().partition(|(worker, _)| self.has_hashed(*worker, name));
+        // A worker that left with its order still has the file as it was listed, without a hash.
+        others.retain(|(_, copy)| hashed.iter().any(|(_, own)| own == copy));
         let (first, workers) = (hashed[0].0, cluster.workers());
         others.sort_by_key(|(id, _)| {
             let is_apart = cluster.count_copies([first, *id].into_iter()).0 > 1;
