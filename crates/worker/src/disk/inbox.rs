@@ -49,7 +49,11 @@ impl Inbox {
         let Tail { path, file, end, .. } = match &mut *tail {
             Some(tail) if tail.disk_changes == disk_changes && tail.path.exists() => tail,
             tail => {
-                let path = folder()?.join(format!("inbox.{}", rand::random::<u64>()));
+                let mut path = folder()?.join("inbox");
+                // Segments of an earlier file must not be looked for in this one.
+                if tail.is_some() || path.exists() {
+                    path.set_extension(rand::random::<u64>().to_string());
+                }
                 let file = File::create(&path).map_err(disk(&path))?;
                 tail.insert(Tail { path: path.into(), file: Arc::new(file), end: 0, disk_changes })
             }
