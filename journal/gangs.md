@@ -103,3 +103,9 @@ Slices and strips need megabytes of input, so the [plain model](plain-model.md) 
   We expect that both need slots that are leased to receivers, and so do the targets of 12 CPU seconds and 35 MB in `congested-400`. No message was made smaller.
 - **A small file is still a split of its own,** so many of them cost the leader what they did.
 - **A reduce that builds on a base runs on one thread,** and so do a cohort store's appends and summaries. A base that large machines have written now has fewer parts, so the next night may use fewer of their threads.
+
+## On a quiet machine
+
+At 43c42085, `big-machines` with 2, 16 and 64 threads took 20.7, 22.3 and 23.9 s, and its leader 3 to 4, 10 to 11 and 12 to 13 CPU seconds (two runs each). With another seed and 64 threads it took 23.5 s and 16.5 CPU seconds.
+With that seed, dae95ccb takes 22.5 s and 3.8 CPU seconds, and all nodes together 98 CPU seconds in place of 193 (one run). Its maps end at 21.2 s, the commit follows at 21.9 s, and the delivery takes 0.6 s more.
+`congested-400`, whose workers have one thread, hardly gains: 1.24 × Tm, and 32 s of the leader. It has 59,000 transfers, each of which the leader arranges.

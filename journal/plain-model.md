@@ -44,3 +44,7 @@ stage skips single reads, two in the lookup of holes, and one in the backlog of 
 **A false alarm.** The model reads each file as samtools prints it, and one CRAM file disagreed. samtools 1.16 sets
 the flag 0x1 on any read from CRAM that has 0x20, while the engine keeps the flags that were written. The generator
 now leaves such reads out of CRAM.
+
+## The confusions' hour
+
+With the rule for a sheet's lines that name only a group (eb1673f6), `nights::confusions` ran for an hour on new seeds: 1,901 cases and 9,139 nights, with no difference from the model.
