@@ -88,7 +88,9 @@ Now they give way to whatever a user waits for: a job, a request or loans (`slot
   Now the sender's or the receiver's word frees it.
 
 The small run then had 0.40 s at 95% and 0.80 s at 99%, at a load of 130 to 260 on 32 cores. Third copies of over 200 kB moved 5.6 MB in its first minute, against 5.3 before.
-The changes were not timed one by one.
+It had 1.0 s at 95% beside the greedy analyst, and 1.6 s at 99% with a worker killed.
+The earlier small run was ended before it gave figures, and the full size has not been run again. So the gain itself is not measured.
+Most pauses between look-ups are too short for a copy, which then costs its slot about 0.2 s and moves nothing.
 
 ## What the checks found
 
