@@ -128,3 +128,8 @@ These are single runs of `second-night` on the busy machine, while the store fil
 | from kept pileups alone (`--reuse pileups`) | 87 | 109 | 17.1 |
 
 A base saves five sixths of the bytes and half of the work, in the very job that Sluice was made for. That is worth its code.
+
+## Regions keep to their own store
+
+For an hour, jobs with `--regions` read the store of the whole genome (0332ef50). An independent check then found that the next night over those regions could not tell its changes: it has a store of its own, and only
+the other's ledger knows the samples of files that have since been dropped. So we took that back. `--only-sites` still reads the whole genome's store, since otherwise every new list of sites would read the files again.

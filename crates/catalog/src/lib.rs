@@ -144,7 +144,7 @@ pub struct JobRecord {
 pub struct Fingerprint {
     /// A hash of the program, the names of the data sets, and the shared files with their times.
     request: ContentHash,
-    /// The [`Entry::identity`] of each data set, unless there is none of its name. Any further ones
+    /// The [`Entry::countable_identity`] of each data set, unless there is none of its name. Any further ones
     /// are not compared: each is an [`Entry::mark_for_readers`].
     datasets: Vec<Option<ContentHash>>,
 }
@@ -707,7 +707,7 @@ impl MetaState {
     }
 
     fn fingerprint(&self, spec: &JobSpec) -> Fingerprint {
-        let identity = |name| self.datasets.get(name).map(|entry| entry.identity);
+        let identity = |name| self.datasets.get(name).map(Entry::countable_identity);
         let datasets = dataset_names(&spec.inputs).map(identity).collect();
         Fingerprint { request: migrations::hashes::of_job(spec), datasets }
     }

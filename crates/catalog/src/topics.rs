@@ -40,10 +40,10 @@ impl MetaState {
         self.datasets.get(name).filter(|entry| entry.id() == *id)
     }
 
-    /// Whether that data set has other files now than the job has counted.
+    /// Whether that data set has other files or withdrawals now than the job has counted.
     pub fn is_outdated(&self, job: JobId) -> bool {
         self.dataset_counted_by(job).is_some_and(|entry| {
-            self.jobs[&job].fingerprint.datasets.first() != Some(&Some(entry.identity))
+            self.jobs[&job].fingerprint.datasets.first() != Some(&Some(entry.countable_identity()))
         })
     }
 

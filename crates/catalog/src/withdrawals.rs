@@ -119,6 +119,14 @@ impl Withdrawals {
 }
 
 impl Entry {
+    /// Stands for what a job over it would count. A file that was added after a withdrawal has no mark of that.
+    pub fn countable_identity(&self) -> ContentHash {
+        match Vec::from_iter(self.withdrawals.0.keys()) {
+            withdrawn if withdrawn.is_empty() => self.identity,
+            withdrawn => crate::hash_of(&(self.identity, withdrawn)),
+        }
+    }
+
     /// Stands for its files and their order.
     pub fn state(&self) -> ContentHash {
         crate::hash_of(&(self.identity, self.dataset.files.len(), self.history.made.back()))

@@ -186,21 +186,41 @@ fn one_worker_hashes_each_file_of_shared_storage_and_another_reads_it_if_that_is
 }
 
 #[test]
-fn a_job_over_some_regions_or_sites_reads_the_store_of_the_whole_genome_and_adds_nothing() {
+fn a_job_over_some_sites_reads_the_store_of_the_whole_genome_and_adds_nothing() {
     let sandbox = cluster_and_cohort();
     changes(&sandbox, "", "");
     sandbox.shell(
         "zcat whole/variants.vcf.gz | grep -v '^#' | sed -n '2p;$p' | cut -f1-5 > sites.vcf",
     );
-    let contig = sandbox.shell("head -1 sites.vcf | cut -f1");
-    let regions = format!("--regions {0}:1500-3500,{0}:8900-9100", contig.trim());
-    for options in [&regions, "--sites sites.vcf --only-sites"] {
-        let (_, report) = run(&sandbox, "", options);
-        assert!(new_files(&report) == 0 && report.counters.is_empty(), "{report:?}");
-    }
+    let sites = "--sites sites.vcf --only-sites";
+    let (_, report) = run(&sandbox, "", sites);
+    assert!(new_files(&report) == 0 && report.counters.is_empty(), "{report:?}");
     add(&sandbox, "g", "g", 7000);
-    assert_unused(run(&sandbox, "", &regions).1, "lacks 1 of 7");
+    assert_unused(run(&sandbox, "", sites).1, "lacks 1 of 7");
     assert_eq!(changes(&sandbox, "", ""), ("g added".into(), 1));
+}
+
+#[test]
+fn a_night_over_regions_tells_its_changes_beside_the_store_of_the_whole_genome() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    run(&sandbox, "", "--regions c:8500-9500");
+    withdraw(&sandbox, "b");
+    assert_eq!(changes(&sandbox, "", "--regions c:8500-9500").0, "b withdrawn");
+}
+
+#[test]
+fn a_readmission_outdates_an_output_though_it_changes_no_file() {
+    let sandbox = cluster_and_cohort();
+    sandbox.ok("data withdraw reads a");
+    let reads = [(500, "C", "\tRG:Z:1"), (600, "C", "\tRG:Z:2")];
+    write_reads(&sandbox, "both.sam", "@RG\tID:1\tSM:a\n@RG\tID:2\tSM:z\n", &reads);
+    sandbox.ok("data add reads both.sam");
+    let job = format!("run {VARIANTS} --token night data:reads");
+    sandbox.ok(&job);
+    sandbox.ok("data readmit reads a");
+    assert!(sandbox.shell("sluice fetch data:reads --no-samples 2>&1").contains("has changed"));
+    sandbox.fails(&job, "use a new token");
 }
 
 #[test]

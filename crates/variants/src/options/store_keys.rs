@@ -22,9 +22,13 @@ impl Variants {
         hash(&(PILEUPS_REVISION, self.pileup_keys()[0]))
     }
 
-    /// The same for the pileups of the whole genome, if this job makes only some.
+    /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with
+    /// `--regions` keeps to its own, since the next night over them may have to tell its changes since this one.
     pub(crate) fn wider_store_key(&self) -> Option<ContentHash> {
-        self.pileup_keys().get(1).map(|key| hash(&(PILEUPS_REVISION, key)))
+        self.pileup_keys()
+            .get(1)
+            .filter(|_| self.regions.is_empty())
+            .map(|key| hash(&(PILEUPS_REVISION, key)))
     }
 
     /// Stands for all else that decides the rows and their text, except what is said of single samples,
@@ -81,7 +85,7 @@ impl Variants {
             true => key,
             false => hash(&(key, &rules.withdrawn, &rules.marked_files)),
         };
-        // A job with regions may be reading the store of the whole genome.
+        // A job with `--only-sites` may be reading the store of the whole genome.
         if regions.is_some() { hash(&key) } else { key }
     }
 }

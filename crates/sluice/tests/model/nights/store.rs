@@ -233,9 +233,10 @@ impl Study<'_> {
         if delivery == "all" {
             expected.check_output(format, &command);
         }
-        // Only changes give a job with regions a store of its own. Until then it may read the whole genome's.
+        // Only changes give a job with only some sites a store of its own. Until then it may read the whole genome's.
         let is_version = matches!(report.store, Some(StoreReport::Used { .. }));
-        let has_own_store = options.regions.is_none() && !options.only_sites
+        let has_own_store = options.regions.is_some()
+            || !options.only_sites
             || delivery == "changes"
             || earlier.iter().any(|night| night.changes.is_some() && night.filters == filters);
         let filters = if is_version && !has_own_store {
