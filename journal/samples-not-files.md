@@ -37,3 +37,7 @@ The steps were not timed singly. Of 150 runs of `sluice jobs` that began with th
 A warning seemed enough for a file whose samples are not known, and a header for one that no job has counted yet. But such a file of hers stayed in the data set, and a job that named it otherwise counted her. The withdrawal is now refused until a job has counted that file.
 
 A repeated withdrawal seemed harmless. But it traced her shared file again, now with its mark, and so blamed a pooled output that had been made without her. A marked file is not traced again.
+
+A readmission seemed to need no record. But the next withdrawal then blamed an output from her absence, and removed it. A job forgets its rules when it ends, so the data set now keeps the range of jobs of each ended withdrawal.
+
+A header does not tell whether a file has reads without a group. An output that names a sample after the file does, and the file then stays. Keeping every uncounted file would have left most people's own files in the data set.

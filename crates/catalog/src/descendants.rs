@@ -42,7 +42,7 @@ impl<'a> Trail<'a> {
     fn new(meta: &MetaState, entry: &'a Entry, labels: &'a BTreeSet<String>) -> Trail<'a> {
         let (mut trail, mut keys) = (Trail::default(), FxHashMap::<_, Vec<_>>::default());
         for label in labels {
-            let withdrawal = entry.withdrawals.0.get(&name_hash(label));
+            let withdrawal = entry.withdrawals.current.get(&name_hash(label));
             for file in withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files) {
                 file.aliases
                     .iter()
@@ -135,8 +135,12 @@ impl MetaState {
             FxHashSet::from_iter(keys(&entry.labelled_page(0)).aliases().flatten().copied())
         });
         let last_jobs = Vec::from_iter(labels.iter().filter_map(|label| {
-            Some((label, entry.withdrawals.0.get(&name_hash(label))?.last_job))
+            Some((label, entry.withdrawals.current.get(&name_hash(label))?.last_job))
         }));
+        let by_hash = BTreeMap::from_iter(labels.iter().map(|label| (name_hash(label), label)));
+        let ended = entry.withdrawals.ended.iter();
+        let absences =
+            Vec::from_iter(ended.filter_map(|(hash, jobs)| Some((*by_hash.get(hash)?, jobs))));
         let (mut jobs, mut untraced) = (Vec::new(), 0);
         for (&job, record) in &self.jobs {
             let sources = match self.datasets.get(&output_name(job)) {
@@ -144,7 +148,7 @@ impl MetaState {
                 None if record.end.is_none() => &self.sources_of(&record.spec.inputs),
                 None => continue,
             };
-            let has_files_of = trail.leads_to(self, job);
+            let mut has_files_of = trail.leads_to(self, job);
             let by_its_files = || {
                 let mut files = self.base(job)?.1.labels();
                 Some(!has_files_of.is_empty() || files.any(|(key, _)| oldest_files.contains(key)))
@@ -157,7 +161,14 @@ impl MetaState {
                 untraced += u32::from(may_edit && is_of_dataset.is_none());
                 continue;
             }
-            let earlier = last_jobs.iter().filter(|(_, last_job)| is_traced && job > *last_job);
+            let current = last_jobs.iter().filter(|(_, last_job)| is_traced && job > *last_job);
+            let mut comes_after = BTreeSet::from_iter(current.map(|(label, _)| (*label).clone()));
+            // Her files were dropped or marked by then. In an earlier absence, some may not have been.
+            has_files_of.retain(|label| !comes_after.contains(label));
+            let earlier = absences
+                .iter()
+                .filter(|(_, jobs)| is_of_dataset == Some(true) && jobs.contains(&job));
+            comes_after.extend(earlier.map(|(label, _)| (*label).clone()));
             jobs.push(Descendant {
                 job,
                 user: record.spec.user.clone(),
@@ -171,10 +182,10 @@ impl MetaState {
                     .is_some_and(|counted| counted.is_named_by_it),
                 is_of_dataset,
                 has_files_of,
-                comes_after: earlier.map(|(label, _)| (*label).clone()).collect(),
+                comes_after,
             });
         }
-        let withdrawn = entry.withdrawals.0.keys().copied().collect();
+        let withdrawn = entry.withdrawals.current.keys().copied().collect();
         Descendants { owner: entry.owner.clone(), withdrawn, jobs, untraced }
     }
 }

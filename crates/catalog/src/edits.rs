@@ -327,7 +327,9 @@ impl MetaState {
         let mut sparing = edit.clone();
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
-        self.entry(name)?.withdrawals_after(edit, self.last_job).admit(&mut sparing.added.files);
+        let entry = self.entry(name)?;
+        let withdrawals = entry.withdrawals_after(edit, self.last_job);
+        withdrawals.admit(&mut sparing.added.files, entry, edit.consent.as_ref());
         Ok(sparing)
     }
 

@@ -12,15 +12,21 @@ use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Consent, ContentHash, DataFile, FileLabels, JobId, LabelRules, Program, Refusal, name_hash,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// Their hashes go to every worker with each job.
 const MAX_WITHDRAWN: usize = 50_000;
 
-/// Those of one data set, by the hashes of their labels.
+/// Those of one data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Withdrawals(pub BTreeMap<u64, Withdrawal>);
+pub(crate) struct Withdrawals {
+    /// By the hashes of their labels.
+    pub current: BTreeMap<u64, Withdrawal>,
+    /// The latest [`MAX_WITHDRAWN`] that were undone: each label's hash, and the jobs that were accepted meanwhile.
+    pub ended: VecDeque<(u64, RangeInclusive<JobId>)>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withdrawal {
@@ -52,7 +58,7 @@ pub struct ConsentChange {
 impl ConsentChange {
     pub(crate) fn check(&self, entry: &Entry) -> Result<(), Refusal> {
         entry.check_state(self.state)?;
-        match entry.withdrawals.0.len() + self.withdrawn.len() {
+        match entry.withdrawals.current.len() + self.withdrawn.len() {
             0..=MAX_WITHDRAWN => Ok(()),
             _ => Err(Refusal::too_large(format!(
                 "{MAX_WITHDRAWN} samples at most can be withdrawn from a data set; make a new one"
@@ -85,22 +91,29 @@ impl Withdrawals {
     fn apply(&mut self, change: &ConsentChange, last_job: JobId) {
         for (label, files) in &change.withdrawn {
             let withdrawal =
-                self.0.entry(*label).or_insert(Withdrawal { last_job, files: Vec::new() });
+                self.current.entry(*label).or_insert(Withdrawal { last_job, files: Vec::new() });
             withdrawal.files.extend(files.iter().cloned());
         }
-        let readmitted = change.readmitted.iter().filter_map(|label| self.0.remove(label));
-        let wanted = BTreeSet::from_iter(
-            readmitted.flat_map(|ended| ended.files).flat_map(|file| file.contents),
-        );
-        for file in self.0.values_mut().flat_map(|withdrawal| &mut withdrawal.files) {
+        let mut wanted = BTreeSet::new();
+        for label in &change.readmitted {
+            let Some(ended) = self.current.remove(label) else { continue };
+            wanted.extend(ended.files.into_iter().flat_map(|file| file.contents));
+            self.ended.push_back((*label, JobId(ended.last_job.0 + 1)..=last_job));
+        }
+        self.ended.drain(..self.ended.len().saturating_sub(MAX_WITHDRAWN));
+        for file in self.current.values_mut().flat_map(|withdrawal| &mut withdrawal.files) {
             file.is_dropped &= !file.contents.iter().any(|content| wanted.contains(content));
         }
     }
 
-    /// Leaves out those of some new files that were dropped, and marks the others.
-    pub fn admit(&self, files: &mut Vec<DataFile>) {
+    /// Leaves out those of some new files that were dropped, and marks the others. A file that `entry`
+    /// has already stays, and gains only the marks of `change`: one with the same bytes may be another's.
+    pub fn admit(&self, files: &mut Vec<DataFile>, entry: &Entry, change: Option<&ConsentChange>) {
+        let names = files.iter().filter(|_| !self.current.is_empty()).map(|file| file.name.clone());
+        let names = Vec::from_iter(names);
+        let present = entry.files_named(names.iter());
         let mut known = FxHashMap::<_, Vec<_>>::default();
-        for (label, withdrawal) in &self.0 {
+        for (label, withdrawal) in &self.current {
             for TracedFile { contents, is_dropped, .. } in &withdrawal.files {
                 contents.iter().for_each(|content| {
                     known.entry(*content).or_default().push((*label, *is_dropped))
@@ -109,11 +122,19 @@ impl Withdrawals {
         }
         files.retain_mut(|file| {
             let candidates = (!known.is_empty()).then(|| contents(file)).into_iter().flatten();
-            let found = BTreeMap::from_iter(
+            let mut found = BTreeMap::from_iter(
                 candidates.filter_map(|content| known.get(&content)).flatten().copied(),
             );
+            let same =
+                present.get(&file.name).filter(|old| old.hash.is_some() && old.hash == file.hash);
+            if let Some(old) = same {
+                found.retain(|label, _| {
+                    old.labels.withdrawn.contains(label)
+                        || change.is_some_and(|change| change.withdrawn.contains_key(label))
+                });
+            }
             file.labels.withdrawn = found.keys().copied().collect();
-            !found.into_values().any(|is_dropped| is_dropped)
+            same.is_some() || !found.into_values().any(|is_dropped| is_dropped)
         });
     }
 }
@@ -121,7 +142,7 @@ impl Withdrawals {
 impl Entry {
     /// Stands for what a job over it would count. A file that was added after a withdrawal has no mark of that.
     pub fn countable_identity(&self) -> ContentHash {
-        match Vec::from_iter(self.withdrawals.0.keys()) {
+        match Vec::from_iter(self.withdrawals.current.keys()) {
             withdrawn if withdrawn.is_empty() => self.identity,
             withdrawn => crate::hash_of(&(self.identity, withdrawn)),
         }
@@ -166,8 +187,9 @@ impl Entry {
                 files.into_values().cloned().collect()
             }
             Consent::Readmit(labels) => {
-                if let Some(label) =
-                    labels.iter().find(|label| !self.withdrawals.0.contains_key(&name_hash(label)))
+                if let Some(label) = labels
+                    .iter()
+                    .find(|label| !self.withdrawals.current.contains_key(&name_hash(label)))
                 {
                     return Err(Refusal::not_found(format!(
                         "{label} is not withdrawn from {}",
@@ -203,8 +225,9 @@ impl MetaState {
     ) -> Arc<LabelRules> {
         let mut rules = program.labels.as_submitted();
         for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
-            rules.withdrawn.extend(entry.withdrawals.0.keys());
-            let mut traced = entry.withdrawals.0.values().flat_map(|withdrawal| &withdrawal.files);
+            rules.withdrawn.extend(entry.withdrawals.current.keys());
+            let mut traced =
+                entry.withdrawals.current.values().flat_map(|withdrawal| &withdrawal.files);
             if traced.all(|file| file.is_dropped) {
                 continue;
             }
@@ -223,7 +246,7 @@ impl MetaState {
     /// Has the blocks deleted of the uploads that an edit has left out.
     pub(crate) fn discard_withdrawn_uploads(&mut self, DatasetEdit { added, .. }: &DatasetEdit) {
         let Some(entry) =
-            self.datasets.get(&added.name).filter(|entry| !entry.withdrawals.0.is_empty())
+            self.datasets.get(&added.name).filter(|entry| !entry.withdrawals.current.is_empty())
         else {
             return;
         };

@@ -182,8 +182,8 @@ pub struct Descendant {
     /// Whether it has read the data set, directly or by way of other outputs. Earlier releases did not
     /// always record that.
     pub is_of_dataset: Option<bool>,
-    /// Those of the withdrawn labels that were asked about of whom it has read a file.
+    /// Those of the withdrawn labels that were asked about of whom it has read a file before her present withdrawal.
     pub has_files_of: BTreeSet<String>,
-    /// Those that were withdrawn before it was accepted.
+    /// Those of all that were asked about that stood withdrawn when it was accepted, even if they were readmitted since.
     pub comes_after: BTreeSet<String>,
 }

@@ -10,8 +10,10 @@ use crate::session::requests::expect_reply;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
     ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, Reply, Request,
+    name_hash,
 };
 use std::collections::{BTreeSet, HashSet};
+use std::path::Path;
 
 /// All files of a data set.
 pub(super) struct Naming {
@@ -57,6 +59,33 @@ impl NamedFile {
     fn is_renamed(&self) -> bool {
         let [declared, labels] = [&self.declared, &self.labels].map(BTreeSet::from_iter);
         !labels.is_subset(&declared) && !labels.is_superset(&declared)
+    }
+}
+
+/// Records that a file does not provide for are named after the file. So a label that no file has belongs to
+/// the uncounted file of that name, if an output has it beside those that the file declares, and not in their place.
+fn add_undeclared<'a>(
+    files: &mut [NamedFile],
+    outputs: impl Iterator<Item = (&'a Descendant, &'a OutputLabels)>,
+    withdrawn: &BTreeSet<u64>,
+) {
+    let outputs =
+        Vec::from_iter(outputs.map(|(job, output)| (job, HashSet::<_>::from_iter(output.names()))));
+    let known: HashSet<_> = files.iter().flat_map(|file| file.labels.clone()).collect();
+    for file in files.iter_mut().filter(|file| !file.is_counted && !file.is_nameless()) {
+        let stem = Path::new(&file.name).file_stem().unwrap_or_default();
+        let stem = stem.to_string_lossy().into_owned();
+        let shows_it = |(job, names): &(&Descendant, HashSet<&String>)| {
+            let is_explained = |label: &String| {
+                names.contains(label)
+                    || job.comes_after.contains(label)
+                    || withdrawn.contains(&name_hash(label))
+            };
+            names.contains(&stem) && file.declared.iter().all(is_explained)
+        };
+        if !known.contains(&stem) && outputs.iter().any(shows_it) {
+            file.labels.push(stem);
+        }
     }
 }
 
@@ -120,9 +149,29 @@ impl Client {
                 break page.state;
             }
         };
-        let files =
+        let mut files =
             Vec::from_iter(files.into_iter().map(|file| NamedFile::new(file, output.as_ref())));
+        if files.iter().any(|file| !file.is_counted) {
+            let mut subsets = Vec::new();
+            for later in descendants.jobs.iter().filter(|later| Some(later.job) > job) {
+                if later.is_subset
+                    && later.is_of_dataset == Some(true)
+                    && self.trusts(later, descendants)
+                {
+                    subsets
+                        .extend(self.listing(later, registry).await?.map(|labels| (later, labels)));
+                }
+            }
+            let whole = descendants.jobs.iter().filter(|whole| Some(whole.job) == job).zip(&output);
+            let subsets = subsets.iter().map(|(subset, labels)| (*subset, labels));
+            add_undeclared(&mut files, whole.chain(subsets), &descendants.withdrawn);
+        }
         Ok(Naming { state, job, unknown: unknown_files(&files, output.as_ref()), files })
+    }
+
+    /// Whether this job's names count.
+    fn trusts(&self, job: &Descendant, among: &Descendants) -> bool {
+        job.stands_for_dataset || job.user == among.owner || job.user == self.user
     }
 
     /// The owner's, an operator's or the caller's newest output that names all labels. It fails if that
@@ -132,15 +181,16 @@ impl Client {
         descendants: &Descendants,
         registry: &Registry,
     ) -> Result<Option<(JobId, OutputLabels)>> {
-        let users = [descendants.owner.clone(), self.user.clone()];
         let is_whole = |job: &&Descendant| {
             job.is_of_dataset == Some(true)
                 && job.is_committed
                 && job.is_readable
                 && !job.is_subset
-                && (job.stands_for_dataset || users.contains(&job.user))
+                && self.trusts(job, descendants)
         };
-        for Descendant { job, kind, .. } in descendants.jobs.iter().rev().filter(is_whole) {
+        for Descendant { job, kind, .. } in
+            Vec::from_iter(descendants.jobs.iter().rev().filter(is_whole))
+        {
             match self.labels_of(*job, kind, registry).await {
                 Ok(None | Some(OutputLabels::Merged)) => {}
                 Ok(Some(labels)) => return Ok(Some((*job, labels))),

@@ -95,6 +95,11 @@ impl Sighting {
             _ if !with_files.is_empty() && (self.has_strangers || !job.is_subset) => {
                 (with_files, Some("it has read a file of hers".into()))
             }
+            // It has left out her name, but may have called her otherwise.
+            _ if !job.has_files_of.is_empty() && self.has_strangers => (
+                job.has_files_of.iter().collect(),
+                Some("it has read a file of hers during an earlier withdrawal".into()),
+            ),
             Some(false) if !self.named.is_empty() => {
                 (self.named.iter().collect(), Some("it has that name, but from other input".into()))
             }

@@ -139,6 +139,50 @@ fn a_sheet_cannot_bring_her_back_from_a_shared_file_that_is_called_after_her() {
 }
 
 #[test]
+fn an_output_from_her_earlier_absence_is_not_removed() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/one.sam cohort/two.sam");
+    sandbox.ok("data withdraw cohort S2");
+    sandbox.ok("data add cohort cohort/mixed.sam");
+    let job = sandbox.ok(&format!("run {VARIANTS} data:cohort"));
+    sandbox.ok("data readmit cohort S2");
+    sandbox.ok("data add cohort cohort/two.sam");
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.ok(&format!("run {VARIANTS} data:cohort"));
+    assert_eq!(holders(&sandbox.ok("data withdraw cohort S2 --outputs")), [(1, false), (2, true)]);
+    assert_eq!(columns(&sandbox, &job), "S1 S3");
+}
+
+#[test]
+fn her_file_stays_if_an_output_has_its_reads_without_a_group() {
+    let sandbox = three_files();
+    let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "")];
+    write_reads(&sandbox, "cohort/loose.sam", "@RG\tID:0\tSM:S1\n", &reads);
+    sandbox.ok("data put cohort cohort/*.sam");
+    let run = format!("run {VARIANTS} data:cohort");
+    sandbox.ok(&format!("{run} --samples S1,loose"));
+    let answer = sandbox.ok("data withdraw cohort S1");
+    assert_eq!(answer["dropped_files"], json!(["one.sam"]));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "S2 S3 loose");
+}
+
+#[test]
+fn anothers_file_with_the_same_bytes_as_hers_can_be_added_again() {
+    let sandbox = three_files();
+    sandbox.shell("cp cohort/mixed.sam cohort/mirror.sam");
+    sandbox.write(
+        "sheet",
+        "sample,file,read_group\nAda,mirror.sam,\nBea,mixed.sam,0\nCleo,mixed.sam,1\n",
+    );
+    let run = format!("run {VARIANTS} --sample-sheet sheet --allow-duplicates data:cohort");
+    sandbox.ok("data put cohort cohort/mirror.sam cohort/mixed.sam");
+    sandbox.ok(&run);
+    sandbox.ok("data withdraw cohort Bea");
+    sandbox.ok("data add cohort cohort/mirror.sam cohort/mixed.sam");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo");
+}
+
+#[test]
 fn nights_go_on_when_a_new_file_of_a_withdrawn_sample_comes_and_goes() {
     let sandbox = three_files();
     sandbox.ok("data put cohort cohort/*.sam");
