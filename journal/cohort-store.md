@@ -117,6 +117,9 @@ only waited for copies that had begun. It now waits for those too. With 32 worke
 With 32 workers, a second night straight after the first took 4.3 s on the busy machine, against 2.6 s for `43c42085`. For 1.5 s of that nothing moved. Two transfers had sent their last bytes just as they
 were told to give way, and kept their ports until their leases ended. [Either end can now say that it is over](look-ups.md), and the next run had no such pause.
 
+At `7701ebc6`, on a quiet machine with seed 50917, the second night took 3.39 s straight after the first, 3.37 s after its third copies, and 3.09 s beside a full store. These are single runs of three labs that overlapped,
+and only the last night ran alone. The commits came after 2.97, 2.87 and 2.70 s, against 2.79 s at `43c42085`. So it is still slower than it was, mostly because writing the output takes 0.4 s in place of 0.1.
+
 ## Bases stay
 
 A job over a data set and some files on shared storage has no store, and neither has one that comes straight after a first night. Both still build on the earlier output.
