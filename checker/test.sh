@@ -17,6 +17,7 @@ declare -A runs=(
     [disk]="checker FOLDER --seconds 140 --analysts 4 --also stalling-disk"
     [partition]="checker FOLDER --seconds 140 --analysts 4 --also lasting-partition"
     [nights]="checker.nights FOLDER --seconds 45"
+    [mornings]="checker.nights FOLDER --seconds 45 --mornings --threads 4 --disks 2 --uplink-slots 1 --worker-kbit 8000 2000 8000 4000"
     [paused-reader]="checker.paused_reader FOLDER"
     [slow-disks]="checker.slow_disks FOLDER"
 )

@@ -58,3 +58,19 @@ one slot fewer, and a guest who was served. The judge named the right promise fo
 
 In one run of CI on a3eebbfb, the first small job of the slow disks' case `uncached-100` was delivered after 4.3 s, against a limit of 3. It did not recur in 128 tries, whose slowest took 2.9 s.
 The 2 s that were lost fit an executor's first read, which had no limit until it had proved slow. That read now has 64 KiB, after which the slowest of 48 tries took 2.5 s. The cause is not confirmed.
+
+## Look-ups, withdrawals and uplinks
+
+These came a day later, with stand-ins, spare pileups and several disks. [The mornings](../checker/README.md#mornings) and the options for hardware put them under the same faults. Seeds 190001 to 190038 ran on a busy machine, on five builds.
+
+| Seed | Finding | |
+|---|---|---|
+| 190023 | **A wrong answer.** After a readmission that changed no file, an older output gave coverage and alleles without a row from a cohort that had her. | Fixed in a419fd59. |
+| 190023 | A night over regions could not tell its changes since a job that had read the whole genome's store. | Fixed there too, but not for `--only-sites`, which the nights do not run. |
+| 190013 | An adoption from shared storage said that copies differed, if a worker left while it hashed. | Fixed in ec244413. |
+| 190005 | A withdrawal failed if the newest output was removed meanwhile. | Fixed. |
+| 190009 | Those who share a file with a withdrawn sample count as changed. | That is meant. The manual now says so, and the judge demands it. |
+| 190005 | Later pileups of such a file list her name among its read groups. | The judge allows that list while the file stays, and demands that all earlier files with her name go. |
+
+No run lost an output, gave a guest more than her share, or overfilled a link. The weighed peaks from the captures, rounded up, were the meter's.
+The record does not show how many splits had several threads, or that a withdrawn sample had spare pileups. It shows only that spare pileups were sent in the runs with slow disks, and that none of hers was left.

@@ -26,6 +26,7 @@ LONGEST = {
     "known-issues": 2,
     "variants/variants": 3,
     "checker/rules": 1,
+    "checker/mornings": 1,
     "checker/nights": 1,
     "checker/owners": 1,
     "checker/faults": 1,
