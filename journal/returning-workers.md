@@ -46,3 +46,8 @@ restart now adds 7 to 8%.
 | A reduce hangs, or a map's second try, or a map on its only holder. | Left. The first costs 50 s once, and the others take two faults. Shorter waits would repeat sound tasks that are merely long. |
 | A silent sender's slot idles for 18 s, and workers that are lost with the leader idle slots for 17 s. | Left. That is about 1% of a night, and it is what keeps the transfers within the slots. |
 | A drain does not end if one pair of workers shares over 100,000 files. | Left. A cohort of 100,000 files on 400 workers has about one for each pair. |
+
+## A false alarm
+
+Seed 5824 of `first-night` committed a part with a stale broadcast. A kept run of another data set's equal file had stood for a lost split, which is sound, since equal bytes give equal records.
+But the simulator derived a file's keys from its number in the job, and that file had had another number. It now gives a kept run the keys that the present job's map would. The check and the seed are unchanged.
