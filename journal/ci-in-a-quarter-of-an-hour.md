@@ -92,3 +92,6 @@ What that gains by itself was not measured. The processors' time alone is 11:45,
 
 Gangs, uplinks and spare runs gave the simulator more to do. Its events now lie in a heap in place of a B-tree, and the hash of its commands no longer grows a buffer byte by byte. Together those took 9.2 s to 8.2
 on eight seeds of each variation, side by side on one core. The 400 workers use four cores on average, so they no longer wait for the background jobs, which give way to them.
+
+The tests' build has meanwhile grown from 3:51 to 5:57. `variants` is one unit of compilation, for the map's sake, and with the look-ups and formats in it that takes one core for 3:36. All else waits two minutes for it.
+Those parts need no such inlining, and should become a crate of their own.
