@@ -64,7 +64,7 @@ built at once, and every answer was right. This is one run of a lightly optimize
 
 ## Regions
 
-A job with `--regions` or `--only-sites` needs a subset of the whole genome's pileups, so it reads that store unless it has its own. It cannot add files to it, since its map leaves the rest of the genome out.
+A job with `--only-sites` (and [at first](#regions-keep-to-their-own-store) one with `--regions`) needs a subset of the whole genome's pileups, so it reads that store unless it has its own. It cannot add files to it, since its map leaves the rest of the genome out.
 
 ## Erasure
 

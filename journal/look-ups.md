@@ -96,6 +96,10 @@ Most pauses between look-ups are too short for a copy, which then costs its slot
 
 The plain model asks every kind of question of each version. It found that an allele past its contig's end was given a row.
 
+## At full size, once copies give way
+
+One quiet run at 83f6d4b2 gave 0.36 s at 95%, 0.47 s at 99%, and 0.70 s at 99% with a worker killed. Before, with another seed, those were 1.14, 1.67 and 0.60 s. Beside a greedy analyst 95% took 0.81 s, where they had taken 0.46 s. We have not traced that.
+
 ## Not built
 
 - `AC` and `AN` of the whole cohort could be sums in the summary. Frequencies would then cost what sites do.
