@@ -85,8 +85,10 @@ impl MetaState {
         });
         let lineage = |job| self.jobs.get(job).map(|record| record.lineage);
         let unlike = since.filter(|earlier| lineage(*earlier) != lineage(&job)).map(|earlier| {
-            format!("job {earlier} had other options, so the cells of unchanged samples may differ from its own too")
+            let had = self.had_other_options(*earlier);
+            format!("{had}, so the cells of unchanged samples may differ from its own too")
         });
+        let passed_over = candidates.is_empty().then(|| self.passed_over(job, spec)).flatten();
         let baseline = match found {
             None => Baseline::Empty,
             Some((earlier, Known::Version(version))) => {
@@ -109,7 +111,32 @@ impl MetaState {
                 Baseline::Output(earlier, digests.into(), provenance.remarks.clone())
             }
         };
-        Ok((Some(baseline), warning.or(unlike)))
+        Ok((Some(baseline), warning.or(unlike).or(passed_over)))
+    }
+
+    /// A job of an earlier release has no lineage, so its options cannot be compared.
+    fn had_other_options(&self, job: JobId) -> String {
+        match self.jobs.get(&job).and_then(|record| record.lineage) {
+            Some(_) => format!("job {job} had other options"),
+            None => format!("job {job} may have had other options"),
+        }
+    }
+
+    /// The warning for the first night of a lineage, if its user may have expected the changes since
+    /// another job of hers. Of a job without a lineage it is not known whether it was delivered.
+    fn passed_over(&self, job: JobId, spec: &JobSpec) -> Option<String> {
+        let dataset_of = |job| self.dataset_counted_by(job).map(|entry| &entry.dataset.name);
+        let dataset = dataset_of(job)?;
+        let (&earlier, _) = self.jobs.range(..job).rev().find(|(earlier, record)| {
+            (record.is_delivered || record.lineage.is_none())
+                && record.spec.user == spec.user
+                && dataset_of(**earlier) == Some(dataset)
+                && self.known_of(**earlier, spec).is_some()
+        })?;
+        Some(format!(
+            "every sample is new, since {}; for the changes since that job, give --since {earlier}",
+            self.had_other_options(earlier)
+        ))
     }
 
     /// The user's jobs of the same lineage whose outputs were delivered, the newest first.

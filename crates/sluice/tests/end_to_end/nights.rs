@@ -99,6 +99,16 @@ fn a_sample_whose_sex_is_corrected_has_changed() {
 }
 
 #[test]
+fn a_night_with_other_options_says_why_every_sample_is_new() {
+    let sandbox = cluster_and_cohort();
+    let warnings = |options| run(&sandbox, "--deliver changes", options).1.warnings.concat();
+    assert_eq!(warnings(""), "");
+    let said = warnings("--min-alt-reads 2");
+    assert!(said.contains("every sample is new") && said.ends_with("--since 1"), "{said}");
+    assert_eq!(warnings("--min-alt-reads 2"), "");
+}
+
+#[test]
 fn every_kind_of_night_reads_only_its_new_files_even_after_all_schedulers_restart() {
     let sandbox = cluster_and_cohort();
     assert_eq!(changes(&sandbox, "", "").1, 6);
