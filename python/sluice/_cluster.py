@@ -317,8 +317,10 @@ class Job(Questions):
         """
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
         options |= {"deliver": deliver, "format": format, "shard_size": shard_size}
-        made = self._fetch(options, regions, samples)["folder"]
-        return str(made) if made.startswith("s3://") else Path(made)
+        if regions is None and samples is None and format is None:
+            return _folder_in(self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self]))
+        self._committed_kind()
+        return _folder_in(_fetch(self.cluster, str(self.id), options, regions, samples, jobs=[self]))
 
     def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
         if self._committed_kind() == "variants":
@@ -331,14 +333,6 @@ class Job(Questions):
             object.__setattr__(self, "_kind", self.wait(progress=None).kind)
         return self._kind
 
-    def _fetch(self, options: dict[str, Option], regions: Names, samples: Names) -> dict[str, Any]:
-        if regions is None and samples is None and options["format"] is None:
-            return self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self])
-        self._committed_kind()
-        with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
-            options |= [("regions", regions), as_option("samples", samples, Path(scratch))]
-            return self.cluster._ask(["fetch"], [str(self.id)], options, jobs=[self])
-
 
 @dataclass(frozen=True)
 class NewestOutput(Questions):
@@ -347,8 +341,38 @@ class NewestOutput(Questions):
     cluster: Cluster
     name: str
 
+    def fetch(
+        self,
+        folder: Place,
+        *,
+        overwrite: bool = False,
+        allow_unguarded: bool = False,
+        regions: Names = None,
+        samples: Names = None,
+        deliver: Literal["all", "changes"] | None = None,
+        format: Literal["vcf", "bcf", "parquet"] | None = None,
+        shard_size: int | str | None = None,
+    ) -> Path | str:
+        """Like `Job.fetch`, where the options are explained, but it gives the whole output unless you ask for the changes."""
+        options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
+        options |= {"deliver": deliver, "format": format, "shard_size": shard_size}
+        return _folder_in(_fetch(self.cluster, f"data:{self.name}", options, regions, samples))
+
     def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
         return self.cluster._ask(["fetch"], [f"data:{self.name}"], options | {"format": "parquet"})
+
+
+def _fetch(
+    cluster: Cluster, what: str, options: dict[str, Option], regions: Names, samples: Names, *, jobs: Sequence[Job] = ()
+) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory(prefix="sluice-") as scratch:
+        options |= [("regions", regions), as_option("samples", samples, Path(scratch))]
+        return cluster._ask(["fetch"], [what], options, jobs=jobs)
+
+
+def _folder_in(answer: Mapping[str, Any]) -> Path | str:
+    made: str = answer["folder"]
+    return made if made.startswith("s3://") else Path(made)
 
 
 def _warnings_in(verb: str, answer: Mapping[str, Any], said: bytes) -> list[str]:

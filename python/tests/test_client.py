@@ -123,6 +123,10 @@ class Client(unittest.TestCase):
         hers = cohort.frequencies(samples=whole["sample"][0]).to_pandas()
         self.assertEqual((hers.AN.max(), set(hers.AC)), (2, {0, 1, 2}))
 
+        with gzip.open(cohort.fetch("newest") / "variants.vcf.gz", "rt") as vcf:
+            self.assertEqual(sum(not line.startswith("#") for line in vcf), len(alleles(whole)))
+        self.assertTrue((cohort.fetch("piece-of-newest", regions="chr1", format="bcf") / "variants.bcf").exists())
+
     def test_an_empty_selection_is_not_everything(self):
         bams, reference = list(Path("cohort").glob("*.bam")), "cohort/reference.fa"
         job = self.cluster.submit("variants", bams, reference=reference)
