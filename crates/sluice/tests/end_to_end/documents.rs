@@ -39,6 +39,7 @@ fn the_tutorials_commands_work() {
     let said = |who| printed.lines().find_map(|line| line.strip_prefix(who)).expect(who);
     assert_eq!(said("depth by samtools:"), said("depth by sluice:"));
     assert_eq!(sandbox.vcf("counts"), sandbox.vcf("counts-2"));
+    assert!(printed.contains("sample\tchange\nS001\tadded\nCHROM\t"), "{printed}");
     assert!(!sandbox.path("cluster").exists(), "the tutorial leaves its cluster running");
 }
 
