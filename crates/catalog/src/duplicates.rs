@@ -160,7 +160,8 @@ fn check_places(mut alike: Vec<Named>) -> Result<(), Refusal> {
             };
             if let Some((first, _)) = seen.get(clue).and_then(|all| all.iter().find(is_it)) {
                 return Err(Refusal::invalid(format!(
-                    "{} is given twice, also as {}; leave one of them out, or remove the link",
+                    "{} is given twice, also as {}; leave one of them out, or remove the link if \
+                     one is a link. An adoption takes only the files that you name, if you name any",
                     describe(*first),
                     describe(named)
                 )));

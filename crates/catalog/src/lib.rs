@@ -724,7 +724,7 @@ impl MetaState {
             }
             Some(_) if self.is_vacant(name) => Ok(None),
             Some(_) => Err(Refusal::conflict(format!(
-                "a data set {name} exists; remove it or choose another name"
+                "a data set {name} exists; add to it with `sluice data add`, or choose another name"
             ))),
         }
     }

@@ -69,7 +69,8 @@ impl MetaState {
             )),
             None => Refusal::not_found(format!(
                 "{dataset} has no output that counts all of it, and that its owner or an operator \
-                 has made; name a job instead, or use `sluice data get` for its own files"
+                 has made; name a job instead, also if an earlier release ran it, or use `sluice data \
+                 get` for its own files"
             )),
         })
     }

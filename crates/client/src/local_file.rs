@@ -34,9 +34,8 @@ impl LocalFile {
             let metadata =
                 fs::metadata(given).map_err(|error| refuse(format!("{error}; check the path")))?;
             if !metadata.is_file() {
-                return Err(refuse(
-                    "this is not an ordinary file; name the files themselves".into(),
-                ));
+                let what = if metadata.is_dir() { "a folder" } else { "not an ordinary file" };
+                return Err(refuse(format!("this is {what}; name the files themselves")));
             }
             if let Some(why) = File::open(given).ok().as_ref().and_then(hidden_content) {
                 return Err(refuse(format!("{why}; copy it, and give the copy")));

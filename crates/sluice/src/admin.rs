@@ -207,7 +207,11 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
             (text, Setting::StoreCopies(copies))
         }
         Command::Drain { worker } => (
-            format!("{worker} is draining; `sluice nodes` shows when it is drained"),
+            format!(
+                "{worker} is draining; `sluice nodes` shows when it is drained. Adoptions of whole \
+                 folders wait for a worker in its place; if none is to come, lower `sluice admin \
+                 roster-size`"
+            ),
             Setting::Drain(worker, true),
         ),
         Command::Undrain { worker } => {

@@ -40,6 +40,11 @@ fn expand_folders(
         if input.is_dir() {
             expanded.extend(files_in(input, kind, subfolders)?);
         } else {
+            let name = input.to_string_lossy();
+            ensure!(
+                name.contains(['/', '.', ':']) || input.symlink_metadata().is_ok(),
+                "{name}: No such file or directory; check the path, or write data:{name} for a data set"
+            );
             expanded.push(input.clone());
         }
     }

@@ -152,7 +152,8 @@ fn figures(report: &JobReport) -> Vec<[String; 2]> {
             seconds(bound_s)
         );
     }
-    let (input, mappers) = (show_bytes(report.input_bytes), count(report.mappers, "worker"));
+    let mapped_bytes = report.input_bytes.saturating_sub(report.reused_bytes);
+    let (input, mappers) = (show_bytes(mapped_bytes), count(report.mappers, "worker"));
     let (flushed, map_outputs) =
         (show_bytes(report.flushed_bytes), count(report.map_outputs, "map output"));
     let (partitions, reducers) =

@@ -77,7 +77,7 @@ pub(super) fn missing(
     let unknown = vacancies(cluster, roll_call).saturating_sub(strangers(cluster, roll_call).len());
     who.extend((unknown > 0).then(|| match list(leaving(cluster, roll_call).into_iter()) {
         leaving if leaving.is_empty() => format!("{unknown} of --expect-workers that never joined"),
-        leaving => format!("{unknown} of --expect-workers in place of {leaving}"),
+        leaving => format!("{unknown} that should join in place of {leaving}"),
     }));
     who.retain(|some| !some.is_empty());
     (!who.is_empty()).then(|| who.join(", "))

@@ -36,6 +36,18 @@ fn an_edit_is_made_whole_and_once_or_not_at_all() {
 }
 
 #[test]
+fn a_beginners_slips_are_answered_with_the_right_command() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("new/a", "a");
+    sandbox.fails("data put text new", "this is a folder");
+    sandbox.ok("data put text new/a");
+    sandbox.fails("data put text new/a", "`sluice data add`");
+    sandbox.fails("run wordcount -o out text", "write data:text");
+    let file = sandbox.path("new/a");
+    sandbox.fails(&format!("data add text --adopt {}", file.display()), "give its folder");
+}
+
+#[test]
 fn a_job_keeps_its_version_under_a_new_leader_and_then_the_old_files_go() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     for name in ["a", "b"] {

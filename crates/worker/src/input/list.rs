@@ -354,6 +354,11 @@ fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
     // Joining an absolute path gives that path.
     for path in host.roots.iter().map(|root| root.join(folder)) {
         match host.open_to_list(&path, OFlags::PATH) {
+            Ok((real, _)) if real.is_file() => {
+                return Err(Failure::Fatal(format!(
+                    "{folder} is a file; give its folder, and after that its name"
+                )));
+            }
             Ok((real, _)) => _ = found.insert(real),
             // Any other error, such as that of a stale mount, may be hiding files.
             Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
