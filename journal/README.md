@@ -125,7 +125,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Where a job's time went](time-account.md): an account that adds up, in place of rules of thumb
 - [Predicting a job's time](forecast.md): the planner's model, corrected by what earlier jobs measured
 - [Slots for Spark](slots-for-spark.md)
-- [Trying the operator's commands](trying-the-operators-commands.md), and [the manual on untidy folders](trying-untidy-folders.md)
+- [Trying the operator's commands](trying-the-operators-commands.md), [the manual on untidy folders](trying-untidy-folders.md), and [a week of nights and an upgrade](trying-a-week-of-nights.md)
 - [Backup, restore and a third copy](backup.md)
 - [Upgrades, packages and the pinned toolchain](upgrades-and-packages.md)
 - [Where the tests' time went](time-of-the-tests.md), and [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
