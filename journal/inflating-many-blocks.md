@@ -10,7 +10,7 @@ All figures are from one busy Emerald Rapids guest, where absolute times moved b
 
 ## The design
 
-BGZF blocks are independent, so each lane of a vector decodes its own (`variants/src/bgzf/batch/`). A lane makes one table lookup
+BGZF blocks are independent, so each lane of a vector decodes its own (`pileups/src/bgzf/batch/`). A lane makes one table lookup
 in a step, and may queue one copy of 32 bytes. The copies are made during the next 30 steps, while the gathers wait.
 
 | times the speed of libdeflate 1.27, with the checksum, on files that nothing was tuned on | AVX-512 | AVX2 | AVX2 without gathers |

@@ -3,7 +3,7 @@
 **Problem.** A folder with a BAM file and the CRAM that was made of it gave twice the depth, with status 0. So did a merged file beside its lanes. Their bytes
 differ, so no hash of the files shows it. And `ann/Aligned.bam` and `bob/Aligned.bam`, without read groups, became the one sample `Aligned`.
 
-**Choice.** Each mapper sums a hash of every read's position, strand, end of its pair and bases, for each read group (`variants/src/count/fingerprints.rs`). The sums travel
+**Choice.** Each mapper sums a hash of every read's position, strand, end of its pair and bases, for each read group (`pileups/src/count/fingerprints.rs`). The sums travel
 with the run and are kept with it. When the input is all mapped, they are added up for each file and compared within each sample (`protocol/src/fingerprint.rs`). Each split is
 in exactly one map output in use, so the sums are right after any fault for the reason that the counts are. A mapper also says if a sample has nothing but the file's name.
 

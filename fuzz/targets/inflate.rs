@@ -5,7 +5,7 @@
 
 use libdeflater::{Compressor, Decompressor};
 use sluice_fuzz::block;
-use sluice_variants::BlockBatch;
+use sluice_pileups::bgzf::BlockBatch;
 use std::sync::{LazyLock, Mutex};
 
 const SOUND_TEXT: &[u8] =

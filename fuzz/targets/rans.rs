@@ -32,5 +32,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         blocks.push((codec, block, content.len()));
     }
     let blocks = blocks.iter().map(|(codec, block, size)| (*codec, &block[..], *size));
-    sluice_variants::check_rans(&Vec::from_iter(blocks), min_quality);
+    sluice_pileups::input::check_rans(&Vec::from_iter(blocks), min_quality);
 });

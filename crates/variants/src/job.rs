@@ -1,14 +1,9 @@
 //! The job as the engine sees it.
 
-use crate::count::mates;
-use crate::input::{self, HeaderCache};
 use crate::output::Rendering;
-use crate::pileup::{Allele, Pileup};
-use crate::reference::{Contig, LazyReference, Reference};
-use crate::selection::{Regions, Sites};
+use crate::sites::Sites;
 use crate::summary::Pileups;
-use crate::window::{Key, WIDTH, Window, undecodable};
-use crate::{Variants, pileup, rows};
+use crate::{Variants, rows};
 use rustc_hash::FxBuildHasher;
 use sluice_mapreduce::cohort::{Schema, Summarizes};
 use sluice_mapreduce::{
@@ -16,6 +11,12 @@ use sluice_mapreduce::{
     PartitionContext, RecordBoundaries, Records, Result, Reusable, Selectivity, Sequence,
     SharesReduces, SkewSplitter, Staged,
 };
+use sluice_pileups::input::{self, HeaderCache, Mapper};
+use sluice_pileups::mates;
+use sluice_pileups::pileup::{self, Allele, Pileup};
+use sluice_pileups::reference::{Contig, LazyReference, Reference};
+use sluice_pileups::selection::Regions;
+use sluice_pileups::window::{Key, WIDTH, Window, undecodable};
 use std::hash::BuildHasher;
 use std::io::Write;
 use std::sync::OnceLock;
@@ -26,9 +27,8 @@ const MAX_NAMED_CONTIGS: usize = 256;
 /// An open `variants` job.
 pub struct Counting {
     pub options: Variants,
-    pub headers: HeaderCache,
+    headers: HeaderCache,
     pub pileup_keys: OnceLock<Vec<ContentHash>>,
-    host: Host,
     reference: LazyReference,
 }
 
@@ -36,18 +36,28 @@ impl Counting {
     pub fn new(mut options: Variants, host: Host) -> Counting {
         options.given.iter_mut().for_each(|sites| sites.host = host.clone());
         Counting {
+            reference: LazyReference::new(
+                options.reference.clone(),
+                options.prepared.0.reference,
+                host,
+            ),
             options,
-            host,
             headers: HeaderCache::default(),
             pileup_keys: OnceLock::new(),
-            reference: LazyReference::default(),
         }
     }
 
     /// Opened on first use, so that a client can fetch the output without having the reference.
     pub fn reference(&self) -> Result<&Reference> {
-        let Variants { reference, prepared, .. } = &self.options;
-        self.reference.get(|| Reference::open(reference, prepared.0.reference, &self.host))
+        self.reference.get()
+    }
+
+    fn mapper(&self) -> Mapper<'_> {
+        Mapper {
+            options: self.options.of_map(),
+            headers: &self.headers,
+            reference: &self.reference,
+        }
     }
 
     /// At most `count` windows, evenly spread over all that the job looks at.
@@ -74,11 +84,11 @@ impl Job for Counting {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         // The sample of its records needs them, and it is better to wait before the work than after.
         self.options.given.iter().try_for_each(Sites::check_is_here)?;
-        input::map(self, split, out)
+        input::map(&self.mapper(), split, out)
     }
 
     fn check_input(&self, file: &InputSplit<'_>) -> Result<()> {
-        input::check(self, file)
+        input::check(&self.mapper(), file)
     }
 
     fn refuses_equal_inputs(&self) -> bool {

@@ -1,81 +1,13 @@
 //! When the pileups that one job made of a file can stand in for another's.
 //!
-//! What is the same for every file goes into the [keys](Variants::pileup_keys). The names of the
-//! samples do not, since a sample sheet grows every night and files are moved. Each map leaves a
-//! [`Note`] of its file's read groups instead, from which a later job works the names out again
-//! without opening the file.
+//! What is the same for every file goes into the [keys](crate::Variants::pileup_keys). The names of the
+//! samples do not, since a sample sheet grows every night and files are moved. Those are
+//! [checked](sluice_pileups::MapOptions::accepts) for each file.
 
-use crate::Variants;
-use crate::input::{Header, ReadGroup, Samples};
 use crate::job::Counting;
-use crate::selection::{SampleSheet, checksum};
-use crate::window::{KEY_BYTES, WIDTH};
-use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, Reusable};
-use std::borrow::Cow;
+use sluice_pileups::window::{KEY_BYTES, WIDTH};
 use std::collections::BTreeMap;
-
-/// More would weigh on the report of a map output, though few jobs ask for them.
-const MAX_MARKED_GROUPS: usize = 1024;
-
-#[derive(Serialize, Deserialize)]
-pub struct Note<'a> {
-    read_groups: Cow<'a, [ReadGroup]>,
-    /// Whether a read was counted for the sample of reads without a known group.
-    saw_ungrouped: bool,
-    /// Whether any of those has a group that the header does not list.
-    saw_unlisted: bool,
-    names: ContentHash,
-    /// A hash of the file's [`marks`].
-    marks: ContentHash,
-    has_regions: bool,
-    /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
-    /// with those that skipped exactly the same, even if another has all of its reads.
-    index_chunks: Option<u64>,
-}
-
-impl Note<'_> {
-    pub fn write(
-        options: &Variants,
-        file: &str,
-        header: &Header,
-        saw_ungrouped: bool,
-        saw_unlisted: bool,
-    ) -> Vec<u8> {
-        let note = Note {
-            read_groups: Cow::Borrowed(&header.read_groups),
-            saw_ungrouped,
-            saw_unlisted,
-            names: names_in_use(&header.samples, &header.read_groups, saw_ungrouped),
-            marks: hash(&marks(options, &header.read_groups)),
-            has_regions: options.prepared.0.regions.is_some(),
-            index_chunks: options.prepared.0.index_chunks.checksum(file),
-        };
-        postcard::to_stdvec(&note).expect("a vector can grow")
-    }
-}
-
-/// The marks by which a job learns which of its sheet's read groups a file has. Those that the sheet does
-/// not name are marked too unless there are very many, since the run may be kept for another sheet.
-pub fn marks(options: &Variants, groups: &[ReadGroup]) -> Vec<u64> {
-    let sheet = options.prepared.0.sheet.as_ref();
-    let is_due = |id: &&[u8]| {
-        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(id))
-    };
-    groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
-}
-
-/// A hash of every name that can be in a run's keys, labels or fingerprints.
-fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
-    let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
-    let after_file = samples.named_after_file(saw_ungrouped);
-    let names = hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file));
-    samples.omissions(saw_ungrouped).map_or(names, |omissions| hash(&(names, omissions)))
-}
-
-pub fn hash(value: &impl Serialize) -> ContentHash {
-    ContentHash::of(&postcard::to_stdvec(value).expect("a vector can grow"))
-}
 
 impl Reusable for Counting {
     fn keys(&self) -> &[ContentHash] {
@@ -83,28 +15,11 @@ impl Reusable for Counting {
     }
 
     fn accepts(&self, file: &str, note: &[u8]) -> bool {
-        let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
-        let Note {
-            read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks, ..
-        } = note;
-        let Ok(samples) = Samples::name(&self.options, file, &read_groups) else { return false };
-        let prepared = &self.options.prepared.0;
-        // Such a sample gets a column only if one of its reads lies in the job's regions.
-        let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
-        // Only the reads tell whether a line of the sheet is meant for such a group.
-        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(&read_groups);
-        names == names_in_use(&samples, &read_groups, saw_ungrouped)
-            && note.marks == hash(&marks(&self.options, &read_groups))
-            && !(saw_unlisted && prepared.sheet.as_ref().is_some_and(names_others))
-            && !(has_undeclared && has_regions != prepared.regions.is_some())
-            && index_chunks == prepared.index_chunks.checksum(file)
+        self.options.of_map().accepts(file, note)
     }
 
     fn named_by_group(&self, file: &str, note: &[u8]) -> BTreeMap<String, String> {
-        let note = postcard::from_bytes::<Note<'_>>(note).ok();
-        let samples =
-            note.and_then(|note| Samples::name(&self.options, file, &note.read_groups).ok());
-        samples.map(|samples| samples.named_by_group).unwrap_or_default()
+        self.options.of_map().named_by_group(file, note)
     }
 
     fn needs(&self, first: &[u8], last: Option<&[u8]>) -> bool {

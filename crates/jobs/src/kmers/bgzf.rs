@@ -10,7 +10,7 @@ use super::scanner::{Scanner, ignore};
 use super::{Sink, fasta, fastq, uncertain_if, unknown_format};
 use flate2::bufread::GzDecoder;
 use sluice_mapreduce::{Failure, InputSplit, Reader, RecordBoundaries, Result};
-use sluice_variants::lacks_end_marker;
+use sluice_pileups::bgzf::lacks_end_marker;
 use std::io::{self, BufRead, Read};
 
 const HEADER_BYTES: usize = 18;

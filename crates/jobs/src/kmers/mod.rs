@@ -16,7 +16,7 @@ use counter::Counter;
 use scanner::Scanner;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
-use sluice_variants::{Unzipped, is_named_as_gzip};
+use sluice_pileups::bgzf::{Unzipped, is_named_as_gzip};
 use std::io::{BufRead, BufReader, Write};
 
 const MAX_BASES: u16 = 1024;

@@ -1,29 +1,27 @@
 //! The job's options, as the analyst gives them and as workers receive them.
 
-mod pileup;
 mod store_keys;
 mod thresholds;
 
-pub use pileup::PileupOptions;
 pub use thresholds::Thresholds;
 
-use crate::input::{IndexChunks, ProvedFiles};
 use crate::job::Counting;
 use crate::output::{Style, check_contig_names, format_named};
-use crate::pileup::Allele;
+use crate::ploidy::{Ploidy, PloidyPreset};
 use crate::query::FetchOptions;
-use crate::reference::Reference;
-use crate::selection::{
-    Compressed, Ploidy, PloidyPreset, Regions, SampleChoice, SampleSheet, SiteBlock, SiteRules,
-    Sites, checksum,
-};
-use crate::window::Window;
+use crate::sites::{Block as SiteBlock, SiteRules, Sites};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{
     Cache, Cautions, ContentHash, Failure, FileKind, Host, Job, JobFactory, KeyRange, OutputFormat,
     Result, Roster,
 };
 use sluice_mapreduce::{InputSplit, Inspection, LabelRules};
+use sluice_pileups::input::{IndexChunks, ProvedFiles};
+use sluice_pileups::pileup::Allele;
+use sluice_pileups::reference::Reference;
+use sluice_pileups::selection::{Compressed, Regions, SampleChoice, SampleSheet, checksum, hash};
+use sluice_pileups::window::Window;
+use sluice_pileups::{MapOptions, PileupOptions};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -193,6 +191,19 @@ pub struct Prepared {
 }
 
 impl Variants {
+    /// Those of the options that the map reads.
+    pub(crate) fn of_map(&self) -> MapOptions<'_> {
+        let Prepared { sheet, regions, index_chunks, .. } = &self.prepared.0;
+        MapOptions {
+            pileup: self.pileup,
+            choice: &self.choice,
+            sheet: sheet.as_ref(),
+            regions: regions.as_ref(),
+            index_chunks,
+            proved: &self.proved.0,
+        }
+    }
+
     /// The [keys](sluice_mapreduce::Reusable::keys) of the pileups that this job can use. Every
     /// option is named here, so that a new one does not compile until it has been thought about.
     pub(crate) fn pileup_keys(&self) -> Vec<ContentHash> {
@@ -230,7 +241,7 @@ impl Variants {
         let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } = prepared;
         // The pileups of a whole file do for any regions.
         let selections = regions.iter().map(Some).chain([None]);
-        selections.map(|regions| crate::reuse::hash(&(pileup, reference, regions))).collect()
+        selections.map(|regions| hash(&(pileup, reference, regions))).collect()
     }
 
     /// A hash of all that decides the rows and their counts, except how each file's samples are named
@@ -351,7 +362,7 @@ impl JobFactory for Variants {
     }
 
     fn inspect(file: &InputSplit<'_>) -> Result<Inspection> {
-        crate::input::inspect(file)
+        sluice_pileups::input::inspect(file)
     }
 
     fn is_subset(&self) -> bool {

@@ -4,9 +4,9 @@
 
 use super::{Prepared, Variants};
 use crate::output::Style;
-use crate::reuse::hash;
-use crate::selection::{Compressed, Ploidy};
+use crate::ploidy::Ploidy;
 use sluice_mapreduce::ContentHash;
+use sluice_pileups::selection::{Compressed, hash};
 
 /// A store outlives the job's revision. Raise this in any release that makes other pileups or other
 /// fingerprints of the same file. Its jobs then fill a new store, but must still read the old one's

@@ -1,7 +1,7 @@
 //! The options that decide which alleles get a row. They never change a count.
 
-use crate::output::Counts;
 use serde::{Deserialize, Serialize};
+use sluice_pileups::pileup::Counts;
 use std::fmt;
 
 /// An allele gets a row if one sample passes the first pair, or the whole cohort the second.

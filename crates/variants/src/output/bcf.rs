@@ -10,9 +10,10 @@ use super::record::{self, Record, RecordVisitor};
 use super::render::write_blocks;
 use super::schema::{Schema, not_the_jobs};
 use super::table::Table;
-use super::vcf::{self, Counts};
-use crate::bgzf;
+use super::vcf::{self};
 use sluice_mapreduce::Failure;
+use sluice_pileups::bgzf;
+use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
 const MAGIC: &[u8] = b"BCF\x02\x02";

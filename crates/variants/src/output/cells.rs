@@ -2,10 +2,10 @@
 
 use super::frequencies::AlleleCount;
 use super::genotype::{Caller, Genotype};
-use super::vcf::{Counts, number, numbers};
-use crate::pileup::Change;
-use crate::selection::Ploidy;
+use super::vcf::{number, numbers};
+use crate::ploidy::Ploidy;
 use serde::{Deserialize, Serialize};
+use sluice_pileups::pileup::{Change, Counts};
 
 /// The options that decide how counts are written, and change no row and no count.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,8 +7,8 @@
 //!
 //! `libm` computes in software, so every machine agrees to the last bit.
 
-use super::{AlleleCount, Counts};
-use crate::pileup::Change;
+use super::AlleleCount;
+use sluice_pileups::pileup::{Change, Counts};
 use std::f64::consts::LN_10;
 use std::sync::OnceLock;
 
@@ -140,7 +140,7 @@ fn the_copies_that_are_counted_are_those_of_the_genotype_that_is_called() {
             Caller::of(&if length == 0 { Change::Snv(0) } else { Change::Deletion(length) });
         for with in (0..=depth).step_by(depth as usize / 70 + 1).chain([depth / 32]) {
             let counts = Counts {
-                site: crate::pileup::Site { depth, reference: [0; 2] },
+                site: sluice_pileups::pileup::Site { depth, reference: [0; 2] },
                 allele: [with, 0],
             };
             for ploidy in 0..=2 {

@@ -5,9 +5,9 @@
 //! decoded once however many bands there are. A band's extents of the file are chained backwards,
 //! and need no index in memory.
 
-use super::vcf::Counts;
-use crate::window::undecodable;
 use sluice_mapreduce::{Result, Workspace, disk};
+use sluice_pileups::pileup::Counts;
+use sluice_pileups::window::undecodable;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 

@@ -1,8 +1,8 @@
 //! Reads a part back, line by line.
 
-use crate::bgzf::{self, BLOCK_BYTES, virtual_offset};
 use libdeflater::Decompressor;
 use sluice_mapreduce::PartBytes;
+use sluice_pileups::bgzf::{self, BLOCK_BYTES, virtual_offset};
 use std::io::{self, Read};
 use std::ops::Range;
 

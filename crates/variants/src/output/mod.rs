@@ -37,4 +37,4 @@ pub use sample_list::SampleList;
 pub use select::{Places, select_text};
 pub use stored::{Scope, View};
 pub use table::{Block, Row, RowVisitor, Table};
-pub use vcf::{Counts, Info, check_contig_names, preamble, share, titles};
+pub use vcf::{Info, check_contig_names, preamble, share, titles};

@@ -1,12 +1,13 @@
 //! Writes a partition's rows as its part. The first partition's begins with the VCF's header.
 
 use super::compact;
-use super::vcf::{self, Counts};
-use crate::pileup::Allele;
-use crate::reference::Reference;
-use crate::window::{Window, WindowLetters, undecodable};
-use crate::{Variants, bgzf};
+use super::vcf::{self};
+use crate::Variants;
 use sluice_mapreduce::{PartitionContext, Result, unwritable};
+use sluice_pileups::bgzf;
+use sluice_pileups::pileup::{Allele, Counts};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{Window, WindowLetters, undecodable};
 use std::io::Write;
 
 pub struct PartWriter<'a> {

@@ -1,7 +1,7 @@
 //! The header of a VCF, as a part of its own, with which each shard begins.
 
-use crate::bgzf;
 use sluice_mapreduce::{OutputFormat, PartBytes};
+use sluice_pileups::bgzf;
 use std::io::{self, Write};
 
 /// Takes the header from what a format prints of the first part.

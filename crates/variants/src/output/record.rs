@@ -6,9 +6,9 @@ use super::frequencies::Frequencies;
 use super::genotype::Genotype;
 use super::lines::{self, LineReader};
 use super::table::Block;
-use super::vcf::{Counts, Info, WHOLE_SHARE};
-use crate::pileup::Site;
+use super::vcf::{Info, WHOLE_SHARE};
 use sluice_mapreduce::PartBytes;
+use sluice_pileups::pileup::{Counts, Site};
 use std::io;
 
 pub type RecordVisitor<'v> = dyn FnMut(&Record<'_>) -> io::Result<()> + 'v;

@@ -3,8 +3,8 @@
 use super::index::Chunks;
 use super::select::Places;
 use super::table::{Block, Table};
-use crate::bgzf;
 use rayon::prelude::*;
+use sluice_pileups::bgzf;
 use std::io::{self, Read, Write};
 
 /// So many blocks at most are rendered side by side, and held until they can be written in order.

@@ -4,11 +4,11 @@
 //! no region lies between them.
 
 use super::lines::{FIXED_COLUMNS, LineReader, Row, SITE_COLUMNS};
-use crate::bgzf::{self, BLOCK_BYTES, END_MARKER, virtual_offset};
-use crate::selection::Regions;
 use libdeflater::Decompressor;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::PartBytes;
+use sluice_pileups::bgzf::{self, BLOCK_BYTES, END_MARKER, virtual_offset};
+use sluice_pileups::selection::Regions;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::Range;

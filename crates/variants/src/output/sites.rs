@@ -5,8 +5,8 @@ use super::compact::Part;
 use super::lines::{LineReader, SITE_COLUMNS};
 use super::select::Places;
 use super::table::{Block, BlocksVisitor, RowVisitor, Table, visit_blocks};
-use crate::bgzf;
 use sluice_mapreduce::PartBytes;
+use sluice_pileups::bgzf;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 

@@ -2,10 +2,11 @@
 
 use crate::Variants;
 use crate::options::Prepared;
-use crate::pileup::{Site, Strands};
-use crate::reference::{Contig, Reference};
-use crate::selection::{Ploidy, checksum};
+use crate::ploidy::Ploidy;
 use sluice_mapreduce::Failure;
+use sluice_pileups::pileup::Counts;
+use sluice_pileups::reference::{Contig, Reference};
+use sluice_pileups::selection::checksum;
 use std::io::{self, Write};
 
 const DEFINITIONS: &str = "\
@@ -39,39 +40,6 @@ const GENOTYPE_DEFINITIONS: &str = "\
 
 /// The header's line of options has this if the rows may have IDs.
 pub const KEEP_IDS: &str = " --keep-ids";
-
-/// One sample's counts for one allele.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Counts {
-    pub site: Site,
-    pub allele: Strands,
-}
-
-impl Counts {
-    /// The reads for the allele on both strands.
-    pub fn allele_reads(&self) -> u64 {
-        self.allele[0] + self.allele[1]
-    }
-
-    /// Whether every entry of the depth supports the reference.
-    pub fn is_all_reference(&self) -> bool {
-        self.site.reference[0] + self.site.reference[1] == self.site.depth
-    }
-
-    /// The values of `DP`, `AD`, `ADF` and `ADR`.
-    pub fn numbers(&self) -> [u64; 7] {
-        let Counts { site: Site { depth, reference }, allele } = *self;
-        [
-            depth,
-            reference[0] + reference[1],
-            allele[0] + allele[1],
-            reference[0],
-            allele[0],
-            reference[1],
-            allele[1],
-        ]
-    }
-}
 
 /// All of a sample's depth, as a [`share`].
 pub const WHOLE_SHARE: u64 = 10_000;

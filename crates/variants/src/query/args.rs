@@ -6,9 +6,10 @@ use super::coverage::Coverage;
 use super::groups::Groups;
 use super::names::SampleNames;
 use super::{Query, Question};
-use crate::selection::{Ploidy, inline_bed_files, read_names};
+use crate::ploidy::Ploidy;
 use clap::{ArgMatches, FromArgMatches};
 use sluice_mapreduce::{Failure, JobId, LookUp, Result};
+use sluice_pileups::selection::{inline_bed_files, read_names};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 

@@ -7,7 +7,7 @@ use super::{Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
 use crate::output::{AsOneFile, Header, Part, Places, Rendering, Table};
-use crate::selection::Ploidy;
+use crate::ploidy::Ploidy;
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{
     Answer, Failure, Holders, JobId, LookUp, OutputFormat, PartFile, Reach, Result, StoredRecords,

@@ -4,9 +4,9 @@
 //! several columns, the column's title comes before that: `AC_population_EUR`.
 
 use crate::output::{AlleleCount, Row};
-use crate::selection::{TableRow, at_line, read_table, title_letters};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
+use sluice_pileups::selection::{TableRow, at_line, read_table, title_letters};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
 use std::path::Path;

@@ -5,9 +5,10 @@ use super::frame::{Frame, Kind, Value};
 use super::piece::{Piece, too_old};
 use super::plan::Plan;
 use super::{Question, coverage, quality};
-use crate::bgzf;
-use crate::output::{Counts, Frequencies, PartOfRows, Row, select_text, titles};
+use crate::output::{Frequencies, PartOfRows, Row, select_text, titles};
 use sluice_mapreduce::{PartBytes, Reach};
+use sluice_pileups::bgzf;
+use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
 /// Writes a part's answer, given the context of a plan.

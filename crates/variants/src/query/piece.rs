@@ -11,12 +11,12 @@ use super::{Question, mistake};
 use crate::output::{
     Block, Cells, Header, Part, Places, Row, RowVisitor, Scope, Style, Table, View,
 };
-use crate::pileup::Change;
 use crate::summary::{RowsOf, Summary, SummedRow};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{PartBytes, Reach};
+use sluice_pileups::pileup::Change;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

@@ -7,13 +7,13 @@ use super::names::{SampleNames, Samples};
 use super::{Query, Question, mistake, pack, unpack};
 use crate::options::Thresholds;
 use crate::output::{Header, Part, Places, Table};
-use crate::selection::{Region, Regions, parse_regions};
 use crate::summary::Summary;
-use crate::window::Window;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::{BatchesRead, Version};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, Selection, SelectionPlan};
+use sluice_pileups::selection::{Region, Regions, parse_regions};
+use sluice_pileups::window::Window;
 use std::io;
 
 /// A query that touches more stretches of windows than this is put to every part.

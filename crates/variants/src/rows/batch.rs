@@ -4,11 +4,10 @@
 //! and every reducer would make the same ones.
 
 use super::SpillBuffer;
-use crate::lookahead::Lookahead;
-use crate::output::Counts;
-use crate::pileup::{Allele, Change, Lookup, Strands, decode_strands};
-use crate::window::{Key, Window, undecodable};
 use sluice_mapreduce::Result;
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::pileup::{Allele, Change, Counts, Lookup, Strands, decode_strands};
+use sluice_pileups::window::{Key, Window, undecodable};
 use smallvec::SmallVec;
 
 const MAX_ALLELES: usize = 4096;

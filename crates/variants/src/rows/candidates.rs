@@ -6,11 +6,11 @@
 
 use super::{Batch, Carriers};
 use crate::Variants;
-use crate::lookahead::Lookahead;
-use crate::pileup::Allele;
-use crate::window::{Key, LazyLetters, WIDTH, WindowLetters};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::pileup::Allele;
+use sluice_pileups::window::{Key, LazyLetters, WIDTH, WindowLetters};
 
 /// Stands for the reads of an allele that one sample has passed alone.
 const PASSED: u64 = u64::MAX;

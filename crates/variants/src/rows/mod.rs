@@ -16,13 +16,13 @@ pub use candidates::{Candidates, Row};
 pub use spill_buffer::SpillBuffer;
 
 use crate::Variants;
-use crate::count::mates::Paired;
-use crate::lookahead::Lookahead;
 use crate::output::{Grid, PartWriter};
-use crate::pileup::{Allele, Lookup, Pileup};
-use crate::reference::Reference;
-use crate::window::{LazyLetters, LetterReader, Window, undecodable};
 use sluice_mapreduce::{PartitionContext, Records, Result};
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::mates::Paired;
+use sluice_pileups::pileup::{Allele, Lookup, Pileup};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{LazyLetters, LetterReader, Window, undecodable};
 use std::io::Write;
 
 /// Turns a partition's records into its part.

@@ -6,8 +6,8 @@
 //! without them.
 
 use super::range_coder::{Chance, Coder, Decoder, Encoder, ONE};
-use crate::pileup::{Allele, Change};
-use crate::window::WIDTH;
+use sluice_pileups::pileup::{Allele, Change};
+use sluice_pileups::window::WIDTH;
 use std::ops::Range;
 
 /// Alleles, each with at least one read.

@@ -11,13 +11,13 @@
 use super::allele_list::{self, AlleleList};
 use super::broadcast::Broadcaster;
 use crate::Variants;
-use crate::lookahead::Lookahead;
 use crate::options::Thresholds;
-use crate::pileup::Pileup;
-use crate::reference::Reference;
 use crate::rows::{Candidates, SpillBuffer, for_each_window};
-use crate::window::{Key, LetterReader, WIDTH, Window, WindowLetters, undecodable};
 use sluice_mapreduce::{Append, Failure, KeyRange, PartitionContext, Records, Result};
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::pileup::Pileup;
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{Key, LetterReader, WIDTH, Window, WindowLetters, undecodable};
 
 /// Bounds the memory for a sample that comes in many pieces.
 const MAX_UNMERGED: usize = 4096;

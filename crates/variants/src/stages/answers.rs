@@ -4,12 +4,13 @@ use super::base::{BaseColumns, unfit};
 use super::broadcast::{Question, SETTLED};
 use super::site_counts;
 use crate::Variants;
-use crate::lookahead::Lookahead;
-use crate::output::{Counts, Grid, PartWriter};
-use crate::reference::Reference;
+use crate::output::{Grid, PartWriter};
 use crate::rows::{Batch, Carriers, SpillBuffer};
-use crate::window::{LetterReader, Window, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Records, Result};
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::pileup::Counts;
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{LetterReader, Window, undecodable};
 use std::io::Write;
 
 /// Answers each batch once for each sample that has reads at its alleles. A settled sample is asked

@@ -9,12 +9,12 @@
 //! can. If a check fails, the engine goes on without the base.
 
 use crate::options::Thresholds;
-use crate::output::{Counts, Part, PartRows};
-use crate::pileup::Allele;
-use crate::reference::Reference;
+use crate::output::{Part, PartRows};
 use crate::rows::Row;
-use crate::window::{WIDTH, Window};
 use sluice_mapreduce::{Failure, PartitionContext, Result};
+use sluice_pileups::pileup::{Allele, Counts};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{WIDTH, Window};
 use std::io;
 
 /// The rows of the base's part, in order. There are none if the job has no base.

@@ -8,11 +8,11 @@
 
 use super::allele_list::{self, AlleleList};
 use super::base::BaseRows;
-use crate::pileup::Allele;
-use crate::reference::Reference;
 use crate::rows::{Batch, Carriers, Row};
-use crate::window::{LetterReader, Window, WindowLetters, undecodable};
 use sluice_mapreduce::{Append, PartitionContext, Result};
+use sluice_pileups::pileup::Allele;
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{LetterReader, Window, WindowLetters, undecodable};
 
 /// It sorts after any name, since UTF-8 never has it.
 pub const SETTLED: u8 = 0xff;

@@ -10,7 +10,7 @@
 //!
 //! A job that builds on an earlier one's output, its [`base`], sends far less in both.
 //!
-//! If mates are counted once, no worker knows its counts before the [claims](crate::count::mates) of
+//! If mates are counted once, no worker knows its counts before the [claims](sluice_pileups::mates) of
 //! all have met. Stage 0 then finds nothing, and stage 1 is the one-round plan's shuffle.
 
 mod allele_list;

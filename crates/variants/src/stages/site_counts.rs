@@ -6,8 +6,7 @@
 //! a read's length share some of their reads, so it is predicted from the site before.
 
 use super::range_coder::{Chance, Coder, Decoder, Encoder};
-use crate::output::Counts;
-use crate::pileup::{Allele, Site, Strands};
+use sluice_pileups::pileup::{Allele, Counts, Site, Strands};
 
 /// The read lengths that the code can state are this one, doubled up to seven times.
 const SHORTEST_READ: f64 = 37.5;
@@ -154,8 +153,8 @@ impl SupportModel {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pileup::Change;
     use proptest::prelude::*;
+    use sluice_pileups::pileup::Change;
 
     fn count() -> impl Strategy<Value = u64> {
         let huge = (any::<u64>(), 8..64u32).prop_map(|(bits, shift)| bits >> shift);

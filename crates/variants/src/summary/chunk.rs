@@ -9,10 +9,10 @@
 //! compresses a chunk, so equal sums give equal bytes in every build. This is a stored format.
 
 use super::Support;
-use crate::output::{Counts, Info};
-use crate::pileup::bits::{Reader, Writer};
-use crate::pileup::{Allele, Change, Letters, Site, SiteSums};
-use crate::window::{WIDTH, Window};
+use crate::output::Info;
+use sluice_pileups::pileup::bits::{Reader, Writer};
+use sluice_pileups::pileup::{Allele, Change, Counts, Letters, Site, SiteSums};
+use sluice_pileups::window::{WIDTH, Window};
 use std::ops::Range;
 
 /// A chunk of alleles or rows ends at one of these. All positions of a window fit in one.

@@ -14,9 +14,9 @@
 use super::chunk::{Decoder, Encoder, SummedRow};
 use super::unreadable;
 use crate::output::{Places, Style};
-use crate::window::{WIDTH, Window};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, unwritable};
+use sluice_pileups::window::{WIDTH, Window};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 use std::ops::Range;

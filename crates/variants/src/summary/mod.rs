@@ -23,12 +23,13 @@ pub use file::{RowsOf, Summary};
 
 use crate::job::Counting;
 use crate::output::Style;
-use crate::pileup::{self, Strands};
-use crate::reference::Reference;
-use crate::selection::{Ploidy, Regions};
-use crate::window::{KEY_BYTES, Key, undecodable};
+use crate::ploidy::Ploidy;
 use sluice_mapreduce::cohort::{CohortSpec, Remarks, Schema, Summarizes, Update};
 use sluice_mapreduce::{ContentHash, Failure, PartBytes, PartitionContext, Result};
+use sluice_pileups::pileup::{self, Strands};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::selection::Regions;
+use sluice_pileups::window::{KEY_BYTES, Key, undecodable};
 use std::collections::BTreeSet;
 use std::io::Write;
 

@@ -5,15 +5,15 @@
 
 use super::Support;
 use crate::Variants;
-use crate::lookahead::Lookahead;
 use crate::output::share;
-use crate::pileup::{
-    Allele, Change, Coverage, Lookup, Pileup, Sign, SiteSums, Strands, decode_strands,
-};
 use crate::rows::{Row, SpillBuffer};
-use crate::window::{Key, WIDTH, Window, WindowLetters, undecodable};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::{Records, Result, Workspace};
+use sluice_pileups::lookahead::Lookahead;
+use sluice_pileups::pileup::{
+    Allele, Change, Coverage, Lookup, Pileup, Sign, SiteSums, Strands, decode_strands,
+};
+use sluice_pileups::window::{Key, WIDTH, Window, WindowLetters, undecodable};
 
 /// So many records of long indels are held at once, or keys of so many bytes.
 const MAX_CARRIERS: usize = 4096;

@@ -8,11 +8,11 @@ use super::tally::{Detail, Side, Tally, Term};
 use super::{Support, unreadable};
 use crate::Variants;
 use crate::output::preamble;
-use crate::pileup::{Sign, SiteSums};
-use crate::reference::Reference;
-use crate::window::{LetterReader, WIDTH, Window, WindowLetters};
 use sluice_mapreduce::cohort::Update;
 use sluice_mapreduce::{KeyRange, PartitionContext, Result, disk, unwritable};
+use sluice_pileups::pileup::{Sign, SiteSums};
+use sluice_pileups::reference::Reference;
+use sluice_pileups::window::{LetterReader, WIDTH, Window, WindowLetters};
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufWriter, Seek, Write};
 

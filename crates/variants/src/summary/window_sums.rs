@@ -2,10 +2,10 @@
 
 use super::file::{Summary, Table};
 use super::{SummedRow, Support, unreadable};
-use crate::output::{Counts, Info};
-use crate::pileup::{Allele, SiteSums};
-use crate::window::{WIDTH, Window};
+use crate::output::Info;
 use sluice_mapreduce::Result;
+use sluice_pileups::pileup::{Allele, Counts, SiteSums};
+use sluice_pileups::window::{WIDTH, Window};
 
 /// Reads the sums of ascending windows.
 pub struct SumsReader<'a>(Table<'a>);

@@ -2,9 +2,9 @@
 
 use super::counts::{Decoder, Encoder, STREAMS};
 use super::damaged;
-use crate::output::{AlleleCount, Counts, Info};
-use crate::pileup::{Change, Letters, Site};
+use crate::output::{AlleleCount, Info};
 use serde::{Deserialize, Serialize};
+use sluice_pileups::pileup::{Change, Counts, Letters, Site};
 use std::io;
 use zstd::stream::raw::CParameter;
 

@@ -12,8 +12,7 @@
 //! Predictions use only the four basic operations on floats, whose results are the same on every
 //! machine. Committed parts are in this code, so it cannot change without a new form of part.
 
-use crate::output::Counts;
-use crate::pileup::{Site, Strands};
+use sluice_pileups::pileup::{Counts, Site, Strands};
 
 /// The streams, all of varints. The last ones have the errors, by their expected variance.
 const FITS: usize = 0;

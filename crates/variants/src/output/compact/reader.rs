@@ -6,9 +6,9 @@ use super::{BlockEntry, MAGIC, Manifest, Span, damaged};
 use crate::output::cells::Cells;
 use crate::output::select::Places;
 use crate::output::table::{self, Annex, BlocksVisitor, Row, RowVisitor, Table, visit_blocks};
-use crate::output::{Counts, Frequencies, Style};
-use crate::pileup::Change;
+use crate::output::{Frequencies, Style};
 use sluice_mapreduce::PartBytes;
+use sluice_pileups::pileup::{Change, Counts};
 use std::collections::BTreeMap;
 use std::io;
 

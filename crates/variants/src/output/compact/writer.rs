@@ -3,10 +3,10 @@
 use super::block::{Body, RowHead, Sums};
 use super::counts::Encoder;
 use super::{BlockEntry, Manifest, Span};
+use crate::output::Style;
 use crate::output::select::Places;
 use crate::output::table::{Row, Table};
-use crate::output::{Counts, Style};
-use crate::pileup::Change;
+use sluice_pileups::pileup::{Change, Counts};
 use std::io::{self, Write};
 use std::mem::{replace, take};
 

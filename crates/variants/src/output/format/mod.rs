@@ -14,11 +14,11 @@ use super::sites::SitesOf;
 use super::stored::{Scope, View};
 use super::table::Table;
 use super::{bcf, render};
-use crate::bgzf::END_MARKER;
 use crate::options::Format;
 use crate::query;
 use sluice_mapreduce::cohort::{BatchesRead, Version};
 use sluice_mapreduce::{Layout, OutputFormat, PartBytes, Reach, Selection, SelectionPlan};
+use sluice_pileups::bgzf::END_MARKER;
 use std::io::{self, BufWriter, Write};
 
 /// A format that has rows.

@@ -1,8 +1,8 @@
 use super::*;
-use crate::bgzf;
-use crate::output::{Counts, Style, compact};
-use crate::pileup::{Change, Site};
+use crate::output::{Style, compact};
 use sluice_mapreduce::ReadAt;
+use sluice_pileups::bgzf;
+use sluice_pileups::pileup::{Change, Counts, Site};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 fn bytes(file: &Vec<u8>) -> PartBytes<'_> {

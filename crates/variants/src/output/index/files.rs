@@ -4,7 +4,7 @@
 //! only 2²⁹, but it is the only one that GATK and Picard read.
 
 use super::{Chunk, Chunks, DEPTH, MIN_SHIFT, first_bin};
-use crate::bgzf::{self, END_MARKER};
+use sluice_pileups::bgzf::{self, END_MARKER};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;

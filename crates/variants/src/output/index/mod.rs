@@ -7,8 +7,8 @@
 mod files;
 
 use super::lines::{Line, contig_in, for_each_place};
-use crate::bgzf::virtual_offset;
 use serde::{Deserialize, Serialize};
+use sluice_pileups::bgzf::virtual_offset;
 use std::io::{self, Read};
 use std::ops::Range;
 

@@ -19,12 +19,12 @@ pub use by_sample::BySample;
 use super::record::Record;
 use super::schema::Schema;
 use super::table::Table;
-use super::vcf::Counts;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, Type as Physical, ZstdLevel};
 use parquet::data_type::DataType;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::Type;
+use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
 pub type File<'a> = SerializedFileWriter<&'a mut (dyn Write + Send)>;

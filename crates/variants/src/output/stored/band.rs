@@ -6,16 +6,15 @@
 
 use super::Columns;
 use super::tile::{Tile, Uncounted};
-use crate::output::Counts;
 use crate::output::cells::Cells;
 use crate::output::table::{Annex, Block, Row, RowVisitor};
-use crate::pileup::{Allele, Strands, decode_strands};
 use crate::summary::{Pileups, RowsOf, Summary, SummedRow};
-use crate::window::{Key, Window, undecodable};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Schema, Version};
 use sluice_mapreduce::{KeyRange, Records, Result};
+use sluice_pileups::pileup::{Allele, Counts, Strands, decode_strands};
+use sluice_pileups::window::{Key, Window, undecodable};
 use std::io;
 use std::ops::Range;
 

@@ -1,8 +1,7 @@
 //! A *tile*: the counts of a few dozen samples at some alleles of one window, held row by row in about a
 //! tenth of the room that [`Counts`] take.
 
-use crate::output::Counts;
-use crate::pileup::{Allele, Lookup, Site};
+use sluice_pileups::pileup::{Allele, Counts, Lookup, Site};
 
 /// With a power of two, one sample's cells would all fall into a few sets of the processor's cache.
 const MAX_SAMPLES: usize = 48;

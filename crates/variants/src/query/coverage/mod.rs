@@ -10,9 +10,9 @@ pub use sums::answer;
 use super::client::{ask_records, options_of};
 use super::frame::{Frame, Kind, Value};
 use super::{Query, read_packed};
-use crate::selection::{Region, Regions};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Holders, Result};
+use sluice_pileups::selection::{Region, Regions};
 use std::collections::BTreeMap;
 
 const MAX_THRESHOLDS: usize = 16;

@@ -1,17 +1,17 @@
 //! One part's sums of depth, from the pileups of a version.
 
 use super::{Coverage, Heading, MAX_THRESHOLDS, PartSums};
-use crate::pileup::{self, Sign};
 use crate::query::piece::Piece;
 use crate::query::{mistake, pack};
-use crate::selection::Region;
 use crate::summary::{Pileups, Summary};
-use crate::window::{Key, WIDTH, Window, undecodable};
 use rayon::iter::ParallelIterator;
 use rayon::slice::ParallelSlice;
 use rustc_hash::FxHashMap;
 use sluice_mapreduce::cohort::{Subset, Version};
 use sluice_mapreduce::{KeyRange, Records, Result};
+use sluice_pileups::pileup::{self, Sign};
+use sluice_pileups::selection::Region;
+use sluice_pileups::window::{Key, WIDTH, Window, undecodable};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;

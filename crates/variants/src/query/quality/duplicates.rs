@@ -4,9 +4,9 @@
 //! random markers, and only neighbours that agree there are compared in full. Strangers seldom agree at so many,
 //! and two samples of one person are all but sure to in some round.
 
-use crate::selection::checksum;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::{Deserialize, Serialize};
+use sluice_pileups::selection::checksum;
 use std::collections::{BTreeMap, BTreeSet};
 
 const ROUNDS: u64 = 64;

@@ -2,8 +2,8 @@
 
 use super::duplicates::{self, median};
 use super::sums::{SampleSums, Totals};
+use crate::ploidy::Ploidy;
 use crate::query::frame::{Frame, Kind, Value};
-use crate::selection::Ploidy;
 use std::collections::BTreeSet;
 
 /// A sample is thin below this share of the usual depth.

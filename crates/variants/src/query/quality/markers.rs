@@ -5,11 +5,11 @@
 //! the output is divided into parts.
 
 use crate::output::Info;
-use crate::pileup::Change;
 use crate::query::pack;
 use crate::query::piece::Piece;
-use crate::window::WIDTH;
 use serde::{Deserialize, Serialize};
+use sluice_pileups::pileup::Change;
+use sluice_pileups::window::WIDTH;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
@@ -217,6 +217,6 @@ impl Markers {
     /// Whether an autosomal marker is in the fingerprints.
     pub(super) fn identifies(&self, position: u64, info: &Info) -> bool {
         is_telling(info)
-            && crate::selection::checksum(&position).is_multiple_of(self.fingerprint_step)
+            && sluice_pileups::selection::checksum(&position).is_multiple_of(self.fingerprint_step)
     }
 }

@@ -23,7 +23,7 @@ pub use sums::answer;
 
 use super::frame::Frame;
 use super::{Query, Question, read_packed};
-use crate::selection::Ploidy;
+use crate::ploidy::Ploidy;
 use sluice_mapreduce::{Failure, Holders, Reach, Result};
 use sums::Totals;
 

@@ -3,11 +3,12 @@
 use super::duplicates::Fingerprint;
 use super::markers::{Chromosome, Markers, frequency};
 use super::mixture::{self, Costs};
-use crate::output::{Counts, Row};
+use crate::output::Row;
+use crate::ploidy::Ploidy;
 use crate::query::pack;
 use crate::query::piece::Piece;
-use crate::selection::Ploidy;
 use serde::{Deserialize, Serialize};
+use sluice_pileups::pileup::Counts;
 use std::io::{self, Write};
 
 /// With fewer reads, a heterozygote shows only one allele too often.

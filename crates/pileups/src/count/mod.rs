@@ -1,0 +1,362 @@
+//! The mapper behind every format: decides whether a read counts and whose it is, and adds it to
+//! the pileups.
+
+mod backlog;
+mod bases;
+mod builder;
+mod fingerprints;
+mod interval;
+mod kernel;
+mod lanes;
+pub mod mates;
+mod order;
+mod plain;
+mod read;
+mod tally;
+
+pub use fingerprints::{Details, hash_of_name};
+pub use lanes::{LANES, prefetch, zeros};
+pub use read::{
+    GroupTag, MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, Qualities, REVERSE, Read,
+    UNMAPPED, pack,
+};
+
+use crate::input::{Group, Header, Samples};
+use crate::note::{Note, marks};
+use crate::options::MapOptions;
+use crate::reference::{PageCache, Reference};
+use crate::selection::checksum;
+use crate::window::Window;
+use backlog::Backlog;
+use builder::PileupBuilders;
+use fingerprints::Fingerprints;
+use kernel::Kernel;
+use order::ReadOrder;
+use plain::Precedent;
+use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
+use std::cell::Cell;
+use std::fmt::Display;
+use std::ops::Range;
+
+/// Whether a read was counted, or why not.
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Counted,
+    Unmapped,
+    Flagged,
+    LowMapq,
+    PastTheEnd,
+}
+
+impl Outcome {
+    /// What the job's filters make of a mapped read.
+    #[inline(always)]
+    fn by_filters(read: &Read<'_>, exclude_flags: u16, min_mapq: u8) -> Outcome {
+        if read.flags & exclude_flags != 0 {
+            Outcome::Flagged
+        } else if read.mapq < min_mapq {
+            Outcome::LowMapq
+        } else {
+            Outcome::Counted
+        }
+    }
+}
+
+/// The job's counters, by [`Outcome`].
+const COUNTERS: [&str; 5] = [
+    "reads_counted",
+    "reads_dropped_unmapped",
+    "reads_dropped_by_flags",
+    "reads_dropped_by_mapq",
+    "reads_dropped_past_contig_end",
+];
+
+/// What the last search of the regions has shown of one of the header's contigs.
+#[derive(Clone, Copy, Default)]
+struct NextRegion {
+    contig: u32,
+    /// For a read that begins from here up to there, the next region begins at `start`.
+    from: u32,
+    until: u32,
+    start: u64,
+}
+
+/// Counts the reads of one split.
+pub struct Counter<'a> {
+    options: &'a MapOptions<'a>,
+    reference: &'a Reference,
+    header: &'a Header,
+    file: &'a str,
+    kernel: Kernel<'a>,
+    backlog: Backlog<'a>,
+    outcomes: [u64; COUNTERS.len()],
+    saw_ungrouped: bool,
+    saw_unlisted: bool,
+    /// Whether a read without a known group was left out.
+    omitted_ungrouped: bool,
+    /// Whether a read that seems [plain] is sure to be so.
+    allows_plain: bool,
+    /// Whether the header gives a column to the sample of reads without a known group.
+    declares_ungrouped: bool,
+    order: ReadOrder,
+    /// Present if the last read was counted, and the next may be [plain].
+    precedent: Option<Precedent>,
+    last_sample: u32,
+    next_region: Cell<NextRegion>,
+    fingerprints: Fingerprints<'a>,
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(
+        options: &'a MapOptions<'a>,
+        reference: &'a Reference,
+        header: &'a Header,
+        split: &InputSplit<'a>,
+        out: &'a mut dyn Emit,
+    ) -> Counter<'a> {
+        if split.range.start == 0 {
+            header.samples.declared().iter().for_each(|sample| out.label(sample));
+            marks(options, &header.read_groups).into_iter().for_each(|mark| out.mark(mark));
+        }
+        let memory_bytes = split.workspace.memory_bytes;
+        let builders = PileupBuilders::new(&header.samples.names, out, memory_bytes / 3);
+        let kernel =
+            Kernel::new(builders, PageCache::new(reference, memory_bytes / 4), &options.pileup);
+        Counter {
+            options,
+            reference,
+            header,
+            file: split.name,
+            kernel,
+            backlog: Backlog::new(reference, options.pileup.min_baseq, memory_bytes / 3),
+            outcomes: [0; _],
+            saw_ungrouped: false,
+            saw_unlisted: false,
+            omitted_ungrouped: false,
+            allows_plain: !options.pileup.count_mates_once
+                && header.samples.omissions(false).is_none(),
+            declares_ungrouped: header.samples.declares_ungrouped(),
+            order: ReadOrder::default(),
+            precedent: None,
+            last_sample: Samples::UNGROUPED,
+            next_region: Cell::default(),
+            fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn with_simd(mut self, simd: crate::simd::Simd) -> Counter<'a> {
+        self.kernel.builders.simd = simd;
+        self
+    }
+
+    /// The cache of the reference, for a reader that needs the same bases to decode its reads.
+    #[inline(always)]
+    pub fn pages(&mut self) -> &mut PageCache<'a> {
+        &mut self.kernel.pages
+    }
+
+    /// Counts a read, or says what is wrong with it. `place` is where it lies in the file.
+    #[inline(always)]
+    pub fn add(&mut self, read: &Read<'_>, place: &dyn Display) -> Result<()> {
+        self.add_unnamed(read, place, || Ok(Details::named(read.name)))
+    }
+
+    /// The same for a reader to which names or qualities are costly. `details` is seldom called.
+    #[inline(always)]
+    pub fn add_unnamed(
+        &mut self,
+        read: &Read<'_>,
+        place: &dyn Display,
+        details: impl FnOnce() -> Result<Details>,
+    ) -> Result<()> {
+        let file = self.file;
+        let bad = move |problem: String| bad_read(file, place, read, problem);
+        let span =
+            read.span().map_err(|problem| bad(problem + "; align or convert the file again"))?;
+        self.order.observe(read.place);
+        self.precedent = None;
+        if !self.is_in_regions(read, span) || self.leaves_out(read) {
+            return Ok(());
+        }
+        let options = &self.options.pileup;
+        let filtered = Outcome::by_filters(read, options.exclude_flags, options.min_mapq);
+        let outcome = match read.place {
+            None => Outcome::Unmapped,
+            _ if read.flags & UNMAPPED != 0 || read.cigar.is_empty() => Outcome::Unmapped,
+            Some(place) if filtered != Outcome::Counted => {
+                self.add_dropped(read, place, details)?;
+                filtered
+            }
+            Some((number, position)) => {
+                let listed = &self.header.contigs[number as usize];
+                let contig = listed.in_reference(self.reference)?.map_err(bad)?;
+                if u64::from(position) < listed.length {
+                    // A read may run past its contig's end by any length, so only a contig of over
+                    // 2³¹ gets here.
+                    if u64::from(position) + span > u64::from(u32::MAX) {
+                        return Err(
+                            bad("it reaches beyond position 2³²; divide its contig".into()),
+                        );
+                    }
+                    let group @ Group { sample, .. } = self.group_of(read).map_err(bad)?;
+                    self.fingerprints.add(read, (contig, position), group, true, details)?;
+                    let positions = position..position + span as u32;
+                    let share = self.share_with_mate(read, (contig, positions), sample, bad)?;
+                    if self.order.is_ascending() {
+                        let window = Window::of(contig, position);
+                        self.kernel.builders.advance(window)?;
+                        self.kernel.add(read, (contig, position), sample, share)?;
+                        // Where samples alternate, a run would end at once.
+                        let is_same = std::mem::replace(&mut self.last_sample, sample) == sample;
+                        let precedent = Precedent { listed: number, window, sample };
+                        self.precedent = (is_same && self.allows_plain).then_some(precedent);
+                    } else {
+                        self.backlog.add(
+                            &mut self.kernel,
+                            read,
+                            (contig, position),
+                            sample,
+                            share,
+                        )?;
+                    }
+                    Outcome::Counted
+                } else {
+                    Outcome::PastTheEnd
+                }
+            }
+        };
+        self.outcomes[outcome as usize] += 1;
+        Ok(())
+    }
+
+    /// Whether a read's sample is withdrawn, or not chosen.
+    #[inline(always)]
+    fn leaves_out(&mut self, read: &Read<'_>) -> bool {
+        let samples = &self.header.samples;
+        if samples.left_out.is_empty() {
+            return false;
+        }
+        let listed = read.group.find_in(samples);
+        let is_left_out = samples.left_out.has(listed.unwrap_or(Group::UNKNOWN));
+        self.omitted_ungrouped |= is_left_out && listed.is_none();
+        is_left_out
+    }
+
+    /// Adds a read that a filter drops to the fingerprints, if it could otherwise count.
+    fn add_dropped(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        details: impl FnOnce() -> Result<Details>,
+    ) -> Result<()> {
+        let listed = &self.header.contigs[contig as usize];
+        let contig = listed.namesake(self.reference);
+        let Some(contig) = contig.filter(|_| u64::from(position) < listed.length) else {
+            return Ok(());
+        };
+        let group = read.group.find_in(&self.header.samples);
+        // A kept run must not depend on the name of a sample that may get no column.
+        let Some(group) = group.or(self.declares_ungrouped.then_some(Group::UNKNOWN)) else {
+            return Ok(());
+        };
+        self.fingerprints.add(read, (contig, position), group, false, details)
+    }
+
+    /// The positions at which a read counts whatever its mate does, unless those are all.
+    #[inline(always)]
+    fn share_with_mate(
+        &mut self,
+        read: &Read<'_>,
+        place: (u32, Range<u32>),
+        sample: u32,
+        bad: impl FnOnce(String) -> Failure,
+    ) -> Result<Option<Range<u32>>> {
+        let options = &self.options.pileup;
+        // No entry of a read without `SEQ` reaches any least quality.
+        let applies = options.count_mates_once && (read.length > 0 || options.min_baseq == 0);
+        let Some(halves) = applies.then(|| read.halves()).flatten() else { return Ok(None) };
+        if read.name == b"*" {
+            let problem = "it has no name to find its mate by; leave out --count-mates-once";
+            return Err(bad(problem.into()));
+        }
+        let sample = &self.header.samples.names[sample as usize];
+        mates::emit(read, place, &halves, (sample, options.min_baseq), self.kernel.builders.out)?;
+        Ok(Some(halves.own))
+    }
+
+    #[inline(always)]
+    fn group_of(&mut self, read: &Read<'_>) -> std::result::Result<Group, String> {
+        let listed = read.group.find_in(&self.header.samples);
+        if let (GroupTag::Id(group), None) = (read.group, listed) {
+            self.saw_unlisted = true;
+            self.options.sheet.iter().try_for_each(|it| it.check_unlisted(group))?;
+        }
+        let group = listed.unwrap_or(Group::UNKNOWN);
+        self.saw_ungrouped |= group.sample == Samples::UNGROUPED;
+        Ok(group)
+    }
+
+    /// Reads outside the regions are left out of the report too, which an index then does not
+    /// change. Those on a contig that the reference lacks stay in, or a misspelt contig would give
+    /// no rows and no error.
+    #[inline(always)]
+    pub fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
+        let Some(regions) = &self.options.regions else { return true };
+        if read.flags & UNMAPPED != 0 {
+            return false;
+        }
+        let Some((contig, position)) = read.place else { return false };
+        let mut next = self.next_region.get();
+        if next.contig != contig || !(next.from..next.until).contains(&position) {
+            let listed = &self.header.contigs[contig as usize];
+            let Some(number) = listed.namesake(self.reference) else { return true };
+            let (start, until) = match regions.first_from((number, position.into())) {
+                Some(region) if region.contig == number => (region.start.into(), region.end),
+                _ => (u64::MAX, u32::MAX),
+            };
+            next = NextRegion { contig, from: position, until, start };
+            self.next_region.set(next);
+        }
+        next.start < u64::from(position) + span
+    }
+
+    /// Emits what is still held.
+    pub fn finish(mut self) -> Result<()> {
+        self.backlog.drain(&mut self.kernel)?;
+        self.kernel.builders.flush()?;
+        let out = self.kernel.builders.out;
+        COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
+        // A sample sheet grows every night, so each file says what the sheet has made of it.
+        let Header { samples, read_groups, .. } = self.header;
+        out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
+        let met_ungrouped = self.saw_ungrouped || self.omitted_ungrouped;
+        if let Some(omissions) = samples.omissions(met_ungrouped) {
+            out.premise(checksum(&omissions));
+        }
+        // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
+        out.premise(checksum(&self.options.index_chunks.checksum(self.file)));
+        if self.saw_ungrouped {
+            let name = &samples.names[Samples::UNGROUPED as usize];
+            out.label(name);
+            out.premise(checksum(name));
+        }
+        out.reads(self.fingerprints.finish(self.saw_ungrouped));
+        out.note(Note::write(
+            self.options,
+            self.file,
+            self.header,
+            met_ungrouped,
+            self.saw_unlisted,
+        ));
+        if let Some(window) = self.order.watermark(self.header, self.reference) {
+            out.advance(&window.key());
+        }
+        Ok(())
+    }
+}
+
+#[cold]
+fn bad_read(file: &str, place: &dyn Display, read: &Read<'_>, problem: String) -> Failure {
+    Failure::Input(format!("{file}: {place}: read {}: {problem}", read.name.escape_ascii()))
+}

@@ -1,0 +1,147 @@
+//! Readers of BAM, CRAM and SAM. Each format can be split at any byte without an index, and no
+//! input, however corrupt, makes a reader panic.
+
+mod bam;
+mod bam_record;
+#[cfg(test)]
+mod bam_tests;
+mod bgzf_reader;
+mod cram;
+mod group_index;
+mod header;
+mod index;
+mod index_chunks;
+mod left_out;
+mod read_builder;
+mod sam;
+mod samples;
+mod split_guesser;
+mod split_reader;
+
+pub use cram::check_rans;
+pub(crate) use header::Header;
+pub use header::HeaderCache;
+pub use index_chunks::{IndexChunks, ProvedFiles};
+pub(crate) use samples::{Group, ReadGroup, Samples};
+
+use crate::bgzf;
+use crate::count::Counter;
+use crate::options::MapOptions;
+use crate::reference::LazyReference;
+use bgzf_reader::BgzfReader;
+use sluice_mapreduce::{Emit, Failure, InputSplit, Inspection, RecordBoundaries, Result};
+use split_reader::{RESTORE_ADVICE, SplitReader};
+
+/// So many of a file's first bytes tell its format.
+const FORMAT_BYTES: usize = 256;
+
+/// What all of a job's maps on one machine share.
+pub struct Mapper<'a> {
+    /// What is counted, and for whom.
+    pub options: MapOptions<'a>,
+    /// Spares each split the parsing of its file's header.
+    pub headers: &'a HeaderCache,
+    /// What the reads were aligned to.
+    pub reference: &'a LazyReference,
+}
+
+enum Format {
+    Bam,
+    Cram,
+    Sam,
+}
+
+impl Format {
+    /// The format that a file's first bytes show.
+    fn of(file: &mut SplitReader<'_>) -> Result<Format> {
+        match file.read_at_least(0, FORMAT_BYTES)? {
+            [] => Err(file.bad_input("byte 0", "the file is empty", RESTORE_ADVICE)),
+            start if start.starts_with(bgzf::MAGIC) => Ok(Format::Bam),
+            [b'C', b'R', b'A', b'M', ..] => Ok(Format::Cram),
+            start if sam::begins(start) => Ok(Format::Sam),
+            _ => Err(unknown_format(file)),
+        }
+    }
+}
+
+/// Counts the reads of a split.
+pub fn map(
+    job: &Mapper<'_>,
+    split: &InputSplit<'_>,
+    out: &mut dyn Emit,
+) -> Result<RecordBoundaries> {
+    let mut file = SplitReader::new(split);
+    match Format::of(&mut file)? {
+        Format::Bam => bam::map(job, file, out),
+        Format::Cram => cram::map(job, file, out),
+        Format::Sam => sam::map(job, file, out),
+    }
+}
+
+/// Maps a split of a file none of whose samples is counted, without reading it.
+fn pass_over(
+    job: &Mapper<'_>,
+    header: &Header,
+    split: &InputSplit<'_>,
+    out: &mut dyn Emit,
+) -> Result<RecordBoundaries> {
+    Counter::new(&job.options, job.reference.get()?, header, split, out).finish()?;
+    Ok(split.exact_boundaries())
+}
+
+/// Whether a file has its end, and if so which samples its header names.
+pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
+    let (mut file, end) = (SplitReader::new(whole), &mut SplitReader::new(whole));
+    match file.read_at_least(0, FORMAT_BYTES)? {
+        [] => return Ok(Inspection::Truncated),
+        // These end otherwise.
+        [b'C', b'R', b'A', b'M', version, ..] if *version != 3 => return Ok(Inspection::Unknown),
+        _ => {}
+    }
+    let (text, end) = match Format::of(&mut file)? {
+        Format::Bam => (
+            bam::read_header(&mut BgzfReader::new(file)).map(|(text, _)| text),
+            bam::check_end(end),
+        ),
+        Format::Cram => (cram::header_text(&mut file).map(|(text, _)| text), cram::check_end(end)),
+        Format::Sam => (sam::header_text(&mut file), sam::check_end(end)),
+    };
+    if let Err(Failure::Input(_)) = end {
+        return Ok(Inspection::Truncated);
+    }
+    let samples =
+        header::read_groups(&text?).map(|groups| samples::own_samples(whole.name, &groups));
+    Ok(samples.map_or(Inspection::Unknown, Inspection::Declares))
+}
+
+/// Fails if a file's header is bad, or its end is missing.
+pub fn check(job: &Mapper<'_>, whole: &InputSplit<'_>) -> Result<()> {
+    let (mut file, end) = (SplitReader::new(whole), &mut SplitReader::new(whole));
+    let (header, end) = match Format::of(&mut file)? {
+        Format::Bam => (bam::parse_header(job, &mut BgzfReader::new(file)), bam::check_end(end)),
+        Format::Cram => (cram::read_header(job, &mut file), cram::check_end(end)),
+        Format::Sam => (sam::read_header(job, &mut file), sam::check_end(end)),
+    };
+    match header {
+        // Only the start of a long header lies on the worker that holds the file's end.
+        Ok(_) | Err(Failure::NotLocal(_)) => end,
+        Err(failure) => Err(failure),
+    }
+}
+
+fn unknown_format(file: &SplitReader<'_>) -> Failure {
+    file.bad_input(
+        "byte 0",
+        "this is not a BAM, CRAM or SAM file",
+        "give files of aligned reads, with their headers",
+    )
+}
+
+/// If the split's first record was guessed, what looks like bad input may be good input that was
+/// read from the wrong offset. The leader then retries once the true offset is known.
+fn as_uncertain_boundary(failure: Failure) -> Failure {
+    match failure {
+        Failure::Input(message) => Failure::UncertainBoundary(message),
+        other => other,
+    }
+}

@@ -1,0 +1,198 @@
+//! Whose reads a file has, by its read groups, its name and the job's options.
+
+use super::group_index::GroupIndex;
+use super::left_out::{LeftOut, Names};
+use crate::options::MapOptions;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+/// A read group as a header lists it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadGroup {
+    pub id: Vec<u8>,
+    /// Its `SM`, which may be empty.
+    pub sample: Vec<u8>,
+}
+
+/// A read group, as far as counting needs it.
+#[derive(Clone, Copy)]
+pub struct Group {
+    /// Its place in the header, from 1.
+    pub number: u32,
+    pub sample: u32,
+}
+
+impl Group {
+    /// Stands for no group, and for one that the header does not list.
+    pub const UNKNOWN: Group = Group { number: 0, sample: Samples::UNGROUPED };
+}
+
+fn stem(path: &str) -> &str {
+    Path::new(path).file_stem().and_then(|stem| stem.to_str()).unwrap_or(path)
+}
+
+impl ReadGroup {
+    /// Its sample in the file at `path`, if no option names another.
+    fn own_sample<'a>(&'a self, path: &'a str) -> &'a str {
+        str::from_utf8(&self.sample)
+            .ok()
+            .filter(|name| !name.is_empty())
+            .unwrap_or_else(|| stem(path))
+    }
+}
+
+/// The samples that a file has if no option names others, in ascending order.
+pub fn own_samples(path: &str, groups: &[ReadGroup]) -> Vec<String> {
+    let names = groups.iter().map(|group| group.own_sample(path));
+    let names = BTreeSet::from_iter(names.chain(groups.is_empty().then(|| stem(path))));
+    names.into_iter().map(String::from).collect()
+}
+
+pub struct Samples {
+    /// The distinct names. The first is for reads without a known group.
+    pub names: Vec<String>,
+    by_group: GroupIndex,
+    /// Whether nothing but the file's name gives the first.
+    is_named_after_file: bool,
+    /// The groups that the sheet names without their file, each with the sample that it would be otherwise.
+    pub named_by_group: BTreeMap<String, String>,
+    pub left_out: LeftOut,
+}
+
+impl Samples {
+    /// The sample of reads without a known group.
+    pub const UNGROUPED: u32 = 0;
+
+    /// Names the samples of the file at `path`, or says what is wrong and what to do.
+    pub fn name(
+        options: &MapOptions<'_>,
+        path: &str,
+        groups: &[ReadGroup],
+    ) -> Result<Samples, (String, &'static str)> {
+        let stem = stem(path);
+        let sheet = options.sheet;
+        let named = |group| sheet.and_then(|sheet| sheet.sample(path, group));
+        let ungrouped = if options.pileup.pooled { "pooled" } else { named(None).unwrap_or(stem) };
+
+        let (mut names, mut by_group) = (vec![ungrouped.to_owned()], GroupIndex::default());
+        let mut numbers = FxHashMap::from_iter([(ungrouped, Samples::UNGROUPED)]);
+        let mut is_named_after_file = !options.pileup.pooled && named(None).is_none();
+        let is_named_alone =
+            |id: &[u8]| sheet.is_some_and(|sheet| sheet.names_by_group_alone(path, id));
+        let mut named_by_group = BTreeMap::new();
+        for (ReadGroup { id, sample: own }, place) in groups.iter().zip(1..) {
+            if is_named_alone(id) {
+                let in_header =
+                    if own.is_empty() { stem.into() } else { String::from_utf8_lossy(own) };
+                let otherwise = named(None).unwrap_or(&in_header);
+                named_by_group.insert(id.escape_ascii().to_string(), otherwise.to_owned());
+            }
+            let sample = match named(Some(id)) {
+                Some(in_sheet) => in_sheet,
+                None if own.is_empty() || options.pileup.pooled => ungrouped,
+                None => str::from_utf8(own).map_err(|_| {
+                    ("a sample's name is not UTF-8".into(), "correct it with samtools reheader")
+                })?,
+            };
+            let is_given = named(Some(id)).is_some() || !own.is_empty();
+            is_named_after_file &= !(is_given && sample == ungrouped);
+            let number = *numbers.entry(sample).or_insert_with(|| {
+                names.push(sample.to_owned());
+                names.len() as u32 - 1
+            });
+            let group = Group { number: place, sample: number };
+            let other = by_group.get_or_insert(id, group).sample;
+            if other != number {
+                let (id, other) = (id.escape_ascii(), &names[other as usize]);
+                let problem = format!("read group {id} is listed both as {other} and as {sample}");
+                return Err((problem, "correct it with samtools reheader"));
+            }
+        }
+        sheet.map_or(Ok(()), |sheet| sheet.check_groups(path, groups))?;
+        // A misspelt name in the sheet must not leave reads quietly under their old sample.
+        if let Some(sheet) = sheet
+            && named(None).is_none()
+            && groups.iter().all(|group| named(Some(&group.id)).is_none())
+        {
+            let problem = "the sample sheet names neither this file nor any of its read groups";
+            return Err(match sheet.paths().find(|line| Path::new(line).ends_with(path)) {
+                Some(line) => (
+                    format!("{problem}, but has {line}"),
+                    "a data set drops the folders above its files, so write the names that \
+                     `sluice data ls NAME` gives",
+                ),
+                None => (problem.into(), "add a line for it"),
+            });
+        }
+        if let Some(name) =
+            names.iter().find(|name| name.is_empty() || name.contains(['\t', '\n', '\r', '\0']))
+        {
+            let problem = format!("{name:?} cannot be the name of a sample in a VCF file");
+            return Err((problem, "rename the file or the sample"));
+        }
+        let mut samples = Samples {
+            names,
+            by_group,
+            is_named_after_file,
+            named_by_group,
+            left_out: LeftOut::default(),
+        };
+        let given = samples.names.first().into_iter().chain(samples.by_group(groups));
+        let own = [stem].into_iter().chain(groups.iter().map(|group| group.own_sample(path)));
+        let names = given.zip(own).map(|(given, own)| Names {
+            given: if options.pileup.pooled { own } else { given },
+            own,
+        });
+        samples.left_out = LeftOut::new(&options.choice, path, &Vec::from_iter(names))?;
+        Ok(samples)
+    }
+
+    /// What is left out of a map that has seen reads of the first sample, or has not.
+    pub fn omissions(&self, saw_ungrouped: bool) -> Option<&[bool]> {
+        if self.left_out.is_empty() {
+            return None;
+        }
+        self.left_out.in_effect(saw_ungrouped || self.declares_ungrouped())
+    }
+
+    /// A group, if the header lists it.
+    #[inline(always)]
+    pub fn group(&self, id: &[u8]) -> Option<Group> {
+        self.by_group.get(id)
+    }
+
+    /// The sample of a group, if the header lists it.
+    pub fn of(&self, id: &[u8]) -> Option<u32> {
+        self.group(id).map(|group| group.sample)
+    }
+
+    /// The sample that gets a column, and that only the file's name has named.
+    pub fn named_after_file(&self, saw_ungrouped: bool) -> Option<&String> {
+        let has_column = saw_ungrouped || self.declares_ungrouped();
+        (self.is_named_after_file && has_column && !self.left_out.has(Group::UNKNOWN))
+            .then(|| &self.names[Samples::UNGROUPED as usize])
+    }
+
+    /// The name that each of these groups has.
+    pub fn by_group(&self, groups: &[ReadGroup]) -> Vec<&String> {
+        let number = |group: &ReadGroup| self.of(&group.id).unwrap_or(Samples::UNGROUPED);
+        groups.iter().map(|group| &self.names[number(group) as usize]).collect()
+    }
+
+    /// Whether the first sample gets a column even if it has no reads.
+    pub fn declares_ungrouped(&self) -> bool {
+        let mut groups = self.by_group.groups();
+        self.by_group.is_empty() || groups.any(|group| group.sample == Samples::UNGROUPED)
+    }
+
+    /// The samples that get a column even if they have no reads.
+    pub fn declared(&self) -> Vec<&String> {
+        let groups =
+            self.by_group.groups().chain(self.by_group.is_empty().then_some(Group::UNKNOWN));
+        let counted = groups.filter(|group| !self.left_out.has(*group));
+        let samples = BTreeSet::from_iter(counted.map(|group| group.sample as usize));
+        samples.into_iter().map(|sample| &self.names[sample]).collect()
+    }
+}

@@ -1,0 +1,95 @@
+//! The note that each map leaves of its file's read groups. From it a later job works out the names of
+//! the samples again without opening the file, and so learns whether it can use that map's pileups.
+
+use crate::input::{Header, ReadGroup, Samples};
+use crate::options::MapOptions;
+use crate::selection::{SampleSheet, checksum, hash};
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::ContentHash;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+/// More would weigh on the report of a map output, though few jobs ask for them.
+const MAX_MARKED_GROUPS: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+pub struct Note<'a> {
+    read_groups: Cow<'a, [ReadGroup]>,
+    /// Whether a read was counted for the sample of reads without a known group.
+    saw_ungrouped: bool,
+    /// Whether any of those has a group that the header does not list.
+    saw_unlisted: bool,
+    names: ContentHash,
+    /// A hash of the file's [`marks`].
+    marks: ContentHash,
+    has_regions: bool,
+    /// What the map skipped by an index. That moves its record boundaries, so its run joins up only
+    /// with those that skipped exactly the same, even if another has all of its reads.
+    index_chunks: Option<u64>,
+}
+
+impl Note<'_> {
+    pub fn write(
+        options: &MapOptions<'_>,
+        file: &str,
+        header: &Header,
+        saw_ungrouped: bool,
+        saw_unlisted: bool,
+    ) -> Vec<u8> {
+        let note = Note {
+            read_groups: Cow::Borrowed(&header.read_groups),
+            saw_ungrouped,
+            saw_unlisted,
+            names: names_in_use(&header.samples, &header.read_groups, saw_ungrouped),
+            marks: hash(&marks(options, &header.read_groups)),
+            has_regions: options.regions.is_some(),
+            index_chunks: options.index_chunks.checksum(file),
+        };
+        postcard::to_stdvec(&note).expect("a vector can grow")
+    }
+}
+
+/// The marks by which a job learns which of its sheet's read groups a file has. Those that the sheet does
+/// not name are marked too unless there are very many, since the run may be kept for another sheet.
+pub fn marks(options: &MapOptions<'_>, groups: &[ReadGroup]) -> Vec<u64> {
+    let sheet = options.sheet;
+    let is_due = |id: &&[u8]| {
+        groups.len() <= MAX_MARKED_GROUPS || sheet.is_some_and(|it| it.names_group(id))
+    };
+    groups.iter().map(|group| &group.id[..]).filter(is_due).map(|id| checksum(&id)).collect()
+}
+
+/// A hash of every name that can be in a run's keys, labels or fingerprints.
+fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) -> ContentHash {
+    let ungrouped = saw_ungrouped.then(|| &samples.names[Samples::UNGROUPED as usize]);
+    let after_file = samples.named_after_file(saw_ungrouped);
+    let names = hash(&(samples.by_group(groups), samples.declared(), ungrouped, after_file));
+    samples.omissions(saw_ungrouped).map_or(names, |omissions| hash(&(names, omissions)))
+}
+
+impl MapOptions<'_> {
+    /// Whether a map of this file would now name its samples, and skip its bytes, as the one that left `note` did.
+    pub fn accepts(&self, file: &str, note: &[u8]) -> bool {
+        let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
+        let Note {
+            read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks, ..
+        } = note;
+        let Ok(samples) = Samples::name(self, file, &read_groups) else { return false };
+        // Such a sample gets a column only if one of its reads lies in the job's regions.
+        let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
+        // Only the reads tell whether a line of the sheet is meant for such a group.
+        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(&read_groups);
+        names == names_in_use(&samples, &read_groups, saw_ungrouped)
+            && note.marks == hash(&marks(self, &read_groups))
+            && !(saw_unlisted && self.sheet.is_some_and(names_others))
+            && !(has_undeclared && has_regions != self.regions.is_some())
+            && index_chunks == self.index_chunks.checksum(file)
+    }
+
+    /// See [`sluice_mapreduce::Reusable::named_by_group`].
+    pub fn named_by_group(&self, file: &str, note: &[u8]) -> BTreeMap<String, String> {
+        let note = postcard::from_bytes::<Note<'_>>(note).ok();
+        let samples = note.and_then(|note| Samples::name(self, file, &note.read_groups).ok());
+        samples.map(|samples| samples.named_by_group).unwrap_or_default()
+    }
+}

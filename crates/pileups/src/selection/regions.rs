@@ -1,0 +1,208 @@
+//! The parts of the genome that a job is restricted to.
+
+use super::table::{Column, Row, at, read_table};
+use super::{parse_regions, unknown_contig};
+use crate::reference::Reference;
+use crate::window::Window;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result};
+use std::path::{Path, PathBuf};
+
+/// The titles that a column of contigs may have.
+pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
+/// "From" and "to" are the titles of bcftools' regions, which count from 1.
+const FIRST: Column = &["start", "chromstart", "begin"];
+const LAST: Column = &["end", "chromend", "stop"];
+
+/// Positions from `start` up to `end`, counted from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Region {
+    /// Its index among the reference's contigs.
+    pub contig: u32,
+    /// The first position, counted from 0.
+    pub start: u32,
+    /// The position just past the last.
+    pub end: u32,
+}
+
+/// Sorted regions, none of them empty, overlapping or adjacent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Regions(Vec<Region>);
+
+impl Regions {
+    /// Covers the same positions as these, which may be in any order.
+    pub fn new(mut regions: Vec<Region>) -> Regions {
+        regions.retain(|region| region.start < region.end);
+        regions.sort_unstable();
+        Regions(regions).merge_within(0)
+    }
+
+    /// Every contig from end to end.
+    pub fn whole(reference: &Reference) -> Regions {
+        let lengths =
+            reference.contigs().iter().map(|contig| contig.length.try_into().unwrap_or(u32::MAX));
+        Regions::new(
+            lengths.zip(0..).map(|(end, contig)| Region { contig, start: 0, end }).collect(),
+        )
+    }
+
+    /// The union of the values of `--regions`. Each names a BED file, or else is a list of regions.
+    pub fn from_arguments(arguments: &[PathBuf], reference: &Reference) -> Result<Regions> {
+        let mut regions = Vec::new();
+        for argument in arguments {
+            let text = argument.to_string_lossy();
+            let parsed = parse_regions(&text, |name| reference.contig_id(name.as_bytes()));
+            if is_bed_file(argument) {
+                if parsed.is_ok() {
+                    return Err(Regions::both_a_file_and_a_region(&text));
+                }
+                regions.extend(Regions::read_bed(argument, reference)?);
+                continue;
+            }
+            regions.extend(parsed.map_err(|problem| {
+                Failure::Input(format!("--regions {text}: there is no such file, and {problem}"))
+            })?);
+        }
+        for region in &mut regions {
+            // An open end stops with the contig, or the job would plan for 2³² positions.
+            if region.end == u32::MAX {
+                let length = reference.contigs()[region.contig as usize].length;
+                region.end = length.try_into().unwrap_or(u32::MAX);
+            }
+        }
+        Ok(Regions::new(regions))
+    }
+
+    /// Refuses an argument that can be meant in two ways.
+    pub fn both_a_file_and_a_region(text: &str) -> Failure {
+        Failure::Input(format!(
+            "--regions {text}: this is both a file and a region; \
+             write ./{text} for the file, or the contig's name in braces"
+        ))
+    }
+
+    fn read_bed(path: &Path, reference: &Reference) -> Result<Vec<Region>> {
+        let mut regions = Vec::new();
+        for_each_bed_region(path, |name, start, end| {
+            let contig =
+                reference.contig_id(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
+            let length = reference.contigs()[contig as usize].length;
+            if u64::from(start) >= length {
+                return Err(format!(
+                    "{name} has only {length} bases; use regions of this reference"
+                ));
+            }
+            regions.push(Region { contig, start, end });
+            Ok(())
+        })?;
+        Ok(regions)
+    }
+
+    /// Merges the regions that are at most `gap` bases apart.
+    pub fn merge_within(mut self, gap: u32) -> Regions {
+        self.0.dedup_by(|next, kept| {
+            let joins = next.contig == kept.contig && next.start <= kept.end.saturating_add(gap);
+            if joins {
+                kept.end = kept.end.max(next.end);
+            }
+            joins
+        });
+        self
+    }
+
+    /// How many there are, once merged.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// In ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = &Region> {
+        self.0.iter()
+    }
+
+    /// Those of one contig.
+    pub fn on_contig(&self, contig: u32) -> &[Region] {
+        let from = &self.0[self.0.partition_point(|region| region.contig < contig)..];
+        &from[..from.partition_point(|region| region.contig == contig)]
+    }
+
+    /// The first region that ends after this position of this contig.
+    pub fn first_from(&self, place: (u32, u64)) -> Option<&Region> {
+        self.0.get(self.0.partition_point(|region| (region.contig, region.end.into()) <= place))
+    }
+
+    /// Whether any of these positions lies in a region.
+    pub fn overlaps(&self, contig: u32, positions: std::ops::Range<u64>) -> bool {
+        self.first_from((contig, positions.start)).is_some_and(|region| {
+            region.contig == contig && u64::from(region.start) < positions.end
+        })
+    }
+
+    /// Whether this position, counted from 0, lies in a region.
+    pub fn contains(&self, contig: u32, position: u64) -> bool {
+        self.overlaps(contig, position..position + 1)
+    }
+
+    /// The windows that the regions touch, ascending.
+    pub fn windows(&self) -> impl Iterator<Item = Window> {
+        let touched = self.0.iter().flat_map(|&Region { contig, start, end }| {
+            let indexes = Window::of(contig, start).index..=Window::of(contig, end - 1).index;
+            indexes.map(move |index| Window { contig, index })
+        });
+        let mut last = None;
+        touched.filter(move |window| last.replace(*window) != Some(*window))
+    }
+}
+
+/// The values of `--regions`, with each BED file replaced by its regions as samtools writes them.
+pub fn inline_bed_files(arguments: &[String]) -> Result<Vec<String>> {
+    let mut regions = Vec::new();
+    for argument in arguments {
+        if !is_bed_file(argument.as_ref()) {
+            regions.push(argument.clone());
+            continue;
+        }
+        for_each_bed_region(argument.as_ref(), |name, start, end| {
+            regions.push(format!("{{{name}}}:{}-{end}", start + 1));
+            Ok(())
+        })?;
+    }
+    match arguments.first().filter(|_| regions.is_empty()) {
+        Some(file) => Err(Failure::Input(format!("--regions {file}: this file has no regions"))),
+        None => Ok(regions),
+    }
+}
+
+/// The file may be a pipe, and an output folder is often named after a contig.
+fn is_bed_file(argument: &Path) -> bool {
+    argument.exists() && !argument.is_dir()
+}
+
+/// Calls `visit` with the contig, the start and the end on each line of a BED file.
+fn for_each_bed_region(
+    path: &Path,
+    mut visit: impl FnMut(&str, u32, u32) -> std::result::Result<(), String>,
+) -> Result<()> {
+    let table =
+        read_table(path, &[CONTIG, FIRST, LAST], |(Row::Plain(cells) | Row::Titled(cells))| {
+            let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
+            let first_word = cells[0].split_whitespace().next().unwrap_or_default();
+            match number(1).zip(number(2)) {
+                _ if first_word.starts_with('#') => Ok(None),
+                None if first_word == "track" || first_word == "browser" => Ok(None),
+                Some((start, end)) if start < end => Ok(Some((cells[0].to_owned(), start, end))),
+                Some((start, end)) if start == end => Err(format!(
+                    "this region is empty; BED counts from 0 and leaves out the end, \
+                 so position {end} is {} to {end}",
+                    end.saturating_sub(1)
+                )),
+                _ => Err("this is not a region; BED has a contig, a start and a later end, \
+                      both in digits alone, and a comment begins with #"
+                    .into()),
+            }
+        })?;
+    let mut rows = table.rows.into_iter();
+    rows.try_for_each(|(line, (name, start, end))| {
+        visit(&name, start, end).map_err(|problem| at(path, line, &problem))
+    })
+}

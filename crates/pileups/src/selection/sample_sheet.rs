@@ -1,0 +1,225 @@
+//! A sample sheet assigns files and read groups to samples. It overrides the files' headers.
+
+use super::table::{Column, Row, Table, at, letters, read_table};
+use crate::input::ReadGroup;
+use serde::{Deserialize, Serialize};
+use sluice_mapreduce::{Failure, Result, tails};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Each has its own title first, and then others that can hardly mean anything else.
+const COLUMNS: [Column; 3] = [
+    &["sample"],
+    &["file", "filename", "filepath", "path", "bam", "cram", "bamfile", "cramfile"],
+    &["readgroup", "rg", "rgid", "readgroupid", "readgroupname", "readgrp", "rgroup"],
+];
+const ADVICE: &str =
+    "a sample sheet has the columns \"sample\", and \"file\" or \"read_group\" or both";
+
+/// Samples by file, and then by read group. An empty file or group stands for any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
+
+impl SampleSheet {
+    /// Reads a table that has titles. Other columns than ours are ignored.
+    pub fn read(path: &Path) -> Result<SampleSheet> {
+        let Table { titles, rows } = read_table(path, &COLUMNS, |row| match row {
+            Row::Titled(["", ..] | [_, "", ""]) => {
+                Err(format!("it does not say which reads are which sample; {ADVICE}"))
+            }
+            Row::Titled([sample, ..]) if is_formulas_error(sample) => {
+                Err(format!("{sample} is the error of a formula, and not a sample; correct it"))
+            }
+            Row::Titled(&[sample, file, group]) => {
+                Ok(Some((sample.to_owned(), tidy_path(file), Vec::from(group))))
+            }
+            _ => Err(format!("these are not the titles of the columns; {ADVICE}")),
+        })?;
+        check_titles(&titles).map_err(|problem| {
+            Failure::Input(format!("{}: {problem}; {ADVICE}", path.display()))
+        })?;
+        let mut sheet = SampleSheet(BTreeMap::new());
+        for (line, (sample, file, group)) in rows {
+            let groups = sheet.0.entry(file).or_default();
+            if *groups.entry(group).or_insert_with(|| sample.clone()) != sample {
+                return Err(at(path, line, "it gives the same reads a second sample; remove one"));
+            }
+        }
+        Ok(sheet)
+    }
+
+    /// The sample of a read group, or of reads without one. A line that names the group wins.
+    pub fn sample(&self, file: &str, group: Option<&[u8]>) -> Option<&str> {
+        let lines = [self.lines_of(file), self.0.get("")];
+        let find = |group: &[u8]| lines.into_iter().find_map(|lines| lines?.get(group));
+        group.and_then(find).or_else(|| find(b"")).map(String::as_str)
+    }
+
+    /// A file's lines are those with the longest tail of its path. Shorter ones may be another's.
+    fn lines_of(&self, file: &str) -> Option<&BTreeMap<Vec<u8>, String>> {
+        tails(file).find_map(|tail| self.0.get(tail))
+    }
+
+    /// Whether this group of this file has its sample from a line that names no file.
+    pub fn names_by_group_alone(&self, file: &str, group: &[u8]) -> bool {
+        self.names_group(group)
+            && self.lines_of(file).is_none_or(|lines| !lines.contains_key(group))
+    }
+
+    /// The sample of each line.
+    pub fn samples(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flat_map(BTreeMap::values)
+    }
+
+    /// The files that it names.
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.0.keys().filter(|file| !file.is_empty())
+    }
+
+    /// The read groups that are named together with this file, or with none.
+    pub fn groups_of(&self, file: &str) -> impl Iterator<Item = &[u8]> {
+        let groups = self.0.get(file).into_iter().flat_map(BTreeMap::keys);
+        groups.map(Vec::as_slice).filter(|group| !group.is_empty())
+    }
+
+    /// Whether a line names this read group without a file.
+    pub fn names_group(&self, group: &[u8]) -> bool {
+        self.0.get("").is_some_and(|groups| groups.contains_key(group))
+    }
+
+    /// Says what is wrong, and what to do, if a line that is meant for this file misses its groups.
+    pub fn check_groups(
+        &self,
+        file: &str,
+        groups: &[ReadGroup],
+    ) -> std::result::Result<(), (String, &'static str)> {
+        let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
+        let has_unnamed = groups.iter().any(|group| self.sample(file, Some(&group.id)).is_none());
+        let mut shorter = tails(file).filter(|tail| self.0.contains_key(*tail)).skip(1);
+        if let Some(tail) =
+            shorter.find(|tail| has_unnamed || self.groups_of(tail).next().is_some())
+        {
+            let problem = format!("the sample sheet also has a line for any {tail}");
+            return Err((
+                problem,
+                "write more of the path in that line, or give each group a line",
+            ));
+        }
+        if let Some((own, first)) = self.sample(file, None).zip(groups.first())
+            && groups.iter().all(|ReadGroup { id, .. }| {
+                self.names_by_group_alone(file, id) && self.sample(file, Some(id)) != Some(own)
+            })
+        {
+            let group = first.id.escape_ascii();
+            let problem = format!(
+                "the sample sheet names read group {group} in any file, which leaves {own} none of this one's groups"
+            );
+            return Err((problem, "name a file in that line too"));
+        }
+        let mut named = tails(file).flat_map(|tail| self.groups_of(tail));
+        if let Some(group) = named.find(|group| !listed.contains(group)) {
+            let group = group.escape_ascii();
+            let problem =
+                format!("it lacks read group {group}, which the sample sheet gives this file");
+            return Err((problem, "correct the sheet, or the header with samtools reheader"));
+        }
+        let has_line = |group: &[u8]| {
+            tails(file)
+                .chain([""])
+                .any(|it| self.0.get(it).is_some_and(|it| it.contains_key(group)))
+        };
+        let unnamed = groups.iter().map(|group| &group.id[..]).filter(|group| !has_line(group));
+        let unnamed = HashMap::<_, _>::from_iter(unnamed.map(|group| (folded(group), group)));
+        let mut others = self.groups_of("").take_while(|_| !unnamed.is_empty());
+        let Some((theirs, ours)) = others.find_map(|it| Some((it, unnamed.get(&folded(it))?)))
+        else {
+            return Ok(());
+        };
+        let (theirs, ours) = (theirs.escape_ascii(), ours.escape_ascii());
+        let problem = format!("it has read group {ours}, where the sample sheet has {theirs}");
+        Err((problem, "correct the sheet, or give this group a line too"))
+    }
+
+    /// Says what is wrong if a line names this group, which a read has but its header does not.
+    pub fn check_unlisted(&self, group: &[u8]) -> std::result::Result<(), String> {
+        match self.names_group(group) {
+            false => Ok(()),
+            true => Err(format!(
+                "the sample sheet names its read group {}, which the header lacks; \
+                 add it with samtools reheader",
+                group.escape_ascii()
+            )),
+        }
+    }
+
+    /// Whether [`SampleSheet::check_unlisted`] could fail in a file whose header has these groups.
+    pub fn names_other_groups_than(&self, groups: &[ReadGroup]) -> bool {
+        let listed = HashSet::<_>::from_iter(groups.iter().map(|group| &group.id[..]));
+        self.groups_of("").any(|group| !listed.contains(group))
+    }
+
+    /// Fails if a line is lost because it names one of these files by another path, such as a link's.
+    pub fn check_other_paths(&self, files: &[PathBuf]) -> Result<()> {
+        let inode = |path: &str| Path::new(path).metadata().ok().map(|it| (it.dev(), it.ino()));
+        let files = files.iter().filter_map(|file| file.to_str());
+        let matched = HashSet::<_>::from_iter(files.clone().flat_map(tails));
+        let by_inode = HashMap::<_, _>::from_iter(files.filter_map(|it| Some((inode(it)?, it))));
+        for (path, groups) in self.0.iter().filter(|(path, _)| !matched.contains(path.as_str())) {
+            if let Some(file) = inode(path).and_then(|inode| by_inode.get(&inode))
+                && groups.iter().any(|(group, it)| self.sample(file, Some(group)) != Some(it))
+            {
+                return Err(Failure::Input(format!(
+                    "{file}: the sample sheet calls this file {path}; use one path in both places"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Such as `#N/A` and `#REF!`. All lines with one of them would become one sample.
+fn is_formulas_error(cell: &str) -> bool {
+    cell == "#N/A" || cell.starts_with('#') && cell.ends_with(['!', '?'])
+}
+
+/// A path without `.` and doubled slashes.
+fn tidy_path(path: &str) -> String {
+    if path.contains("://") {
+        return path.into();
+    }
+    let steps = Path::new(path).components().filter(|step| step.as_os_str() != ".");
+    PathBuf::from_iter(steps).to_string_lossy().into()
+}
+
+/// A name in lower case, and with one sign for all punctuation.
+fn folded(name: &[u8]) -> Vec<u8> {
+    let is_sign = |byte: &u8| byte.is_ascii_punctuation() || *byte == b' ';
+    name.iter().map(|byte| if is_sign(byte) { b'_' } else { byte.to_ascii_lowercase() }).collect()
+}
+
+/// Refuses a column that only looks like one of ours which is missing. It may mean something else, but
+/// without it each line would take more reads than was meant.
+fn check_titles(titles: &[String]) -> std::result::Result<(), String> {
+    for (column, ours) in COLUMNS.into_iter().zip(["sample", "file", "read_group"]) {
+        let is_like = |title: &&String| {
+            let title = letters(title);
+            column.contains(&title.as_str()) || is_one_slip_from(&title, column[0])
+        };
+        if !titles.iter().any(|title| letters(title) == column[0])
+            && let Some(title) = titles.iter().find(is_like)
+        {
+            return Err(format!("the column {title:?} may be meant for {ours:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// Whether one letter is added, missing or wrong, or two neighbours are exchanged.
+fn is_one_slip_from(word: &str, other: &str) -> bool {
+    let same = word.bytes().zip(other.bytes()).take_while(|(a, b)| a == b).count();
+    let (word, other) = (&word.as_bytes()[same..], &other.as_bytes()[same..]);
+    let is_exchanged = matches!((word, other), ([a, b, ..], [c, d, ..]) if (a, b) == (d, c));
+    let skips = [(1, 0), (0, 1), (1, 1)].into_iter().chain(is_exchanged.then_some((2, 2)));
+    skips.into_iter().any(|(a, b)| word.get(a..).is_some_and(|rest| Some(rest) == other.get(b..)))
+}
