@@ -367,6 +367,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             details.extend(details.is_empty().then(|| what.into()));
             details.into_iter().map(|detail| of_edit(name, detail, &[])).collect()
         }
+        Request::Undeclared { name, file } => {
+            vec![of(Action::Edit, Resource::in_catalog(name), &format!("check of {file}"))]
+        }
         Request::FilePage { name, job, .. } => {
             let listed = [Resource::in_catalog(name)].into_iter().chain(job.map(Resource::Job));
             listed.map(|resource| of(Action::List, resource, "")).collect()

@@ -174,6 +174,7 @@ pub fn check_request(request: &Request) -> Result<(), Refusal> {
         Request::Examine(paths) if paths.len() > sluice_protocol::MAX_PATHS_TO_EXAMINE => {
             Err(Refusal::too_large("ask about fewer paths at a time"))
         }
+        Request::Undeclared { file, .. } => check_path(file),
         Request::Examine(paths) => paths.iter().try_for_each(|path| check_path(path)),
         Request::Consent { consent, .. } => check_labels(consent.labels().len()),
         Request::Descendants { labels, .. } => check_labels(labels.len()),

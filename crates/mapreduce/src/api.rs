@@ -64,6 +64,12 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         Ok(crate::Inspection::Unknown)
     }
 
+    /// Reads a whole file, and says whether it has records that its header gives to no label, and that are
+    /// therefore named after the file. A withdrawal asks this before it drops a file of any kind.
+    fn has_undeclared(_file: &InputSplit<'_>) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Whether the prepared options choose only some of the input's [labels](Emit::label).
     fn is_subset(&self) -> bool {
         false

@@ -38,7 +38,7 @@ impl ReadAt for Vec<u8> {
 }
 
 /// A file that this process has opened.
-pub(crate) struct Opened<'a>(pub &'a File);
+pub struct Opened<'a>(pub &'a File);
 
 impl ReadAt for Opened<'_> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {

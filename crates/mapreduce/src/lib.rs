@@ -49,7 +49,7 @@ mod writers;
 pub use api::*;
 pub use cache::{Cache, Make};
 pub use division::{divide, sample};
-pub use input::{COMPACT_PART_END, Lines, Reader, hidden_content};
+pub use input::{COMPACT_PART_END, Lines, Opened, Reader, hidden_content};
 pub use kept::Reusable;
 pub use labels::OutputLabels;
 pub use layout::{Layout, Placement, Shards};

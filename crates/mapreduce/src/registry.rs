@@ -5,7 +5,7 @@ use crate::input::Opened;
 use crate::tasks::catching_panics;
 use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
-use crate::{InputSplit, Inspection, LabelRules, Workspace};
+use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
 use sluice_protocol::REFUSED_REVISION;
 use std::collections::BTreeMap;
@@ -28,6 +28,7 @@ struct Entry {
     command: fn() -> Command,
     prepare: fn(&ArgMatches, &[PathBuf]) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
+    has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
     open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
@@ -60,6 +61,7 @@ impl Registry {
                 Ok(Program { revision: R::REVISION, labels, ..Program::new(R::NAME, options) })
             },
             inspect: R::inspect,
+            has_undeclared: R::has_undeclared,
             labels_format: R::LABELS_FORMAT,
             reported_look_up: R::REPORTED_LOOK_UP,
             open: |program, host| {
@@ -185,6 +187,16 @@ impl Registry {
         found
             .filter(|found| sluice_protocol::encoded_size(found) <= MAX_LABELS_BYTES)
             .unwrap_or_default()
+    }
+
+    /// Whether any job finds [undeclared records](JobFactory::has_undeclared) in a file of this name and length.
+    pub fn has_undeclared(&self, name: &str, file: &dyn ReadAt, bytes: u64) -> Result<bool> {
+        const MAX_RECORD_BYTES: usize = 256 << 20;
+        let workspace = Workspace::new(PathBuf::new(), MAX_RECORD_BYTES);
+        let whole = InputSplit::whole(name, file, bytes, &workspace);
+        self.entries.iter().try_fold(false, |has_any, entry| {
+            Ok(has_any || catching_panics(|| (entry.has_undeclared)(&whole))?)
+        })
     }
 
     fn find(&self, kind: &str) -> Result<&Entry> {

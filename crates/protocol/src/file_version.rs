@@ -131,6 +131,9 @@ pub enum Question {
     Proof(PlainFile),
     /// Whether this copy is still what was adopted. A copy that is in doubt is read after the answer.
     Soundness(AdoptedCopy),
+    /// Whether this copy of the file with this name has records that its header gives to no label. All of it
+    /// is read.
+    Undeclared(String, AdoptedCopy),
 }
 
 /// The answer to a [`Question`].
@@ -144,6 +147,8 @@ pub enum Finding {
     Proof,
     /// The copy is in this state.
     Soundness(CopyState),
+    /// The copy has such records, or has none.
+    Undeclared(bool),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
 }

@@ -121,6 +121,9 @@ pub enum Request {
     Topic(String),
     /// A data set's files from this place on. Answered by [`Reply::Page`].
     Page { name: String, from: u32 },
+    /// Have a holder read one adopted `file` of a data set, to learn whether it has records that its header
+    /// gives to no label. Answered by [`Reply::Undeclared`].
+    Undeclared { name: String, file: String },
 }
 
 /// See [`Request::Examine`].
@@ -170,6 +173,7 @@ impl Request {
             | Page { .. }
             | FilePage { .. }
             | Descendants { .. }
+            | Undeclared { .. }
             | Fetch(_)
             | Export(_)
             | RenderAhead { .. }
@@ -324,6 +328,8 @@ pub enum Reply {
     Topic(Box<crate::Topic>),
     /// Some of a data set's files.
     Page(Box<DatasetPage>),
+    /// Whether the file has such records.
+    Undeclared(bool),
 }
 
 /// A piece of the list of a data set's files, which can be larger than one message.

@@ -75,6 +75,10 @@ pub async fn withdraw(
         "these files stay, since their samples are not known; have a job count them, and repeat this command",
     );
     warn_of(
+        &done.ungrouped_files,
+        "these files stay for their reads without a group, which may be another's; if those are withdrawn too, use `sluice data drop`",
+    );
+    warn_of(
         &done.renamed_files,
         "these files have that name in their headers, but stay, since the newest output has them under another",
     );

@@ -5,6 +5,7 @@
 
 mod census;
 mod naming;
+mod undeclared;
 mod withdrawal;
 
 pub use census::{Census, LabelledAs, Unlisted};

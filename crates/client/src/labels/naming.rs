@@ -10,7 +10,6 @@ use crate::session::requests::expect_reply;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
     ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, Reply, Request,
-    name_hash,
 };
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
@@ -20,6 +19,8 @@ pub(super) struct Naming {
     pub state: ContentHash,
     /// The job whose names they have.
     pub job: Option<JobId>,
+    /// Whether that job is known to have passed over no part of its files.
+    pub has_read_all: bool,
     pub files: Vec<NamedFile>,
     /// The names of those that may be anybody's.
     pub unknown: Vec<String>,
@@ -31,7 +32,7 @@ pub(super) struct NamedFile {
     /// It is empty if nothing is known.
     pub labels: Vec<String>,
     /// Whether that job is known to have read it.
-    is_counted: bool,
+    pub is_counted: bool,
 }
 
 impl NamedFile {
@@ -51,41 +52,19 @@ impl NamedFile {
         NamedFile { name, declared, labels, is_counted }
     }
 
+    /// The label of any records that its header gives to none.
+    pub fn stem(&self) -> String {
+        Path::new(&self.name).file_stem().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
     pub fn is_nameless(&self) -> bool {
         !self.is_counted && self.declared.is_empty()
     }
 
     /// A withdrawal only takes labels away, and records that the file does not provide for only add some.
-    fn is_renamed(&self) -> bool {
+    pub fn is_renamed(&self) -> bool {
         let [declared, labels] = [&self.declared, &self.labels].map(BTreeSet::from_iter);
         !labels.is_subset(&declared) && !labels.is_superset(&declared)
-    }
-}
-
-/// Records that a file does not provide for are named after the file. So a label that no file has belongs to
-/// the uncounted file of that name, if an output has it beside those that the file declares, and not in their place.
-fn add_undeclared<'a>(
-    files: &mut [NamedFile],
-    outputs: impl Iterator<Item = (&'a Descendant, &'a OutputLabels)>,
-    withdrawn: &BTreeSet<u64>,
-) {
-    let outputs =
-        Vec::from_iter(outputs.map(|(job, output)| (job, HashSet::<_>::from_iter(output.names()))));
-    let known: HashSet<_> = files.iter().flat_map(|file| file.labels.clone()).collect();
-    for file in files.iter_mut().filter(|file| !file.is_counted && !file.is_nameless()) {
-        let stem = Path::new(&file.name).file_stem().unwrap_or_default();
-        let stem = stem.to_string_lossy().into_owned();
-        let shows_it = |(job, names): &(&Descendant, HashSet<&String>)| {
-            let is_explained = |label: &String| {
-                names.contains(label)
-                    || job.comes_after.contains(label)
-                    || withdrawn.contains(&name_hash(label))
-            };
-            names.contains(&stem) && file.declared.iter().all(is_explained)
-        };
-        if !known.contains(&stem) && outputs.iter().any(shows_it) {
-            file.labels.push(stem);
-        }
     }
 }
 
@@ -149,24 +128,17 @@ impl Client {
                 break page.state;
             }
         };
-        let mut files =
+        let files =
             Vec::from_iter(files.into_iter().map(|file| NamedFile::new(file, output.as_ref())));
-        if files.iter().any(|file| !file.is_counted) {
-            let mut subsets = Vec::new();
-            for later in descendants.jobs.iter().filter(|later| Some(later.job) > job) {
-                if later.is_subset
-                    && later.is_of_dataset == Some(true)
-                    && self.trusts(later, descendants)
-                {
-                    subsets
-                        .extend(self.listing(later, registry).await?.map(|labels| (later, labels)));
-                }
-            }
-            let whole = descendants.jobs.iter().filter(|whole| Some(whole.job) == job).zip(&output);
-            let subsets = subsets.iter().map(|(subset, labels)| (*subset, labels));
-            add_undeclared(&mut files, whole.chain(subsets), &descendants.withdrawn);
-        }
-        Ok(Naming { state, job, unknown: unknown_files(&files, output.as_ref()), files })
+        let mut jobs = descendants.jobs.iter();
+        let has_read_all = jobs.any(|whole| Some(whole.job) == job && whole.stands_for_dataset);
+        Ok(Naming {
+            state,
+            job,
+            has_read_all,
+            unknown: unknown_files(&files, output.as_ref()),
+            files,
+        })
     }
 
     /// Whether this job's names count.

@@ -1,5 +1,8 @@
 //! Withdraws labels from a data set, and finds the outputs that still have them.
 //!
+//! A file is dropped only if all of its records are known to be withdrawn. Those that its header gives to no
+//! label go by the file's name, and only reading it shows whether there are any.
+//!
 //! An output *holds* her if it was made from the data set and names her, or if it has counted all of a file
 //! of hers under whatever name. Any other output of the data set is passed over only if its own list of
 //! labels, or the time of its job, shows that it lacks her. The rest are reported as doubtful.
@@ -10,7 +13,9 @@ use crate::error::{Error, Result};
 use crate::{Client, own_token};
 use serde::Serialize;
 use sluice_mapreduce::Registry;
-use sluice_protocol::{Consent, Descendant, Descendants, JobId, Request, name_hash};
+use sluice_protocol::{
+    Consent, Descendant, Descendants, JobId, Location, Refusal, Request, name_hash,
+};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// What a withdrawal has done, and has found.
@@ -20,6 +25,8 @@ pub struct Withdrawal {
     pub dropped_files: BTreeSet<String>,
     /// Those that stay for their other labels.
     pub kept_files: BTreeSet<String>,
+    /// Those of them that stay only for records that their headers give to no label.
+    pub ungrouped_files: Vec<String>,
     /// The files whose labels are not known, and which it therefore left alone.
     pub unknown_files: Vec<String>,
     /// The files that declare one of the labels, but that the newest output gives to others.
@@ -123,13 +130,46 @@ impl Sighting {
     }
 }
 
+/// The labels of one withdrawal, and the hashes of those that were withdrawn before it.
+struct Leaving<'a> {
+    labels: &'a BTreeSet<String>,
+    earlier: &'a BTreeSet<u64>,
+}
+
+impl Leaving<'_> {
+    fn is_out(&self, label: &String) -> bool {
+        self.labels.contains(label) || self.earlier.contains(&name_hash(label))
+    }
+
+    /// Whether it takes the last of a file's known labels.
+    fn empties(&self, NamedFile { declared, labels, .. }: &NamedFile) -> bool {
+        let are_out = |labels: &[String]| labels.iter().all(|label| self.is_out(label));
+        // The output lacks whoever was withdrawn at its time.
+        let hides_nobody = declared.len() <= labels.len() || are_out(declared);
+        labels.iter().any(|label| self.labels.contains(label)) && are_out(labels) && hides_nobody
+    }
+
+    /// Whether records that go by a file's name would have it marked, or would save it from being dropped.
+    fn turns_on_undeclared(&self, file: &NamedFile, naming: &Naming) -> bool {
+        let stem = file.stem();
+        if file.labels.contains(&stem) || file.declared == [stem.as_str()] {
+            false
+        } else if self.labels.contains(&stem) {
+            let is_settled = file.is_counted && naming.has_read_all;
+            !is_settled && !file.is_renamed() && !naming.unknown.contains(&file.name)
+        } else {
+            self.empties(file) && !self.is_out(&stem)
+        }
+    }
+}
+
 impl Naming {
     /// The request that withdraws these labels, and what it does to the files.
-    fn plan(&self, labels: &BTreeSet<String>, earlier: &BTreeSet<u64>) -> (Consent, Withdrawal) {
+    fn plan(&self, leaving: &Leaving<'_>) -> (Consent, Withdrawal) {
+        let labels = leaving.labels;
         let mut done = Withdrawal { unknown_files: self.unknown.clone(), ..Withdrawal::default() };
         let mut files = BTreeMap::from_iter(labels.iter().map(|label| (label.clone(), Vec::new())));
-        let is_out = |label: &String| labels.contains(label) || earlier.contains(&name_hash(label));
-        for NamedFile { name, declared, labels: own, .. } in &self.files {
+        for file @ NamedFile { name, declared, labels: own, .. } in &self.files {
             let hers = Vec::from_iter(own.iter().filter(|label| labels.contains(*label)));
             if hers.is_empty() {
                 done.renamed_files.extend(
@@ -139,9 +179,7 @@ impl Naming {
             }
             hers.into_iter()
                 .for_each(|label| files.entry(label.clone()).or_default().push(name.clone()));
-            // The output lacks whoever was withdrawn at its time.
-            let hides_nobody = declared.len() <= own.len() || declared.iter().all(is_out);
-            match own.iter().all(is_out) && hides_nobody {
+            match leaving.empties(file) {
                 true => done.dropped_files.insert(name.clone()),
                 false => done.kept_files.insert(name.clone()),
             };
@@ -201,6 +239,19 @@ impl Naming {
     }
 }
 
+/// Says how to go on, and keeps what the error says of whether a retry can help.
+fn unread(dataset: &str, file: &str, error: Error) -> Error {
+    let reason = format!(
+        "nobody was withdrawn, since {file} cannot be read to see whose its reads are ({error}); repeat \
+         this when it can, or first take it out with `sluice data drop {dataset} {file}`"
+    );
+    match error {
+        Error::Refused(refusal) => Error::Refused(Refusal { reason, ..refusal }),
+        Error::Unreachable(_) => error,
+        _ => Error::Local(reason),
+    }
+}
+
 impl Client {
     /// Withdraws labels from a data set, all or none. It may be repeated, to list their outputs again.
     pub async fn withdraw(
@@ -209,7 +260,7 @@ impl Client {
         labels: &BTreeSet<String>,
         registry: &Registry,
     ) -> Result<Withdrawal> {
-        let (before, naming) = self.naming(name, labels, registry).await?;
+        let (before, mut naming) = self.naming(name, labels, registry).await?;
         let is_new = |label: &String| !before.withdrawn.contains(&name_hash(label));
         if labels.iter().any(is_new) {
             naming.check_files_are_known(
@@ -217,6 +268,8 @@ impl Client {
                 &labels.iter().filter(|label| is_new(label)).collect(),
             )?;
         }
+        let leaving = Leaving { labels, earlier: &before.withdrawn };
+        let ungrouped_files = self.name_undeclared(name, &mut naming, &leaving, registry).await?;
         let known = HashSet::from_iter(naming.files.iter().flat_map(|file| &file.labels));
         let is_missing = |label: &&String| !known.contains(label) && is_new(label);
         if let Some(label) = self
@@ -225,7 +278,8 @@ impl Client {
         {
             return Err(naming.no_such_label(name, label));
         }
-        let (consent, mut done) = naming.plan(labels, &before.withdrawn);
+        let (consent, mut done) = naming.plan(&leaving);
+        done.ungrouped_files = ungrouped_files;
         self.change(Request::Consent { name: name.into(), token: own_token(), consent }).await?;
 
         let after = self.descendants(name, labels).await?;
@@ -239,6 +293,40 @@ impl Client {
             ));
         }
         Ok(done)
+    }
+
+    /// Reads the files whose fate turns on undeclared records, and gives their label to those that have some.
+    /// Returns the files that this saves from being dropped.
+    async fn name_undeclared(
+        &mut self,
+        name: &str,
+        naming: &mut Naming,
+        leaving: &Leaving<'_>,
+        registry: &Registry,
+    ) -> Result<Vec<String>> {
+        let open = naming.files.iter().enumerate();
+        let open = open.filter(|(_, file)| leaving.turns_on_undeclared(file, naming));
+        let places = BTreeMap::from_iter(open.map(|(place, file)| (file.name.clone(), place)));
+        let mut saved = Vec::new();
+        if places.is_empty() {
+            return Ok(saved);
+        }
+        let dataset = self.files_named(name, places.keys().cloned().collect()).await?;
+        for stored in &dataset.files {
+            let Some(&place) = places.get(&stored.name) else { continue };
+            let file = &mut naming.files[place];
+            // A count misses only what its filters drop. That will do for a file that stays on its disk.
+            let is_deleted = matches!(stored.location, Location::Blocks(_));
+            if file.is_counted && naming.has_read_all && !is_deleted {
+                continue;
+            }
+            let found = self.has_undeclared(&dataset, stored, registry).await;
+            if found.map_err(|error| unread(name, &file.name, error))? {
+                saved.extend((!leaving.is_out(&file.stem())).then(|| file.name.clone()));
+                file.labels.push(file.stem());
+            }
+        }
+        Ok(saved)
     }
 
     /// Somebody whose files were dropped can still be withdrawn, as long as an output has her.

@@ -11,6 +11,7 @@ mod render_ahead;
 mod repeat;
 mod roll_call;
 mod sightings;
+mod undeclared;
 mod upload;
 
 pub(crate) use adoption::{Adoption, list};
@@ -21,4 +22,5 @@ pub(crate) use operation::{Operation, OperationResult, Success, Target};
 pub(crate) use render_ahead::RenderAhead;
 pub(crate) use repeat::Repeat;
 pub(crate) use sightings::Sightings;
+pub(crate) use undeclared::UndeclaredSearch;
 pub(crate) use upload::Upload;

@@ -1,7 +1,7 @@
 //! Long-running requests: uploads, downloads, exports, adoptions and probes. Each ends with its
 //! client's session.
 
-use super::{Adoption, Download, Repeat, RunningExport, Sightings, Upload};
+use super::{Adoption, Download, Repeat, RunningExport, Sightings, UndeclaredSearch, Upload};
 use crate::cluster::{Cluster, RequestId};
 use crate::transfers::switch_probe::Probe;
 use crate::tuning::*;
@@ -18,6 +18,7 @@ pub(crate) enum Operation {
     Adoption(Adoption),
     Probe(Probe),
     Sightings(Sightings),
+    Undeclared(UndeclaredSearch),
 }
 
 /// How an operation ends, unless it is refused.
@@ -41,6 +42,7 @@ impl Operation {
             Operation::Export(export) => export.advance(cluster, request_id),
             Operation::Adoption(adoption) => adoption.advance(cluster, request_id),
             Operation::Sightings(sightings) => sightings.advance(cluster),
+            Operation::Undeclared(search) => search.advance(cluster),
             Operation::Probe(probe) => Some(
                 probe
                     .advance(cluster, request_id)

@@ -73,10 +73,11 @@ impl Leader {
     }
 
     /// A client waits for these before it submits, so they do not wait for the next tick.
-    pub(super) fn advance_sightings(&mut self) {
-        let all = self.operations.iter();
-        let sightings = all.filter(|(_, operation)| matches!(operation, Operation::Sightings(_)));
-        for request_id in Vec::from_iter(sightings.map(|(request_id, _)| *request_id)) {
+    pub(super) fn advance_examinations(&mut self) {
+        let examining = self.operations.iter().filter(|(_, operation)| {
+            matches!(operation, Operation::Sightings(_) | Operation::Undeclared(_))
+        });
+        for request_id in Vec::from_iter(examining.map(|(request_id, _)| *request_id)) {
             self.advance_operation(request_id);
         }
     }

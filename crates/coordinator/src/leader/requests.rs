@@ -227,6 +227,10 @@ impl Leader {
                 let entry = meta.editable(&name)?;
                 Reply::Descendants(meta.descendants(entry, &labels, caller, file_keys(entry)))
             }
+            Request::Undeclared { name, file } => {
+                let search = crate::data::UndeclaredSearch::new(meta, &name, file)?;
+                return self.start_operation(request_id, &user, Operation::Undeclared(search));
+            }
             Request::Fetch(blobs) => {
                 let download = Download::new(&self.cluster, blobs)?;
                 return self.start_operation(request_id, &user, Operation::Download(download));

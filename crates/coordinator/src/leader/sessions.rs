@@ -120,7 +120,7 @@ impl Leader {
             ToLeader::TooLarge(job) if is_worker => {
                 self.jobs.task_ended(cluster, job, node, TaskEvent::TooLarge)
             }
-            ToLeader::Examined(..) if is_worker => self.advance_sightings(),
+            ToLeader::Examined(..) if is_worker => self.advance_examinations(),
             ToLeader::Progress(job) if is_worker => {
                 self.jobs.with(cluster, job, |job, cluster| job.note_progress(cluster, node))
             }

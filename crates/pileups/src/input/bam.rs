@@ -4,9 +4,9 @@
 use super::bam_record::{self, FIXED_BYTES, FixedFields, Records};
 use super::bgzf_reader::{BgzfReader, VirtualOffset};
 use super::header::{Header, HeaderContig};
-use super::index_chunks::FileChunks;
+use super::index_chunks::{FileChunks, IndexChunks};
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
-use super::{as_uncertain_boundary, split_guesser, unknown_format};
+use super::{Visit, as_uncertain_boundary, split_guesser, unknown_format};
 use crate::bgzf::{END_MARKER, virtual_offset};
 use crate::count::{Counter, Read};
 use crate::input::Mapper;
@@ -60,6 +60,19 @@ pub fn map(
         )?;
     counter.finish()?;
     Ok(boundaries)
+}
+
+pub fn scan(file: SplitReader<'_>, visit: Visit<'_>) -> Result<()> {
+    let (no_index, split) = (IndexChunks::default(), file.split);
+    let mut reader = BgzfReader::new(file);
+    let (text, contigs) = read_header(&mut reader)?;
+    let header = Header::new(None, &reader.file, &text, Some(contigs), reader.position())?;
+    let (chunks, contigs) = (no_index.of(split), header.contigs.len());
+    for_each_read(&mut reader, header.end, &chunks, contigs, |read, _, rest| {
+        visit(&header, read);
+        Ok(rest)
+    })
+    .map(drop)
 }
 
 /// Fails unless the chunks lead to just the reads that the job wants. They were proved on another file, which
@@ -173,7 +186,7 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 
 pub fn parse_header(job: &Mapper<'_>, reader: &mut BgzfReader<'_>) -> Result<Header> {
     let (text, contigs) = read_header(reader)?;
-    Header::new(&job.options, &reader.file, &text, Some(contigs), reader.position())
+    Header::new(Some(&job.options), &reader.file, &text, Some(contigs), reader.position())
 }
 
 /// Reads the header's text and its list of contigs.

@@ -130,7 +130,8 @@ fn count(
 ) -> (Said, usize) {
     let (file, workspace) = (&Vec::<u8>::new(), &Workspace::new(Default::default(), 1 << 20));
     let split = &InputSplit::whole(name, file, 0, workspace);
-    let header = Header::new(job.0, &SplitReader::new(split), HEADER.as_bytes(), None, 0).unwrap();
+    let header =
+        Header::new(Some(job.0), &SplitReader::new(split), HEADER.as_bytes(), None, 0).unwrap();
     let (mut said, mut single, end) = (Said::default(), 0, padded.len() - PADDING);
     let mut counter = Counter::new(job.0, job.1, &header, split, &mut said).with_simd(simd);
     let mut records = Records::new(padded, 0..end, end, 2);

@@ -91,9 +91,9 @@ pub struct Header {
 
 impl Header {
     /// Parses the header's `text`. BAM has a binary list of `contigs` besides the text, and that
-    /// list takes precedence.
+    /// list takes precedence. Without a job's `options`, the samples are not named.
     pub fn new(
-        options: &MapOptions<'_>,
+        options: Option<&MapOptions<'_>>,
         file: &SplitReader<'_>,
         text: &[u8],
         contigs: Option<Vec<HeaderContig>>,
@@ -102,8 +102,11 @@ impl Header {
         let bad =
             |problem: &str| file.bad_input("header", problem, "correct it with samtools reheader");
         let read_groups = read_groups(text).ok_or_else(|| bad("a read group has no ID"))?;
-        let samples = Samples::name(options, file.split.name, &read_groups)
-            .map_err(|(problem, advice)| file.bad_input("header", &problem, advice))?;
+        let samples = match options {
+            Some(options) => Samples::name(options, file.split.name, &read_groups)
+                .map_err(|(problem, advice)| file.bad_input("header", &problem, advice))?,
+            None => Samples::unnamed(&read_groups),
+        };
 
         let contigs = contigs.or_else(|| lines(text, b"@SQ\t").map(HeaderContig::parse).collect());
         let mut contigs = contigs.ok_or_else(|| bad("a contig lacks its name or its length"))?;

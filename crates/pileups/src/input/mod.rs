@@ -25,7 +25,7 @@ pub use index_chunks::{IndexChunks, ProvedFiles};
 pub(crate) use samples::{Group, ReadGroup, Samples};
 
 use crate::bgzf;
-use crate::count::Counter;
+use crate::count::{Counter, Read};
 use crate::options::MapOptions;
 use crate::reference::LazyReference;
 use bgzf_reader::BgzfReader;
@@ -113,6 +113,28 @@ pub fn inspect(whole: &InputSplit<'_>) -> Result<Inspection> {
         header::read_groups(&text?).map(|groups| samples::own_samples(whole.name, &groups));
     Ok(samples.map_or(Inspection::Unknown, Inspection::Declares))
 }
+
+/// Whether a file lists read groups, and has a read of none of them. No filter applies.
+pub fn has_ungrouped(whole: &InputSplit<'_>) -> Result<bool> {
+    let mut file = SplitReader::new(whole);
+    file.reads_ahead = true;
+    let mut has_any = false;
+    let visit = &mut |header: &Header, read: &Read<'_>| {
+        has_any |= !header.read_groups.is_empty() && read.group.find_in(&header.samples).is_none();
+    };
+    match Format::of(&mut file) {
+        Ok(Format::Bam) => bam::scan(file, visit)?,
+        Ok(Format::Cram) => cram::scan(file, visit)?,
+        Ok(Format::Sam) => sam::scan(file, visit)?,
+        // It is for another kind of job.
+        Err(Failure::Input(_)) => {}
+        Err(failure) => return Err(failure),
+    }
+    Ok(has_any)
+}
+
+/// Is given every read of a file that is scanned without a job.
+type Visit<'a> = &'a mut dyn FnMut(&Header, &Read<'_>);
 
 /// Fails if a file's header is bad, or its end is missing.
 pub fn check(job: &Mapper<'_>, whole: &InputSplit<'_>) -> Result<()> {

@@ -1,13 +1,14 @@
 //! Reads a split of a SAM file. A line belongs to the split that holds the newline before it, so
 //! nothing is guessed.
 
+use super::Visit;
 use super::header::Header;
 use super::read_builder::ReadBuilder;
 use super::split_reader::{RESTORE_ADVICE, SplitReader};
 use crate::count::{Counter, Mate, Read};
 use crate::input::Mapper;
 use crate::zeros::ZERO_IN_TEXT;
-use sluice_mapreduce::{Emit, RecordBoundaries, Result};
+use sluice_mapreduce::{Emit, Failure, InputSplit, RecordBoundaries, Result};
 use std::str::FromStr;
 
 /// How much more to read when the buffer holds no end of line.
@@ -40,20 +41,34 @@ pub fn map(
     while offset <= split.range.end && offset < split.file_bytes {
         let line = line(&mut file, offset)?;
         let place = format_args!("line at byte {offset}");
-        let read = parse(line.trim_ascii_end(), &header, needs_mates, &mut builder).map_err(
-            |problem| {
-                SplitReader::new(split).bad_input(
-                    place,
-                    &format!("this is not a valid record: {problem}"),
-                    RESTORE_ADVICE,
-                )
-            },
-        )?;
+        let read = parse(line.trim_ascii_end(), &header, needs_mates, &mut builder)
+            .map_err(|problem| invalid_record(split, offset, problem))?;
         counter.add(&read, &place)?;
         offset += line.len() as u64;
     }
     counter.finish()?;
     Ok(split.exact_boundaries())
+}
+
+pub fn scan(mut file: SplitReader<'_>, visit: Visit<'_>) -> Result<()> {
+    let (split, text) = (file.split, header_text(&mut file)?);
+    let header = Header::new(None, &file, &text, None, text.len() as u64)?;
+    let (mut offset, mut builder) = (header.end, ReadBuilder::default());
+    while offset < split.file_bytes {
+        let line = line(&mut file, offset)?;
+        let read = parse(line.trim_ascii_end(), &header, false, &mut builder);
+        visit(&header, &read.map_err(|problem| invalid_record(split, offset, problem))?);
+        offset += line.len() as u64;
+    }
+    Ok(())
+}
+
+fn invalid_record(split: &InputSplit<'_>, offset: u64, problem: &str) -> Failure {
+    SplitReader::new(split).bad_input(
+        format_args!("line at byte {offset}"),
+        &format!("this is not a valid record: {problem}"),
+        RESTORE_ADVICE,
+    )
 }
 
 /// The bytes from `offset` through the next newline, among which there must be no zero.
@@ -81,7 +96,7 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 
 pub fn read_header(job: &Mapper<'_>, file: &mut SplitReader<'_>) -> Result<Header> {
     let text = header_text(file)?;
-    Header::new(&job.options, file, &text, None, text.len() as u64)
+    Header::new(Some(&job.options), file, &text, None, text.len() as u64)
 }
 
 pub fn header_text(file: &mut SplitReader<'_>) -> Result<Vec<u8>> {

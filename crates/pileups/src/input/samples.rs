@@ -149,6 +149,16 @@ impl Samples {
         Ok(samples)
     }
 
+    /// Only tells which groups are listed, for a reader that counts nothing.
+    pub fn unnamed(groups: &[ReadGroup]) -> Samples {
+        let mut by_group = GroupIndex::default();
+        for (ReadGroup { id, .. }, number) in groups.iter().zip(1..) {
+            by_group.get_or_insert(id, Group { number, sample: Samples::UNGROUPED });
+        }
+        let (names, (named_by_group, left_out)) = (vec![String::new()], Default::default());
+        Samples { names, by_group, is_named_after_file: false, named_by_group, left_out }
+    }
+
     /// What is left out of a map that has seen reads of the first sample, or has not.
     pub fn omissions(&self, saw_ungrouped: bool) -> Option<&[bool]> {
         if self.left_out.is_empty() {

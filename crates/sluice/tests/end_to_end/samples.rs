@@ -167,6 +167,50 @@ fn her_file_stays_if_an_output_has_its_reads_without_a_group() {
 }
 
 #[test]
+fn an_uncounted_file_is_dropped_only_if_all_of_its_reads_are_hers() {
+    let sandbox = three_files();
+    for (stem, tag) in [("own", "\tRG:Z:0"), ("loose", ""), ("unlisted", "\tRG:Z:9")] {
+        let reads = [(100, "G", "\tRG:Z:0"), (200, "G", tag)];
+        write_reads(&sandbox, &format!("new/{stem}-s.sam"), "@RG\tID:0\tSM:S1\n", &reads);
+        sandbox.shell(&format!(
+            "cd new; samtools view -o {stem}-b.bam {stem}-s.sam
+            samtools view -T ../cohort/reference.fa -o {stem}-c.cram {stem}-s.sam"
+        ));
+    }
+    let adopt = format!("adopt adopted {}", sandbox.path("new").display());
+    for (name, command) in [("uploaded", "put uploaded new/*"), ("adopted", &adopt)] {
+        sandbox.ok(&format!("data {command}"));
+        let answer = sandbox.ok(&format!("data withdraw {name} S1"));
+        assert_eq!(answer["dropped_files"], json!(["own-b.bam", "own-c.cram", "own-s.sam"]));
+        assert_eq!(answer["ungrouped_files"], answer["kept_files"]);
+        let answer = sandbox.ok(&format!("data withdraw {name} loose-s"));
+        assert_eq!(answer["dropped_files"], json!(["loose-s.sam"]));
+        let job = sandbox.ok(&format!("run {VARIANTS} data:{name}"));
+        assert_eq!(columns(&sandbox, &job), "loose-b loose-c unlisted-b unlisted-c unlisted-s");
+    }
+}
+
+#[test]
+fn reads_that_a_job_has_passed_over_are_not_dropped_with_her() {
+    let sandbox = three_files();
+    let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "")];
+    write_reads(&sandbox, "cohort/loose.sam", "@RG\tID:0\tSM:S1\n", &reads);
+    sandbox.ok("data put uploaded cohort/*.sam");
+    sandbox.ok(&format!("data adopt adopted {}", sandbox.path("cohort").display()));
+    for (name, option) in [("uploaded", "--min-mapq 61"), ("adopted", "--regions c:1-150")] {
+        sandbox.ok(&format!("run {VARIANTS} {option} data:{name}"));
+    }
+    sandbox.shell("rm cohort/one.sam");
+    sandbox.fails("data withdraw adopted S1", "`sluice data drop adopted one.sam`");
+    sandbox.ok("data drop adopted one.sam");
+    for name in ["uploaded", "adopted"] {
+        sandbox.ok(&format!("data withdraw {name} S1"));
+        let job = sandbox.ok(&format!("run {VARIANTS} data:{name}"));
+        assert_eq!(columns(&sandbox, &job), "S2 S3 loose");
+    }
+}
+
+#[test]
 fn anothers_file_with_the_same_bytes_as_hers_can_be_added_again() {
     let sandbox = three_files();
     sandbox.shell("cp cohort/mixed.sam cohort/mirror.sam");

@@ -365,6 +365,10 @@ impl JobFactory for Variants {
         sluice_pileups::input::inspect(file)
     }
 
+    fn has_undeclared(file: &InputSplit<'_>) -> Result<bool> {
+        sluice_pileups::input::has_ungrouped(file)
+    }
+
     fn is_subset(&self) -> bool {
         !self.choice.takes_all()
     }

@@ -2,7 +2,7 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, unproved};
+use crate::input::{look, undeclared, unproved};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
@@ -14,15 +14,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
-const ANSWER_EVERY: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_EVERY: Duration = Duration::from_secs(1);
 
 /// Clients can have any path looked at, and a mount that hangs would take a thread each time.
 static LOOKS_AT_PATHS: Semaphore = Semaphore::const_new(64);
+/// They can also have their adopted files read through, which takes a core each time.
+static SEARCHES: Semaphore = Semaphore::const_new(4);
 
 /// Answers on a thread of its own, since that can take hours, and must not hold up the disk's other work.
 pub async fn answer(worker: Arc<Worker>, examination: Examination, uplink: Uplink) {
     let is_of_paths = examination.questions.iter().all(|asked| matches!(asked, Question::Stamp(_)));
-    let permit = if is_of_paths { LOOKS_AT_PATHS.acquire().await.ok() } else { None };
+    let permit = match examination.questions[..] {
+        [Question::Undeclared(..)] => SEARCHES.acquire().await.ok(),
+        _ if is_of_paths => LOOKS_AT_PATHS.acquire().await.ok(),
+        _ => None,
+    };
     let work = Arc::new(move || {
         let _permit = &permit;
         answer_now(&worker, &examination, &uplink)
@@ -66,6 +72,10 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 let (state, needs_reading) = look::judge(worker, &copy);
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
+            }
+            Question::Undeclared(name, copy) => {
+                let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
+                undeclared::search(worker, &name, &copy, &beat).map(Finding::Undeclared)
             }
         };
         findings.borrow_mut().push(finding.unwrap_or_else(Finding::Failed));

@@ -6,6 +6,7 @@ mod inspections;
 pub(crate) mod list;
 pub(crate) mod look;
 pub(crate) mod shared_input;
+mod undeclared;
 pub(crate) mod unproved;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};

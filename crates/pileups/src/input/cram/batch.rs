@@ -32,6 +32,21 @@ struct Parsed<'a> {
     slices: Vec<Slice<'a>>,
 }
 
+/// A container's compression header and its slices, unless it is corrupt.
+pub fn parse_body<'a>(
+    header: &Container,
+    body: &'a [u8],
+    needs_names: bool,
+    max_bytes: usize,
+) -> Option<(CompressionHeader, Vec<Slice<'a>>)> {
+    let compression = Block::header(&mut Cursor(body), max_bytes)?;
+    let compression = CompressionHeader::parse(&compression, needs_names)?;
+    let slice = |start: &i32| Slice::parse(body.get(usize::try_from(*start).ok()?..)?, max_bytes);
+    let slices: Vec<_> = header.slices.iter().map(slice).collect::<Option<_>>()?;
+    let records: usize = slices.iter().map(|slice| slice.span.records).sum();
+    (records == header.span.records).then_some((compression, slices))
+}
+
 pub struct BatchReader<'a> {
     pub slices: SliceCounter<'a>,
     simd: Simd,
@@ -97,15 +112,10 @@ impl<'a> BatchReader<'a> {
     }
 
     fn parse<'b>(&self, stored: &'b Stored, max_bytes: usize) -> Option<Parsed<'b>> {
-        let Stored { header, body, .. } = stored;
-        let compression = Block::header(&mut Cursor(body), max_bytes)?;
-        let compression =
-            CompressionHeader::parse(&compression, self.slices.options().count_mates_once)?;
-        let slice =
-            |start: &i32| Slice::parse(body.get(usize::try_from(*start).ok()?..)?, max_bytes);
-        let slices: Vec<_> = header.slices.iter().map(slice).collect::<Option<_>>()?;
-        let records: usize = slices.iter().map(|slice| slice.span.records).sum();
-        (records == header.span.records).then_some(Parsed { stored, compression, slices })
+        let needs_names = self.slices.options().count_mates_once;
+        let (compression, slices) =
+            parse_body(&stored.header, &stored.body, needs_names, max_bytes)?;
+        Some(Parsed { stored, compression, slices })
     }
 
     fn count_parsed(&mut self, file: &SplitReader<'_>, containers: &[Parsed<'_>]) -> Result<()> {

@@ -17,6 +17,7 @@ mod names;
 mod qualities;
 mod rans;
 mod records;
+mod scan;
 mod slices;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ mod tests;
 mod vector;
 
 pub use rans::check::check_rans;
+pub use scan::scan;
 
 use super::as_uncertain_boundary;
 use super::header::Header;
@@ -144,7 +146,7 @@ pub fn check_end(file: &mut SplitReader<'_>) -> Result<()> {
 
 pub fn read_header(job: &Mapper<'_>, file: &mut SplitReader<'_>) -> Result<Header> {
     let (text, end) = header_text(file)?;
-    let header = Header::new(&job.options, file, &text, None, end)?;
+    let header = Header::new(Some(&job.options), file, &text, None, end)?;
     check_group_numbers(file, &header).map(|()| header)
 }
 

@@ -54,7 +54,7 @@ impl<'a> PlacedSlice<'a> {
     }
 
     /// The index among those of the external block with this ID.
-    fn external(&self, id: i32) -> Option<usize> {
+    pub fn external(&self, id: i32) -> Option<usize> {
         Some(1 + self.needed_blocks().skip(1).position(|block| block.id == id)?)
     }
 

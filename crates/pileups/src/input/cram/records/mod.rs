@@ -37,6 +37,12 @@ pub trait ReferenceBases: FnMut(u32, u64, usize, &mut Vec<u8>) -> Option<()> {}
 
 impl<F: FnMut(u32, u64, usize, &mut Vec<u8>) -> Option<()>> ReferenceBases for F {}
 
+/// The [`ReferenceBases`] of a reader that needs no bases.
+pub fn any_bases(_contig: u32, _position: u64, count: usize, out: &mut Vec<u8>) -> Option<()> {
+    out.resize(out.len() + count, code(b'N'));
+    Some(())
+}
+
 /// The codes of the reference from some position on, if the slice's MD5 has proved them. Bases that lie
 /// within them are taken without asking [`ReferenceBases`].
 #[derive(Clone, Copy, Default)]
@@ -209,10 +215,6 @@ impl<'a> RecordDecoder<'a> {
 
     /// Decodes all `count` records of the slice, only to find what each one takes from its mate.
     pub fn mates(mut self, count: usize) -> Option<Vec<FromMate>> {
-        let mut any_bases = |_, _, count: usize, out: &mut Vec<u8>| {
-            out.resize(out.len() + count, code(b'N'));
-            Some(())
-        };
         let record = |_| {
             let read = self.next(&mut any_bases)?.read;
             // A read that contradicts itself fails when it is counted.

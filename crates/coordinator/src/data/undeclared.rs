@@ -1,0 +1,73 @@
+//! Has the holders of an adopted file read it, one after another, until one can tell whether it has records
+//! that its header gives to no label. A withdrawal asks this before it drops the file.
+
+use super::{OperationResult, Success};
+use crate::cluster::Cluster;
+use crate::cluster::examinations::Examined;
+use sluice_catalog::MetaState;
+use sluice_protocol::{AdoptedCopy, Finding, Question, Refusal, Reply};
+use std::time::Duration;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct UndeclaredSearch {
+    file: String,
+    /// The copies that have not been tried, each with its worker's name.
+    untried: Vec<(String, AdoptedCopy)>,
+    /// The number of the examination that has yet to end.
+    awaited: Option<u64>,
+    /// Why the last copy could not be read.
+    failure: String,
+    /// Whether a holder has left or fallen silent, and so may answer later.
+    was_interrupted: bool,
+}
+
+impl UndeclaredSearch {
+    pub fn new(meta: &MetaState, dataset: &str, file: String) -> Result<Self, Refusal> {
+        let entry = meta.editable(dataset)?;
+        let Some(found) = entry.files_named([&file]).into_values().next() else {
+            return Err(Refusal::not_found(format!("{dataset} has no file {file}")));
+        };
+        if meta.closed_copy_finder(entry)(found).is_some() {
+            return Err(Refusal::forbidden(format!(
+                "its folder is not shared with {}",
+                entry.owner
+            )));
+        }
+        let untried = Vec::from_iter(found.proved_copies().iter().map(|(worker, listed)| {
+            let (listed, bytes, hash) = (listed.clone(), found.bytes, found.hash);
+            (worker.clone(), AdoptedCopy { listed, bytes, hash, drain: None })
+        }));
+        let failure = "no worker has a proved copy".into();
+        Ok(UndeclaredSearch { file, untried, awaited: None, failure, was_interrupted: false })
+    }
+
+    pub fn advance(&mut self, cluster: &mut Cluster) -> Option<OperationResult> {
+        if let Some(number) = self.awaited {
+            match cluster.take_examined(number)? {
+                Examined::Done(findings) => match &findings[..] {
+                    [Finding::Undeclared(has_any)] => {
+                        return Some(Ok(Success::Reply(Reply::Undeclared(*has_any))));
+                    }
+                    [Finding::Failed(failure)] => self.failure = failure.to_string(),
+                    _ => self.failure = "its worker has answered another question".into(),
+                },
+                Examined::Interrupted | Examined::Stuck => self.was_interrupted = true,
+            }
+        }
+        let workers = cluster.workers();
+        let if_up = |name| workers.find(name).filter(|worker| workers[*worker].up);
+        let mut untried = self.untried.iter().enumerate();
+        let Some((place, worker)) =
+            untried.find_map(|(place, (name, _))| Some((place, if_up(name)?)))
+        else {
+            return Some(Err(match self.untried.is_empty() && !self.was_interrupted {
+                true => Refusal::failed(self.failure.clone()),
+                false => Refusal::unavailable("no worker that has it answers", ASK_AGAIN_AFTER),
+            }));
+        };
+        let question = Question::Undeclared(self.file.clone(), self.untried.swap_remove(place).1);
+        self.awaited = Some(cluster.examine(worker, None, vec![question]));
+        None
+    }
+}
