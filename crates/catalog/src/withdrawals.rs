@@ -10,7 +10,8 @@ use crate::{DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
-    Consent, ContentHash, DataFile, FileLabels, JobId, LabelRules, Program, Refusal, name_hash,
+    Consent, ContentHash, DataFile, FileLabels, JobId, LabelRules, Marked, Program, Refusal,
+    name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -38,6 +39,8 @@ pub(crate) struct Withdrawal {
 /// A file that had a withdrawn label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TracedFile {
+    /// The [`name_hash`] of its name.
+    name: u64,
     contents: Vec<ContentHash>,
     /// Whether all of its labels are withdrawn.
     is_dropped: bool,
@@ -77,6 +80,7 @@ impl TracedFile {
     fn of(file: &DataFile, is_dropped: bool, keys: &impl Fn(&[&DataFile]) -> FileKeys) -> Self {
         let editions = [file, &DataFile { labels: FileLabels::default(), ..file.clone() }];
         TracedFile {
+            name: name_hash(&file.name),
             contents: contents(file)
                 .take(if file.hash.is_some() { 1 } else { usize::MAX })
                 .collect(),
@@ -233,11 +237,16 @@ impl MetaState {
             }
             for file in entry.dataset.files.iter().filter(|file| !file.labels.withdrawn.is_empty())
             {
-                rules
-                    .marked_files
-                    .entry(name_hash(&file.name))
-                    .or_default()
-                    .extend(&file.labels.withdrawn);
+                let name = name_hash(&file.name);
+                let marks = rules.marked_files.entry(name).or_default();
+                for label in &file.labels.withdrawn {
+                    let withdrawal = entry.withdrawals.current.get(label);
+                    let mut hers = withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files);
+                    let mark = marks.entry(*label).or_insert(Marked::AsCopy);
+                    if hers.any(|traced| traced.name == name) {
+                        *mark = Marked::AsHers;
+                    }
+                }
             }
         }
         rules.into()

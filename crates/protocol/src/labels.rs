@@ -73,7 +73,16 @@ pub struct LabelRules {
     pub withdrawn: BTreeSet<u64>,
     /// The [`FileLabels::withdrawn`] of each marked file, by the hash of its name. A job that cannot find
     /// them there, because its options name that file's records otherwise, must fail.
-    pub marked_files: BTreeMap<u64, BTreeSet<u64>>,
+    pub marked_files: BTreeMap<u64, BTreeMap<u64, Marked>>,
+}
+
+/// Why a file is marked with a withdrawn label.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Marked {
+    /// It only has the same bytes as a file of hers. A job's options may give all of its records to others.
+    AsCopy,
+    /// She was withdrawn from the file of this name.
+    AsHers,
 }
 
 impl LabelRules {

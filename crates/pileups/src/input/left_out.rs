@@ -3,7 +3,7 @@
 
 use super::Group;
 use crate::selection::SampleChoice;
-use sluice_mapreduce::name_hash;
+use sluice_mapreduce::{Marked, name_hash};
 
 /// What one group's sample is called.
 #[derive(Clone, Copy)]
@@ -20,15 +20,16 @@ pub struct LeftOut(Vec<bool>);
 
 impl LeftOut {
     /// `names` begins with those of [`Group::UNKNOWN`]. It fails rather than count a withdrawn sample under
-    /// another name.
+    /// another name. `is_all_in_sheet` says that a sample sheet names every group that the header lists.
     pub fn new(
         choice: &SampleChoice,
         path: &str,
         names: &[Names<'_>],
+        is_all_in_sheet: bool,
     ) -> Result<LeftOut, (String, &'static str)> {
         let mut groups = Vec::from_iter(names.iter().map(|names| !choice.maps(names.given)));
         let marked = &choice.rules.marked_files;
-        for &withdrawn in (!marked.is_empty())
+        for (&withdrawn, mark) in (!marked.is_empty())
             .then(|| marked.get(&name_hash(path)))
             .flatten()
             .into_iter()
@@ -42,11 +43,17 @@ impl LeftOut {
             let hers = Vec::from_iter(
                 (0..names.len()).filter(|group| name_hash(names[*group].own) == withdrawn),
             );
-            if hers.is_empty() {
-                return Err((
+            match mark {
+                _ if !hers.is_empty() => {}
+                Marked::AsCopy if is_all_in_sheet => {}
+                Marked::AsCopy => return Err((
+                    "this is a copy of a withdrawn sample's file, and this job cannot tell which reads are hers".into(),
+                    "give a --sample-sheet that says whose each of its read groups is",
+                )),
+                Marked::AsHers => return Err((
                     "a withdrawn sample is in this file, and this job cannot tell which reads are hers".into(),
                     "give the --sample-sheet with her lines, or replace the file by one without her",
-                ));
+                )),
             }
             hers.into_iter().for_each(|group| groups[group] = true);
         }

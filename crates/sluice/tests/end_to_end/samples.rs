@@ -227,6 +227,26 @@ fn anothers_file_with_the_same_bytes_as_hers_can_be_added_again() {
 }
 
 #[test]
+fn a_sheet_can_give_a_copy_of_her_shared_file_to_others() {
+    let sandbox = three_files();
+    sandbox.shell("cp cohort/mixed.sam cohort/mirror.sam; cp cohort/mixed.sam cohort/late.sam");
+    let sheet = "sample,file,read_group\nBea,mixed.sam,0\nCleo,mixed.sam,1\nDora,mirror.sam,0\nEve,mirror.sam,1\n";
+    sandbox.write("sheet", sheet);
+    let run = format!("run {VARIANTS} --sample-sheet sheet --allow-duplicates data:cohort");
+    sandbox.ok("data put cohort cohort/mirror.sam cohort/mixed.sam");
+    sandbox.ok(&run);
+    sandbox.ok("data withdraw cohort Bea Eve");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Cleo Dora");
+    sandbox.ok("data add cohort cohort/late.sam");
+    sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n"));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Ada Cleo Dora");
+    sandbox.write("sheet", format!("{sheet}Ada,late.sam,1\n"));
+    sandbox.fails(&run, "whose each of its read groups is");
+    sandbox.write("sheet", format!("{sheet}Ada,late.sam,\n").replace("Bea", "Fay"));
+    sandbox.fails(&run, "with her lines");
+}
+
+#[test]
 fn nights_go_on_when_a_new_file_of_a_withdrawn_sample_comes_and_goes() {
     let sandbox = three_files();
     sandbox.ok("data put cohort cohort/*.sam");
