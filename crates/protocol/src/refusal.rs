@@ -43,6 +43,9 @@ pub struct Refusal {
     pub reason: String,
     /// When to try again. It is set exactly if the code [is temporary](RefusalCode::is_temporary).
     pub retry_after: Option<Duration>,
+    /// Whether the reason is a list that its user needs whole, and so is sent without being [shortened](crate::shorten).
+    #[serde(skip)]
+    pub is_list: bool,
 }
 
 impl Refusal {
@@ -87,6 +90,6 @@ impl Refusal {
     }
 
     fn new(code: RefusalCode, reason: impl Into<String>, retry_after: Option<Duration>) -> Refusal {
-        Refusal { code, reason: reason.into(), retry_after }
+        Refusal { code, reason: reason.into(), retry_after, is_list: false }
     }
 }

@@ -222,7 +222,7 @@ impl From<Refusal> for Error {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let Refusal { code, reason, retry_after } = self.refusal;
+        let Refusal { code, reason, retry_after, .. } = self.refusal;
         let retry = retry_after.map(|pause| [(header::RETRY_AFTER, pause.as_secs().max(1))]);
         (self.status, retry, Json(json!({ "error": reason, "error_code": code }))).into_response()
     }

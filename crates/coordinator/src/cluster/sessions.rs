@@ -350,6 +350,7 @@ impl Cluster {
         self.log.close_try(RequestId(node, number));
         match &mut reply {
             Ok(reply) => self.charge(node, cost_of_bytes(size_of(reply))),
+            Err(refusal) if refusal.is_list => self.charge(node, cost_of_bytes(size_of(refusal))),
             Err(refusal) => shorten(&mut refusal.reason),
         }
         let is_held = self.tells_of_proposed_audit(node, &reply);

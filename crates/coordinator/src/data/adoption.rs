@@ -583,7 +583,8 @@ impl Adoption {
         self.check_complete(cluster)?;
         let is_truncated = |(_, copy): &(_, FoundFile)| copy.inspection == Inspection::Truncated;
         let truncated = self.found.iter().filter(|(_, copies)| copies.iter().all(is_truncated));
-        refuse_truncated(truncated.map(|(name, _)| name.as_str())).map_err(Refusal::failed)?;
+        refuse_truncated(truncated.map(|(name, _)| name.as_str()))
+            .map_err(|reason| Refusal { is_list: true, ..Refusal::failed(reason) })?;
         let entry = cluster.meta().datasets.get(&self.dataset.name);
         let present = entry.map(|entry| entry.files_named(self.found.keys())).unwrap_or_default();
         let worker = |id: &NodeId| cluster.workers()[*id].name.clone();

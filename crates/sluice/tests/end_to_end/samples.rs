@@ -305,3 +305,13 @@ fn truncated_files_and_unknown_samples_are_refused_and_all_are_named() {
     assert_eq!(sandbox.ok("data ls cohort --samples"), before);
     assert_eq!(before["samples"].as_array().unwrap().len(), 5);
 }
+
+#[test]
+fn an_adoption_names_hundreds_of_truncated_files() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let names =
+        Vec::from_iter((100..500).map(|number| format!("{number}-of-a-copy-that-failed.bam")));
+    names.iter().for_each(|name| sandbox.write(&format!("new/{name}"), ""));
+    sandbox
+        .fails(&format!("data adopt fresh {}", sandbox.path("new").display()), &names.join(", "));
+}
