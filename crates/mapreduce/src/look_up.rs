@@ -43,6 +43,11 @@ pub trait Holders {
     /// Returns a file for each part that has anything to say, in order. It waits for records that are coming.
     fn ask(&mut self, reach: Reach, selection: Selection) -> Result<Vec<PathBuf>>;
 
+    /// The [context](crate::SelectionPlan::context) by which the last [`Holders::ask`] was answered, if it is known.
+    fn last_plan(&self) -> Option<&[u8]> {
+        None
+    }
+
     /// Tells the user of something that the answer lacks.
     fn warn(&self, _warning: &str) {}
 

@@ -98,6 +98,7 @@ impl Job for Counting {
     fn stands_for_its_input(&self) -> bool {
         self.options.prepared.0.regions.is_none()
             && !self.options.only_sites
+            && !self.options.pileup.pooled
             && self.options.choice.takes_all()
     }
 

@@ -84,12 +84,17 @@ impl Client {
             self.restore_options(&mut output.program, &scratch).await?;
             let code = registry.open(&output.program, &host)?;
             let asking = Asking { kind, revision, format: code.output_format().into(), scratch };
-            let parts = asking.ask(self, output, Reach::Rows, Selection::default()).await?;
+            let parts = asking.ask(self, output, Reach::Rows, Selection::default()).await?.parts;
             return Ok(Answer { format: code.output_format(), parts });
         };
         let (calls, mut called) = mpsc::channel(1);
-        let mut holders =
-            Remote { job, scratch: scratch.clone(), records: output.records.clone(), calls };
+        let mut holders = Remote {
+            job,
+            scratch: scratch.clone(),
+            records: output.records.clone(),
+            last_plan: None,
+            calls,
+        };
         let asking = Asking { kind, revision, format: look_up.answered_by().into(), scratch };
         let serve = async {
             while let Some(call) = called.recv().await {
@@ -127,7 +132,7 @@ impl Asking {
             }
             Call::AskAbout(other, selection, reply) => {
                 let other = self.output_named(client, &format!("job-{other}")).await?;
-                _ = reply.send(self.ask(client, other, Reach::Rows, selection).await?);
+                _ = reply.send(self.ask(client, other, Reach::Rows, selection).await?.parts);
             }
         }
         Ok(())
@@ -149,7 +154,7 @@ impl Asking {
         mut about: TopicOutput,
         reach: Reach,
         selection: Selection,
-    ) -> Result<Vec<PathBuf>> {
+    ) -> Result<Answers> {
         if reach == Reach::Records && about.records == StoredRecords::Coming {
             (client.observer)(Notice::Waiting(
                 "this needs the cohort store, which is filled while no job runs; waiting for it"
@@ -169,6 +174,7 @@ impl Asking {
         let output = Output::new(parts.dataset.clone(), kind, format, new_folder(&self.scratch)?);
         let output = &Output { is_version, look_up: Some(reach), ..output };
         let mut paths = Vec::from_iter(parts.with_keys(None).iter().map(|at| output.selected(*at)));
+        let mut context = None;
         if selection == Selection::default() && !is_version {
             client.download(&output.dataset, &paths).await?;
         } else {
@@ -176,14 +182,21 @@ impl Asking {
             plan.warnings.iter().for_each(|warning| crate::warn(warning));
             let asked = parts.with_keys(plan.keys.as_deref());
             paths.truncate(asked.len());
+            context = Some(plan.context.clone());
             client.select(output, plan, asked).await?;
         }
         paths.retain(|path| match path.metadata() {
             Ok(file) => file.len() > 0,
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         });
-        Ok(paths)
+        Ok(Answers { parts: paths, context })
     }
+}
+
+/// What the parts have said, and the context of the plan that they followed.
+struct Answers {
+    parts: Vec<PathBuf>,
+    context: Option<Vec<u8>>,
 }
 
 fn new_folder(parent: &Path) -> Result<PathBuf> {
@@ -193,7 +206,7 @@ fn new_folder(parent: &Path) -> Result<PathBuf> {
 /// A method of [`Holders`], and where its result goes. If it fails, so does the whole look-up.
 enum Call {
     Options(oneshot::Sender<String>),
-    Ask(Reach, Selection, oneshot::Sender<Vec<PathBuf>>),
+    Ask(Reach, Selection, oneshot::Sender<Answers>),
     AlsoHold(JobId, oneshot::Sender<bool>),
     AskAbout(JobId, Selection, oneshot::Sender<Vec<PathBuf>>),
 }
@@ -203,6 +216,7 @@ struct Remote {
     job: JobId,
     scratch: PathBuf,
     records: StoredRecords,
+    last_plan: Option<Vec<u8>>,
     calls: mpsc::Sender<Call>,
 }
 
@@ -239,7 +253,13 @@ impl Holders for Remote {
         reach: Reach,
         selection: Selection,
     ) -> sluice_mapreduce::Result<Vec<PathBuf>> {
-        self.call(|reply| Call::Ask(reach, selection, reply))
+        let Answers { parts, context } = self.call(|reply| Call::Ask(reach, selection, reply))?;
+        self.last_plan = context;
+        Ok(parts)
+    }
+
+    fn last_plan(&self) -> Option<&[u8]> {
+        self.last_plan.as_deref()
     }
 
     fn warn(&self, warning: &str) {

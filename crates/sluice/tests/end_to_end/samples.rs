@@ -288,6 +288,22 @@ fn a_subset_comes_from_the_store_without_its_files_and_leaves_the_nights_alone()
 }
 
 #[test]
+fn a_pooled_job_does_not_answer_for_its_data_set_and_a_regional_one_says_what_it_lacks() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    for options in ["", "--pooled", "--regions c:100-900,c:9000"] {
+        sandbox.ok(&format!("run {VARIANTS} {options} data:cohort"));
+    }
+    assert_eq!(sandbox.ok("fetch data:cohort --no-samples -o sites")["job"], 1);
+    let said = |words: &str| sandbox.shell(&format!("sluice fetch {words} 2>&1 > /dev/null"));
+    for question in ["", "--carriers", "--new-since 1"] {
+        let outside = said(&format!("3 --regions c:200-300,c:2000-3000 {question}"));
+        assert!(outside.contains("job 3 has not counted all of c:2000-3000;"), "{outside}");
+    }
+    assert_eq!(said("3 --regions c:200-300,c:9500") + &said("1 --regions c:2000-3000"), "");
+}
+
+#[test]
 fn truncated_files_and_unknown_samples_are_refused_and_all_are_named() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     sandbox.cohort(3_000_000);

@@ -3,6 +3,7 @@
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
 use super::frame::TableFile;
+use super::plan::Plan;
 use super::{Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
@@ -116,9 +117,9 @@ impl Asked {
     fn ask(&self, holders: &mut dyn Holders) -> Result<Vec<PathBuf>> {
         match (&self.query.alleles, self.since) {
             (Some(alleles), _) => ask_alleles(holders, &self.query, alleles),
-            (None, None) => holders.ask(Reach::Rows, self.query.selection()),
+            (None, None) => ask_rows(holders, Reach::Rows, &self.query),
             (None, Some(earlier)) if holders.also_hold(earlier)? => {
-                holders.ask(Reach::Since(earlier), self.query.selection())
+                ask_rows(holders, Reach::Since(earlier), &self.query)
             }
             (None, Some(earlier)) => {
                 let alleles = Some(new_alleles(holders, &self.query, earlier)?);
@@ -133,6 +134,20 @@ impl Asked {
 pub(super) fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
     serde_json::from_str(&holders.options()?)
         .map_err(|error| Failure::Fatal(format!("the job's options cannot be read: {error}")))
+}
+
+/// Warns if the job has not counted all of the regions, since no row there then says nothing.
+fn ask_rows(holders: &mut dyn Holders, reach: Reach, query: &Query) -> Result<Vec<PathBuf>> {
+    let answers = holders.ask(reach, query.selection())?;
+    let plan = holders.last_plan().filter(|_| !query.regions.is_empty()).map(Plan::decode);
+    if let Some(Plan { targets, .. }) = plan.transpose().map_err(disk(holders.scratch()))?
+        && !targets.is_empty()
+        && let Some(counted) = options_of(holders)?.prepared.0.regions
+        && let Some(lack) = targets.lack(&counted, holders.job())
+    {
+        holders.warn(&lack);
+    }
+    Ok(answers)
 }
 
 /// Asks what only the pileups can tell. `need` says why the rows will not do.
@@ -185,7 +200,7 @@ fn new_alleles(
     let (mut old, mut new) = (FxHashSet::default(), Vec::new());
     let then = holders.ask_about(earlier, sites.selection())?;
     let then = for_each_allele(&then, |allele| _ = old.insert(allele))?;
-    let now = holders.ask(Reach::Rows, sites.selection())?;
+    let now = ask_rows(holders, Reach::Rows, &sites)?;
     let now =
         for_each_allele(&now, |allele| new.extend((!old.contains(&allele)).then_some(allele)))?;
     let other = || Failure::Input(format!("--new-since: job {earlier} has another reference"));

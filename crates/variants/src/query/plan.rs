@@ -33,7 +33,7 @@ pub(super) struct Plan {
     pub has_genotypes: bool,
     /// Whether the job has counted only some regions.
     pub is_regional: bool,
-    /// The regions whose coverage is asked for.
+    /// The regions that are asked for, if their coverage is, or if the job may not have counted them.
     pub targets: Targets,
 }
 
@@ -77,10 +77,15 @@ impl Plan {
             ));
         }
         let frequencies = query.frequencies.map(|groups| groups.of(&names, &mut warnings));
-        let targets = coverage.map(|asked| asked.targets(&regions, &contigs, names.len()));
+        let is_regional = header.value_of("sluice_regions").is_some();
+        let targets = match coverage {
+            Some(asked) => asked.targets(&regions, &contigs, names.len())?,
+            None if is_regional && alleles.is_none() => Targets::within(regions.clone(), &contigs),
+            None => Targets::default(),
+        };
         let regions = Regions::new(regions);
         let plan = Plan {
-            targets: targets.transpose()?.unwrap_or_default(),
+            targets,
             question: query.question,
             places: Places::of(&regions, |contig| contigs[contig as usize].0),
             alleles,
@@ -88,7 +93,7 @@ impl Plan {
             frequencies: frequencies.transpose()?,
             thresholds: header.value_of("sluice_options").and_then(Thresholds::among),
             has_genotypes: header.has_genotypes,
-            is_regional: header.value_of("sluice_regions").is_some(),
+            is_regional,
         };
         let keys = Some(keys_of(&regions)).filter(|keys| is_narrow && keys.len() <= MAX_KEY_RANGES);
         Ok(SelectionPlan { context: pack(&plan), keys, batches: plan.batches(), warnings })

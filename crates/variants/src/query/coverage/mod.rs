@@ -11,9 +11,9 @@ use super::client::{ask_records, options_of};
 use super::frame::{Frame, Kind, Value};
 use super::{Query, read_packed};
 use serde::{Deserialize, Serialize};
-use sluice_mapreduce::{Failure, Holders, Result};
+use sluice_mapreduce::{Failure, Holders, JobId, Result};
 use sluice_pileups::selection::{Region, Regions};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_THRESHOLDS: usize = 16;
 /// The most lines of an answer by region. The client holds their sums in memory.
@@ -61,34 +61,27 @@ impl Coverage {
     ) -> Result<Targets> {
         let whole =
             (0..contigs.len() as u32).map(|contig| Region { contig, start: 0, end: u32::MAX });
-        let mut regions = if asked.is_empty() { whole.collect() } else { asked.to_vec() };
-        for Region { contig, start, end } in &mut regions {
-            let (name, length) = contigs[*contig as usize];
-            *end = length.min((*end).into()) as u32;
-            if start >= end && !asked.is_empty() {
-                let first = *start + 1;
+        let regions = if asked.is_empty() { whole.collect() } else { asked.to_vec() };
+        for &Region { contig, start, end } in asked {
+            let (name, length) = contigs[contig as usize];
+            if u64::from(start) >= length.min(end.into()) {
+                let first = start + 1;
                 return Err(Failure::Input(format!(
                     "--regions: {name} ends at {length}, before {first}; check the reference"
                 )));
             }
         }
-        regions.retain(|region| region.start < region.end);
-        regions.sort_unstable();
-        regions.dedup();
+        let mut targets = Targets::within(regions, contigs);
         if self.thresholds.len() > MAX_THRESHOLDS {
             return Err(Failure::Input(format!("give {MAX_THRESHOLDS} --thresholds at most")));
         } else if !self.is_by_region {
-            regions = Regions::new(regions).iter().copied().collect();
-        } else if regions.len() * samples > MAX_LINES {
+            targets.regions = Regions::new(targets.regions).iter().copied().collect();
+        } else if targets.regions.len() * samples > MAX_LINES {
             return Err(Failure::Input(format!(
                 "--by-region gives {MAX_LINES} lines at most; ask for fewer regions or samples at a time"
             )));
         }
-        let numbers =
-            std::collections::BTreeSet::from_iter(regions.iter().map(|region| region.contig));
-        let contigs =
-            numbers.into_iter().map(|contig| (contig, contigs[contig as usize].0.into())).collect();
-        Ok(Targets { regions, contigs })
+        Ok(targets)
     }
 
     /// How many sums each sample has.
@@ -111,19 +104,14 @@ impl Coverage {
             heading.ok_or_else(|| Failure::Fatal("the first part has not answered".into()))?;
         let counted =
             if heading.is_regional { options_of(holders)?.prepared.0.regions } else { None };
-        let name = |Region { contig, start, end }: &Region| {
-            format!("{{{}}}:{}-{end}", heading.targets.contigs[contig], start + 1)
-        };
+        let name = |region| heading.targets.name(region);
         match counted {
             Some(counted) if query.regions.is_empty() && counted.count() > 0 => self.ask(
                 holders,
                 &Query { regions: counted.iter().map(name).collect(), ..query.clone() },
             ),
-            Some(counted) if let Some(region) = heading.targets.first_outside(&counted) => {
-                let (job, region) = (holders.job(), name(region).replace(['{', '}'], ""));
-                Err(Failure::Input(format!(
-                    "job {job} has not counted all of {region}; keep to its regions, or ask another job"
-                )))
+            Some(counted) if let Some(lack) = heading.targets.lack(&counted, holders.job()) => {
+                Err(Failure::Input(lack))
             }
             _ => Ok(self.frames(&heading, &sums)),
         }
@@ -170,6 +158,36 @@ impl Coverage {
 }
 
 impl Targets {
+    /// Cuts some regions to their contigs.
+    pub fn within(mut regions: Vec<Region>, contigs: &[(&str, u64)]) -> Targets {
+        for Region { contig, end, .. } in &mut regions {
+            *end = contigs[*contig as usize].1.min((*end).into()) as u32;
+        }
+        regions.retain(|region| region.start < region.end);
+        regions.sort_unstable();
+        regions.dedup();
+        let numbers = BTreeSet::from_iter(regions.iter().map(|region| region.contig));
+        let contigs =
+            numbers.into_iter().map(|contig| (contig, contigs[contig as usize].0.into())).collect();
+        Targets { regions, contigs }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.regions.is_empty()
+    }
+
+    fn name(&self, Region { contig, start, end }: &Region) -> String {
+        format!("{{{}}}:{}-{end}", self.contigs[contig], start + 1)
+    }
+
+    /// Says so if a job with these regions has not counted all of them.
+    pub fn lack(&self, counted: &Regions, job: JobId) -> Option<String> {
+        let region = self.name(self.first_outside(counted)?).replace(['{', '}'], "");
+        Some(format!(
+            "job {job} has not counted all of {region}; keep to its regions, or ask another job"
+        ))
+    }
+
     fn first_outside(&self, counted: &Regions) -> Option<&Region> {
         self.regions.iter().find(|&&Region { contig, start, end }| {
             let around = counted.first_from((contig, start.into()));
