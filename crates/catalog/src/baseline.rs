@@ -1,6 +1,6 @@
 //! The earlier job since which a job tells its [changes](sluice_protocol::Changes).
 //!
-//! A version of the same cohort store is compared by its members. An ordinary output is compared by its
+//! A version of the same cohort store is compared by its members, and one of a wider store by its ledger. An ordinary output is compared by its
 //! [provenance](crate::Provenance), from which each label gets the digest that a store would give her.
 
 use crate::access::Caller;
@@ -8,8 +8,8 @@ use crate::bases::FileKeys;
 use crate::cohort::{MemberKey, Version, cohort_of};
 use crate::{MetaState, Provenance, hash_of};
 use sluice_protocol::{
-    Action, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, Labelling, Refusal, Resource,
-    Since,
+    Action, BasePart, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, LEDGER, Labelling,
+    Refusal, Resource, Since,
 };
 use std::collections::BTreeMap;
 
@@ -21,6 +21,7 @@ pub fn identity(key: &[u8], labelling: &Labelling) -> u64 {
 /// What is still known of a job's samples.
 enum Known<'a> {
     Version(&'a Version),
+    Wider(Vec<BasePart>),
     Provenance(&'a Provenance),
 }
 
@@ -35,6 +36,14 @@ impl MetaState {
         Some(hash_of(&(self.datasets.get(name)?.id(), options)))
     }
 
+    /// The blobs of a [`Baseline::Wider`], if this job's output is a version. A merge changes them.
+    pub fn ledger_of(&self, job: JobId) -> Option<Vec<BasePart>> {
+        let (store, version) = self.version_of(job)?;
+        let mut blobs = store.blobs_of(&version.members, LEDGER);
+        blobs.push(*version.summaries.get(LEDGER as usize)?);
+        Some(blobs)
+    }
+
     fn known_of(&self, earlier: JobId, spec: &JobSpec) -> Option<Known<'_>> {
         // The members of a subset have labels that it lacks.
         if self.jobs.get(&earlier).is_some_and(|record| record.spec.program.labels.is_subset) {
@@ -43,8 +52,13 @@ impl MetaState {
         let version = self.store_for(spec).and_then(|store| {
             store.versions().get(&earlier).or(store.head().filter(|head| head.job == Some(earlier)))
         });
+        let wider = || {
+            self.version_of(earlier).filter(|(store, _)| store.is_wider_than(spec))?;
+            self.ledger_of(earlier).map(Known::Wider)
+        };
         version
             .map(|version| Known::Version(version))
+            .or_else(wider)
             .or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
     }
 
@@ -97,6 +111,7 @@ impl MetaState {
                     version.summaries.first().filter(|_| remarks != Some(version.remarks));
                 Baseline::Version(earlier, version.members.clone(), summary.copied())
             }
+            Some((earlier, Known::Wider(blobs))) => Baseline::Wider(earlier, blobs),
             Some((earlier, Known::Provenance(provenance))) => {
                 let (files, mut digests) = (self.input_of(job, spec)?, BTreeMap::<_, u64>::new());
                 for (place, old_key, labelling) in provenance.files_among(&keys()) {

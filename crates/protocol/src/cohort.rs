@@ -144,6 +144,8 @@ pub enum Baseline {
     Version(JobId, Members, Option<BasePart>),
     /// This job's output, whose labels have these [digests](Member::identity) and remarks.
     Output(JobId, Arc<BTreeMap<String, u64>>, Arc<Remarks>),
+    /// This job's version of a wider store. These are the ledger's blobs of its batches, and then its summary.
+    Wider(JobId, Vec<BasePart>),
 }
 
 /// What a reduce does in a job that works on a store. Each makes one blob of one range.
@@ -183,9 +185,13 @@ pub struct ReviewOrder {
 }
 
 impl ReviewOrder {
-    /// The summary that it reads before the batches, which is in the worker's store.
-    pub fn summary(&self) -> Option<BasePart> {
-        if let Some(Baseline::Version(.., summary)) = self.baseline { summary } else { None }
+    /// The baseline's blobs, which it reads before the batches. They are in the worker's store.
+    pub fn baseline_blobs(&self) -> &[BasePart] {
+        match &self.baseline {
+            Some(Baseline::Version(.., summary)) => summary.as_slice(),
+            Some(Baseline::Wider(_, blobs)) => blobs,
+            Some(Baseline::Empty | Baseline::Output(..)) | None => &[],
+        }
     }
 }
 

@@ -243,11 +243,9 @@ impl Store {
         self.has_key(spec, cohort_of(spec).map(|cohort| cohort.key))
     }
 
-    /// Whether it has more records than a job needs. One that tells its changes keeps to its own store, where
-    /// its earlier versions are.
-    fn is_wider_than(&self, spec: &JobSpec) -> bool {
-        spec.changes.is_none()
-            && self.has_key(spec, cohort_of(spec).and_then(|cohort| cohort.wider_key))
+    /// Whether it has more records than a job needs.
+    pub(crate) fn is_wider_than(&self, spec: &JobSpec) -> bool {
+        self.has_key(spec, cohort_of(spec).and_then(|cohort| cohort.wider_key))
     }
 
     fn has_key(&self, spec: &JobSpec, key: Option<ContentHash>) -> bool {
@@ -257,8 +255,9 @@ impl Store {
             && key == cohort_of(&self.spec).map(|cohort| cohort.key)
     }
 
+    /// A job that tells its changes keeps to its own store, since it must be able to add files.
     fn serves(&self, spec: &JobSpec) -> bool {
-        self.is_made_by(spec) || self.is_wider_than(spec)
+        self.is_made_by(spec) || spec.changes.is_none() && self.is_wider_than(spec)
     }
 
     /// Whether a job may add files to it, and move its head.

@@ -104,7 +104,10 @@ impl Goal {
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
             Work::Version(version) => {
                 let mut blobs = step.blobs_of(meta, &version.all_members(), range);
-                blobs.extend(version.earlier_summary(range));
+                match range {
+                    LEDGER => blobs.extend(version.order.baseline_blobs()),
+                    _ => blobs.extend(version.earlier_summary(range)),
+                }
                 blobs
             }
         }
@@ -236,7 +239,9 @@ impl NewSummaries {
     pub fn names_withdrawn_of(&self) -> Option<JobId> {
         match self.order.baseline.as_ref()? {
             Baseline::Version(_, had, _) if had.difference(&self.order.members).is_empty() => None,
-            Baseline::Version(job, ..) | Baseline::Output(job, ..) => Some(*job),
+            Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
+                Some(*job)
+            }
             Baseline::Empty => None,
         }
     }
@@ -257,9 +262,6 @@ impl NewSummaries {
     }
 
     fn earlier_summary(&self, range: Partition) -> Option<BasePart> {
-        match range {
-            LEDGER => self.order.summary(),
-            _ => Some(self.earlier.as_ref()?.summaries[range as usize]),
-        }
+        Some(self.earlier.as_ref()?.summaries[range as usize])
     }
 }

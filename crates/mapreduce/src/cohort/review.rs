@@ -16,8 +16,8 @@ use sluice_protocol::{Baseline, Findings, MemberId, Review, ReviewOrder, compare
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::Write;
 
-/// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. Any
-/// [`ReviewOrder::summary`] comes before those blobs.
+/// Reviews a version by the ledger's blobs of its batches, and writes the ledger's summary. The
+/// [`ReviewOrder::baseline_blobs`] come before those.
 pub fn review(
     job: &dyn Job,
     partition: &PartitionContext<'_>,
@@ -35,8 +35,9 @@ pub fn review(
             return Ok(Review::Relabelled(relabelled));
         }
 
-        let mut census = Census::take(&batches, order)?;
-        census.compare_remarks(job, before_batches.as_part())?;
+        let baseline = Version::open(before_batches.as_part())?;
+        let mut census = Census::take(&batches, order, baseline.as_ref())?;
+        census.compare_remarks(job, baseline.as_ref())?;
         let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
         refuse_confusions(job, &cautions, &census, &entries)?;
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
@@ -182,6 +183,11 @@ struct Label {
 }
 
 impl Label {
+    fn add_to_baseline(&mut self, identity: u64) {
+        let digest = self.digest_in_baseline.get_or_insert(0);
+        *digest = digest.wrapping_add(identity);
+    }
+
     fn is_fresh(&self) -> bool {
         self.digest_in_baseline != Some(self.digest) || self.has_new_remark
     }
@@ -195,13 +201,24 @@ struct Census<'a> {
 }
 
 impl<'a> Census<'a> {
-    fn take(batches: &'a Batches<'_>, order: &'a ReviewOrder) -> Result<Census<'a>> {
+    fn take(
+        batches: &'a Batches<'_>,
+        order: &'a ReviewOrder,
+        stored_baseline: Option<&'a Version<'_>>,
+    ) -> Result<Census<'a>> {
         let mut labels =
             FxHashMap::<_, Label>::with_capacity_and_hasher(order.members.len(), FxBuildHasher);
         let mut baseline = &Members::default();
         match &order.baseline {
             None | Some(Baseline::Empty) => {}
             Some(Baseline::Version(_, members, _)) => baseline = members,
+            Some(Baseline::Wider(..)) => {
+                for member in stored_baseline.ok_or_else(malformed)?.stored_members()? {
+                    for name in member.labels {
+                        labels.entry(name).or_default().add_to_baseline(member.identity);
+                    }
+                }
+            }
             Some(Baseline::Output(_, digests, _)) => {
                 for (name, digest) in digests.iter() {
                     labels.entry(name.as_str()).or_default().digest_in_baseline = Some(*digest);
@@ -219,20 +236,19 @@ impl<'a> Census<'a> {
                     label.digest = label.digest.wrapping_add(*identity);
                 }
                 if baseline.contains(*id) {
-                    let digest = label.digest_in_baseline.get_or_insert(0);
-                    *digest = digest.wrapping_add(*identity);
+                    label.add_to_baseline(*identity);
                 }
             }
         }
         Ok(Census { order, members, labels })
     }
 
-    fn compare_remarks(&mut self, job: &dyn Job, summary: PartBytes<'_>) -> Result<()> {
+    fn compare_remarks(&mut self, job: &dyn Job, baseline: Option<&Version<'_>>) -> Result<()> {
         let job = summarizer(job)?;
         let earlier = match &self.order.baseline {
             Some(Baseline::Output(.., remarks)) => &**remarks,
-            Some(Baseline::Version(.., Some(_))) => {
-                &job.remarks_in(Version::open(summary)?.ok_or_else(malformed)?.summary())?
+            Some(Baseline::Version(.., Some(_)) | Baseline::Wider(..)) => {
+                &job.remarks_in(baseline.ok_or_else(malformed)?.summary())?
             }
             Some(Baseline::Version(.., None) | Baseline::Empty) | None => return Ok(()),
         };
@@ -272,7 +288,9 @@ impl<'a> Census<'a> {
     fn changes(&self) -> Option<Changes> {
         let since = match self.order.baseline.as_ref()? {
             Baseline::Empty => None,
-            Baseline::Version(job, ..) | Baseline::Output(job, ..) => Some(*job),
+            Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
+                Some(*job)
+            }
         };
         let mut changes = Changes { since, ..Changes::default() };
         for (name, label) in &self.labels {

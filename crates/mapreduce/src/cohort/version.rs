@@ -7,7 +7,7 @@
 //!
 //! A summary names members and no batches, so those can be merged under it. It is a stored format.
 
-use super::batch::{Batches, subset_of};
+use super::batch::{Batches, StoredMember, subset_of};
 use super::scan::Totals;
 use super::trailer::{BlobWriter, Kind, Section, decode, encode};
 use super::{Changes, Members, Schema, Subset, malformed, summarizer};
@@ -88,9 +88,13 @@ impl<'a> Version<'a> {
         Ok(labels)
     }
 
+    pub(super) fn stored_members(&self) -> Result<Vec<StoredMember<'_>>> {
+        self.batches.members(&self.all.members)
+    }
+
     /// Each of its members, with those of its labels that the member has.
     pub fn members(&self) -> Result<Vec<(MemberId, Vec<&str>)>> {
-        let mut members = self.batches.members(&self.all.members)?;
+        let mut members = self.stored_members()?;
         for member in &mut members {
             member.labels.retain(|label| !self.all.except.contains(*label));
         }

@@ -336,9 +336,12 @@ impl<'a> Counter<'a> {
         }
         // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
         out.premise(checksum(&self.options.index_chunks.checksum(self.file)));
+        let name = &samples.names[Samples::UNGROUPED as usize];
         if self.saw_ungrouped {
-            let name = &samples.names[Samples::UNGROUPED as usize];
             out.label(name);
+        }
+        // A sample that the header declares must not seem to have changed because some regions lack her reads.
+        if self.saw_ungrouped || self.declares_ungrouped {
             out.premise(checksum(name));
         }
         out.reads(self.fingerprints.finish(self.saw_ungrouped));

@@ -207,7 +207,9 @@ impl World {
         let fresh = baseline.as_ref().map(|baseline| {
             let before = match baseline {
                 Baseline::Empty => BTreeMap::new(),
-                Baseline::Version(since, ..) | Baseline::Output(since, ..) => {
+                Baseline::Version(since, ..)
+                | Baseline::Output(since, ..)
+                | Baseline::Wider(since, _) => {
                     assert!(stores.delivered.contains(since), "job {since} was never delivered");
                     totals(stores.expected[since].iter())
                 }
@@ -240,7 +242,9 @@ impl World {
             (None, _) => "a store made its own head",
             (_, None) => "a whole output came from a store",
             (_, Some(Baseline::Empty)) => "changes had no baseline",
-            (_, Some(Baseline::Version(..))) => "changes were told since a version",
+            (_, Some(Baseline::Version(..) | Baseline::Wider(..))) => {
+                "changes were told since a version"
+            }
             (_, Some(Baseline::Output(..))) => "changes were told since an ordinary output",
         });
         self.marks.note(if earlier.is_empty() {

@@ -134,6 +134,7 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
             Baseline::Empty => BTreeMap::new(),
             Baseline::Version(_, members, _) => digests(members),
             Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
+            Baseline::Wider(..) => unreachable!("no simulated job has a wider store"),
         };
         let mut now = digests(&order.members);
         now.retain(|label, digest| before.get(label) != Some(digest));

@@ -220,6 +220,29 @@ fn a_night_over_regions_tells_its_changes_beside_the_store_of_the_whole_genome()
 }
 
 #[test]
+fn a_night_over_sites_tells_its_changes_since_a_job_that_read_the_whole_genomes_store() {
+    let sandbox = cluster_and_cohort();
+    changes(&sandbox, "", "");
+    sandbox.write("sites.vcf", "c\t1000\t.\tA\tC\n");
+    let sites = "--sites sites.vcf --only-sites";
+    assert_eq!(new_files(&run(&sandbox, "", sites).1), 0);
+    withdraw(&sandbox, "b");
+    add(&sandbox, "c2", "c", 3500);
+    add(&sandbox, "g", "g", 7000);
+    assert_eq!(changes(&sandbox, "", sites).0, "b withdrawn, c changed, g added");
+    assert_eq!(changes(&sandbox, "", sites).0, "");
+}
+
+#[test]
+fn nobody_has_changed_for_having_no_reads_in_the_regions() {
+    let sandbox = cluster_and_cohort();
+    run(&sandbox, "--stages 1", "");
+    assert!(run(&sandbox, "", "--regions c:900-1100").1.reused_bytes > 0);
+    let afresh = changes(&sandbox, "--reuse none", "--regions c:900-1100");
+    assert_eq!(afresh, (String::new(), 6));
+}
+
+#[test]
 fn a_readmission_outdates_an_output_though_it_changes_no_file() {
     let sandbox = cluster_and_cohort();
     sandbox.ok("data withdraw reads a");

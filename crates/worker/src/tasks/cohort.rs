@@ -66,12 +66,12 @@ impl Runner<'_> {
         input: StageInput,
         part: PartPaths,
     ) -> Result<Part> {
-        let earlier = match step {
-            CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier,
-            CohortStep::Review(ref order) => order.summary(),
-            CohortStep::Append(_) | CohortStep::Merge(_) => None,
+        let earlier = match &step {
+            CohortStep::Summarize(SummaryOrder { earlier, .. }) => earlier.as_slice(),
+            CohortStep::Review(order) => order.baseline_blobs(),
+            CohortStep::Append(_) | CohortStep::Merge(_) => &[],
         };
-        let (blob, blobs) = (part.blob, Vec::from_iter(earlier.into_iter().chain(batches)));
+        let (blob, blobs) = (part.blob, [earlier, &batches].concat());
         let call = |blobs: InputFile| Call::ReduceRange { step, input, blobs, part };
         let (part, review): (Part, Option<Review>) =
             self.call_with_blobs(&blobs, Some(&self.worker.store), call)?;

@@ -205,14 +205,24 @@ pub(super) fn check_not_lost(
     members: &Members,
     baseline: &Option<Baseline>,
 ) -> Result<(), Refusal> {
-    let lost = |members| {
-        store.batches_of(members).filter_map(|batch| cluster.lost_ranges(store, batch).next())
+    let lost = |store: &Store, members: &Members| {
+        let batches = store.batches_of(members);
+        Vec::from_iter(batches.filter_map(|batch| cluster.lost_ranges(store, batch).next()))
     };
-    match baseline {
-        _ if lost(members).next().is_some() => Err(Refusal::failed(
+    if !lost(store, members).is_empty() {
+        return Err(Refusal::failed(
             "the cohort store has lost some of its files; submit the job again",
-        )),
-        Some(Baseline::Version(job, members, _)) if lost(members).any(|range| range == LEDGER) => {
+        ));
+    }
+    let earlier = match baseline {
+        Some(Baseline::Version(job, members, _)) => Some((job, store, members)),
+        Some(Baseline::Wider(job, _)) => {
+            cluster.meta().version_of(*job).map(|(wider, version)| (job, wider, &version.members))
+        }
+        Some(Baseline::Empty | Baseline::Output(..)) | None => None,
+    };
+    match earlier {
+        Some((job, store, members)) if lost(store, members).contains(&LEDGER) => {
             Err(Refusal::failed(format!(
                 "the output of job {job} is lost, and with it the list of its samples; remove it with \
                  `sluice data rm job-{job}`, and submit the job again"
@@ -240,6 +250,8 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
             !store.is_attached()
                 || !version.all_members().difference(store.held()).is_empty()
                 || version.earlier.as_ref().is_some_and(is_gone)
+                || matches!(&version.order.baseline, Some(Baseline::Wider(job, blobs))
+                    if cluster.meta().ledger_of(*job).as_ref() != Some(blobs))
                 || check_not_lost(cluster, store, &version.order.members, &version.order.baseline)
                     .is_err()
         }
