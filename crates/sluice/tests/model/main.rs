@@ -7,7 +7,7 @@
 //! another on a cluster, which reuses what it can. A third has larger cases, for workers of [many_threads].
 //!
 //! ```sh
-//! cargo test --release --workspace --test model              # 300 cases; SEEDS=N for another number
+//! cargo test --release --workspace --test model              # 300 cases; FIRST_SEED=M SEEDS=N for others
 //! MINUTES=60 cargo test --release --workspace --test model   # new cases, for an hour
 //! SEED=17 cargo test --release --workspace --test model      # one case, whose files are kept
 //! ```
@@ -100,7 +100,10 @@ fn explore_on(
     let seeds = Mutex::new(match setting("SEED") {
         Some(seed) => seed..seed + 1,
         None if deadline.is_some() => rand::random::<u32>().into()..u64::MAX,
-        None => 0..setting("SEEDS").unwrap_or(cases),
+        None => {
+            let first = setting("FIRST_SEED").unwrap_or(0);
+            first..first + setting("SEEDS").unwrap_or(cases)
+        }
     });
     let goes_on = || {
         failed_seeds.lock().unwrap().is_empty()

@@ -39,7 +39,7 @@ fn check_samples(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let places: [&[Place]; 2] = [&[Place::Uploaded], &[Place::Adopted]];
     let (mut study, consents) =
         (Study::begin_in(&places, sandbox, seed, tally), &mut Consents::default());
-    let has_sheet = study.rng.random_bool(0.3);
+    let has_sheet = study.rng.random_bool(0.3) || !study.options.sample_sheet.is_empty();
     for _ in 0..10 {
         study.count_some(consents, has_sheet);
         match study.rng.random_range(0..8) {
@@ -95,9 +95,34 @@ impl Study<'_> {
         }
     }
 
+    /// A line for a group in any file may be refused once some file has joined. Each file that lists the group
+    /// then gets that line for itself, so that nobody's reads change hands.
+    fn settle_the_sheet(&mut self) {
+        let (files, mut accepted) = (self.files(), self.options.clone());
+        if !rules::remove_refused(&self.genome.contigs, &files, &mut accepted, false) {
+            return;
+        }
+        let sheet = &mut accepted.sample_sheet;
+        for line in self.options.sample_sheet.iter().filter(|line| line.file.is_none()) {
+            for file in &files {
+                let own = SheetLine { file: Some(file.name.clone()), ..line.clone() };
+                let is_listed =
+                    file.groups.iter().any(|group| Some(&group.id) == own.read_group.as_ref());
+                let overrules = |other: &SheetLine| {
+                    other.file == own.file && other.read_group == own.read_group
+                };
+                if is_listed && !sheet.iter().any(overrules) {
+                    sheet.push(own);
+                }
+            }
+        }
+        self.options = accepted;
+    }
+
     fn count_some(&mut self, consents: &mut Consents, has_sheet: bool) {
         if has_sheet {
             self.extend_the_sheet();
+            self.settle_the_sheet();
         }
         let (mut people, is_subset) = (self.people(consents), self.rng.random_bool(0.4));
         self.options.pooled = !has_sheet && !is_subset && self.rng.random_bool(0.2);
