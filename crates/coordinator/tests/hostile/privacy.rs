@@ -149,6 +149,7 @@ fn changes() -> Vec<Request> {
             token: "t".into(),
             consent: Consent::Readmit(Default::default()),
         },
+        Request::Undeclared { name: "genome".into(), file: "f".into() },
         Request::RemoveStore { name: "genome".into(), store: "1".into() },
         as_edit(put("genome", &[1], 1)),
         as_edit(Request::Adopt {
