@@ -12,6 +12,7 @@ use sluice_protocol::{
     Action, ContentHash, CountedAs, DataFile, Descendant, Descendants, FilePage, Input, JobId,
     ListedFile, MemberId, Resource, name_hash,
 };
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,18 @@ impl Entry {
             before < PAGE_ITEMS
         };
         self.dataset.files.iter().skip(from).take_while(fits).collect()
+    }
+
+    /// One of its files without the marks of the withdrawals that came after this job.
+    fn as_read_by<'a>(&self, job: JobId, file: &'a DataFile) -> Cow<'a, DataFile> {
+        let is_earlier = |label: &u64| {
+            self.withdrawals.current.get(label).is_none_or(|withdrawal| withdrawal.last_job < job)
+        };
+        let (marks, mut then) = (&file.labels.withdrawn, Cow::Borrowed(file));
+        if !marks.iter().all(is_earlier) {
+            then.to_mut().labels.withdrawn = marks.iter().copied().filter(is_earlier).collect();
+        }
+        then
     }
 }
 
@@ -99,7 +112,9 @@ impl MetaState {
         from: u32,
         keys: impl Fn(&[&DataFile]) -> FileKeys,
     ) -> FilePage {
-        let page = entry.labelled_page(from as usize);
+        let as_read = |file| job.map_or(Cow::Borrowed(file), |job| entry.as_read_by(job, file));
+        let page = Vec::from_iter(entry.labelled_page(from as usize).into_iter().map(as_read));
+        let page = Vec::from_iter(page.iter().map(Cow::as_ref));
         let mut counted = vec![None; page.len()];
         if let Some((store, version)) = job.and_then(|job| self.version_of(job)) {
             let member =

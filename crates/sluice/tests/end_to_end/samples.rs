@@ -227,6 +227,20 @@ fn anothers_file_with_the_same_bytes_as_hers_can_be_added_again() {
 }
 
 #[test]
+fn a_shared_file_keeps_its_sheets_names_between_a_withdrawal_and_the_next_night() {
+    let sandbox = three_files();
+    sandbox.write(
+        "sheet",
+        "sample,file,read_group\nAda,one.sam,\nBea,mixed.sam,0\nCleo,mixed.sam,1\n",
+    );
+    sandbox.ok("data put cohort cohort/one.sam cohort/mixed.sam");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --deliver changes data:cohort"));
+    sandbox.ok("data withdraw cohort Bea");
+    assert_eq!(sandbox.ok("data ls cohort --samples")["unknown_files"], json!([]));
+    assert_eq!(sandbox.ok("data withdraw cohort Cleo")["dropped_files"], json!(["mixed.sam"]));
+}
+
+#[test]
 fn a_sheet_can_give_a_copy_of_her_shared_file_to_others() {
     let sandbox = three_files();
     sandbox.shell("cp cohort/mixed.sam cohort/mirror.sam; cp cohort/mixed.sam cohort/late.sam");
