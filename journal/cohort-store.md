@@ -136,3 +136,6 @@ A base saves five sixths of the bytes and half of the work, in the very job that
 
 For an hour, jobs with `--regions` read the store of the whole genome (0332ef50). An independent check then found that the next night over those regions could not tell its changes: it has a store of its own, and only
 the other's ledger knows the samples of files that have since been dropped. So we took that back. `--only-sites` still reads the whole genome's store, since otherwise every new list of sites would read the files again.
+
+That left the same gap for `--only-sites`, where a night called every sample new and listed no withdrawal. Its review now reads the ledger of the other store's version beside its own. A file has the same identity in both stores,
+so nothing new is stored. A list of names in the log would have cost 2.5 MB for each such job at 250,000 samples, and would have had to be erased too. With this, `--regions` could read the wider store again, which has not been tried.

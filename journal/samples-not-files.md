@@ -40,6 +40,8 @@ A repeated withdrawal seemed harmless. But it traced her shared file again, now 
 
 A readmission seemed to need no record. But the next withdrawal then blamed an output from her absence, and removed it. A job forgets its rules when it ends, so the data set now keeps the range of jobs of each ended withdrawal.
 
+A copy of her shared file takes over its mark, since it may be that file renamed. Jobs then failed if a sheet gave the copy to others. Now only the file of the original name must keep her lines, and a copy needs a line for every group.
+
 A header does not tell whether a file has reads without a group, and the outputs' names seemed to. But the plain model lost such reads when no output had them yet, and so would a job with regions or strict filters.
 Now the withdrawal reads a file before it drops it, and the guess from the outputs is gone. Reading every file when it is added would have decompressed each night's input twice.
 A count of the whole genome is trusted only for an adopted file, whose bytes stay on its disk, and which may have been deleted since it was counted. Keeping every uncounted file would have left most people's own files in the data set.

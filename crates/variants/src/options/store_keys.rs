@@ -23,7 +23,7 @@ impl Variants {
     }
 
     /// The same for the pileups of the whole genome, if this job makes only those of its sites. A job with
-    /// `--regions` keeps to its own, since the next night over them may have to tell its changes since this one.
+    /// `--regions` keeps to its own: see journal/cohort-store.md.
     pub(crate) fn wider_store_key(&self) -> Option<ContentHash> {
         self.pileup_keys()
             .get(1)
