@@ -123,9 +123,11 @@ impl KeptInput {
         }
     }
 
-    /// Whether a worker's question may bring back runs that the job has lost.
+    /// Whether a worker's question may bring back runs that the job has lost. A new leader cannot tell
+    /// whose runs a worker has, unless the job has hardly begun.
     fn may_recover(&self, job: &JobCore, worker: NodeId) -> bool {
         job.absentees.departures(worker) > 0
+            || job.is_inherited && job.plan.is_some()
             || !self.questions[&worker].files.is_disjoint(&self.lost_files)
     }
 
