@@ -185,3 +185,32 @@ fn transfers_that_take_two_uplinks_by_turns_do_not_starve_one_that_needs_both() 
     }
     assert!(scenario.pairs().contains(&(15, 35)), "{:?}", scenario.pairs());
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "a held slot does not count against a new uplink"]
+fn a_slot_that_is_held_for_a_silent_sender_counts_by_what_is_stated_later() {
+    let mut scenario = Scenario::stated(9, 60, None);
+    scenario.want(1, 0, 20);
+    let last_heard = scenario.now;
+    scenario.table.node_left(last_heard, NodeId(0));
+    for _ in 0..100 {
+        scenario.table.note_silence(scenario.now, |_| Some(last_heard));
+        scenario.pass(Duration::from_millis(50));
+    }
+    scenario.state(60, Some(1));
+    assert_eq!(scenario.table.counts().busy, 1);
+    scenario.want(1, 1, 40);
+    assert_eq!(scenario.pairs(), [(0, 20)], "a held slot does not count against a new uplink");
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "a fast transfer waits for its flow's slow ones"]
+fn a_heavy_transfer_does_not_wait_for_all_light_ones_of_its_own_flow() {
+    let mut scenario = Scenario::stated(9, 20, None);
+    scenario.want_all([(0, 20), (0, 21), (0, 1)]);
+    scenario.pass(Duration::from_secs(5));
+    assert_eq!(scenario.pairs()[..2], [(0, 20), (0, 21)]);
+    assert!(scenario.pairs().contains(&(0, 1)), "a fast transfer waits for its flow's slow ones");
+}

@@ -1,0 +1,86 @@
+//! How an adoption from shared storage shares out its hashing, as a scenario told to a whole leader.
+
+mod rig;
+
+use rig::{happen, hello};
+use sluice_coordinator::{Command, Event, SessionId};
+use sluice_protocol::{
+    AdoptOptions, ContentHash, FoundFile, FromLeader, Inventory, PlainFile, Reply, Request, Role,
+    RollCall, Time, ToLeader,
+};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const OPERATOR: SessionId = SessionId(0);
+const WORKERS: [SessionId; 3] = [SessionId(1), SessionId(2), SessionId(3)];
+
+#[test]
+fn an_adoption_from_shared_storage_outlives_one_of_its_hashers() {
+    let (mut leader, hash) = (rig::leader(Default::default()), ContentHash::of(b"words"));
+    let mut events = VecDeque::from(WORKERS.map(|session| {
+        let name = format!("w{}", session.0);
+        Event::Opened(session, hello(&name, &name, Some(Inventory::default())), Role::Worker)
+    }));
+    events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
+    let (mut lost, mut replies) = (None, Vec::new());
+    for second in 0..20 {
+        let now = Time(0) + Duration::from_secs(second);
+        let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        let alive = WORKERS.into_iter().chain([OPERATOR]).filter(|session| Some(*session) != lost);
+        events.extend(alive.map(|session| Event::Received(session, heartbeat())));
+        events.push_back(Event::Tick);
+        let request = match second {
+            5 => Some(Request::Adopt {
+                name: "text".into(),
+                token: "once".into(),
+                folder: "/shared".into(),
+                options: AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() },
+                edit: None,
+            }),
+            19 => Some(Request::Dataset("text".into())),
+            _ => None,
+        };
+        events.extend(
+            request.map(|request| Event::Received(OPERATOR, ToLeader::Request(second, request))),
+        );
+        while let Some(event) = events.pop_front() {
+            for command in happen(&mut leader, now, event) {
+                match command {
+                    Command::Send(worker, FromLeader::List(_, _, options, ..))
+                        if !options.is_lazy && lost.is_none() =>
+                    {
+                        lost = Some(worker);
+                        events.push_back(Event::Closed(worker));
+                    }
+                    Command::Send(worker, FromLeader::List(number, _, options, ..)) => {
+                        let found =
+                            found(if options.is_lazy { ContentHash::default() } else { hash });
+                        events.push_back(Event::Received(
+                            worker,
+                            ToLeader::Listed(number, Ok(vec![found])),
+                        ));
+                    }
+                    Command::Send(OPERATOR, FromLeader::Reply(_, reply)) => {
+                        replies.push(reply.unwrap())
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    assert!(lost.is_some(), "no worker was told to hash");
+    let Some(Reply::Dataset(dataset, _)) = replies.pop() else { panic!("there is no data set") };
+    assert_eq!((dataset.files[0].hash, dataset.files[0].adopted_copies().count()), (Some(hash), 2));
+}
+
+fn found(hash: ContentHash) -> FoundFile {
+    let file = PlainFile { path: "/shared/words".into(), ..PlainFile::default() };
+    FoundFile {
+        inspection: Default::default(),
+        name: "words".into(),
+        bytes: 5,
+        hash,
+        file,
+        id: None,
+    }
+}
