@@ -68,11 +68,18 @@ pub const MAX_SPARE_HOLDERS: usize = 16;
 pub const IDLE_BEFORE_SPARE_RUNS: Duration = Duration::from_secs(10);
 /// A worker that has refused one is sent no other for this long.
 pub const SPARE_REFUSAL_LASTS: Duration = Duration::from_secs(600);
-/// A job that has lost a worker looks this often whether its checkpoint is up to date.
+/// A job keeps a checkpoint from this age on, or from when it loses a worker. Before that it could save
+/// little more than a new leader's wait for the silent workers costs anyway. See `journal/checkpoints.md`.
+pub const CHECKPOINT_FROM_AGE: Duration = Duration::from_secs(30);
+/// It looks whether that is up to date when a wave is finished, and otherwise this often. That goes over its
+/// map outputs, so there is at least the second pause for each.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// The orphans in one entry of the log, and in a job's whole checkpoint.
+pub const CHECKPOINT_PAUSE_PER_OUTPUT: Duration = Duration::from_micros(200);
+/// The map outputs in one entry of the log, and in all jobs' checkpoints. The reserve is the part of the
+/// latter that is only for those which no worker holds.
 pub const MAX_CHECKPOINT_UPDATE_BYTES: u64 = 1 << 20;
-pub const MAX_CHECKPOINT_BYTES: u64 = 16 << 20;
+pub const MAX_CHECKPOINT_BYTES: u64 = 128 << 20;
+pub const CHECKPOINT_RESERVE_BYTES: u64 = 16 << 20;
 /// How often a job that makes no progress is reconciled. This finds tasks that have timed out,
 /// which send no event.
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);

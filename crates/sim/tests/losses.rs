@@ -36,9 +36,7 @@ fn finished_waves_outlive_a_worker_and_then_the_leader() {
     assert!(copied < 0.4, "{copied} of the output was made after the failover");
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "finished waves are made again"]
 fn finished_waves_outlive_a_worker_that_is_lost_with_the_leader() {
     assert!(copied_by_the_next_leader(Duration::ZERO) < 0.4, "finished waves are made again");
 }

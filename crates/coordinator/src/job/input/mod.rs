@@ -11,7 +11,7 @@
 //!
 //! [`MapStage`] joins the tables, and carries out what [`policy`] decides. Its steps are in
 //! [`planning`], [`readers`], [`reuse`], [`start`], [`finish`], [`outputs`], [`recompute`], [`copies`],
-//! [`exposure`], [`orphans`], [`comparison`] and [`duplicates`], and what it does about faults is here.
+//! [`exposure`], [`logged`], [`comparison`] and [`duplicates`], and what it does about faults is here.
 
 pub(super) mod attempts;
 mod checks;
@@ -23,8 +23,8 @@ mod exclusive;
 mod exposure;
 mod finish;
 pub(super) mod locality;
+mod logged;
 pub(super) mod order;
-mod orphans;
 mod outputs;
 mod planning;
 mod readers;

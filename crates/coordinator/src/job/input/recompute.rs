@@ -8,7 +8,7 @@
 //!
 //! If a split turns out otherwise than before, the lost output is invalidated after all. A split
 //! need not be mapped if its [kept run](super::reuse) can still be had. To a new leader a replacement is a
-//! map output like any other, and the rest of the lost one is an [orphan](super::orphans).
+//! map output like any other, and the rest of the lost one comes [from the log](super::logged).
 
 use super::*;
 

@@ -8,7 +8,7 @@ use super::partitions::hash;
 use crate::cluster::Cluster;
 use crate::job::context::Context;
 use crate::job::input::MapStage;
-use sluice_catalog::checkpoint::{FinishedWave, Orphan};
+use sluice_catalog::checkpoint::{FinishedWave, LoggedOutput};
 use sluice_protocol::{MapOutputId, Part, Partition, Wave};
 use sluice_slots::NodeId;
 use std::sync::Arc;
@@ -39,17 +39,19 @@ impl Stage {
             .then(|| self.sources.maker(id))
     }
 
-    /// All such map outputs, and the waves in which each has records.
-    pub fn orphans(&self) -> impl Iterator<Item = (MapOutputId, &[Wave])> {
-        self.sources
-            .iter()
-            .filter_map(|(id, holder, waves)| holder.is_none().then_some((id, waves)))
+    /// The job's map outputs, and the waves in which each has records.
+    pub fn sources(&self) -> impl Iterator<Item = (MapOutputId, &[Wave])> {
+        self.sources.iter().map(|(id, _, waves)| (id, waves))
     }
 
-    pub fn describe_orphan(&self, cluster: &Cluster, input: &MapStage, id: MapOutputId) -> Orphan {
-        let mut orphan = input.describe(id, cluster.workers()[self.sources.maker(id)].name.clone());
-        orphan.output.segments = self.source_segments[&id].to_vec();
-        orphan
+    pub fn describe_source(
+        &self,
+        cluster: &Cluster,
+        input: &MapStage,
+        id: MapOutputId,
+    ) -> LoggedOutput {
+        let maker = cluster.workers()[self.sources.maker(id)].name.clone();
+        input.describe(id, maker, &self.source_segments[&id])
     }
 
     /// Takes in what the log has of a wave.

@@ -1,11 +1,11 @@
-//! The map outputs that no worker holds, as the job's [checkpoint](sluice_catalog::checkpoint) has them.
+//! Map outputs as the job's [checkpoint](sluice_catalog::checkpoint) has them.
 
 use super::MapStage;
 use super::coverage::Claim;
 use super::outputs::Lineage;
 use crate::job::context::Context;
-use sluice_catalog::checkpoint::Orphan;
-use sluice_protocol::{AttemptId, FlushedSplit, MapOutput, MapOutputId, Split};
+use sluice_catalog::checkpoint::LoggedOutput;
+use sluice_protocol::{AttemptId, FlushedSplit, MapOutput, MapOutputId, Segment, Split};
 use sluice_slots::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,8 +22,8 @@ impl MapStage {
         MapOutputId(xxh3_64_with_seed(&Vec::from_iter(starts.flat_map(u64::to_le_bytes)), id.0))
     }
 
-    /// A map output as its maker would describe it, but without its segments.
-    pub fn describe(&self, id: MapOutputId, maker: String) -> Orphan {
+    /// A map output as its maker would describe it.
+    pub fn describe(&self, id: MapOutputId, maker: String, segments: &[Segment]) -> LoggedOutput {
         let &Lineage {
             ref splits,
             ref accumulators,
@@ -57,18 +57,19 @@ impl MapStage {
         let output = MapOutput {
             id: self.lasting_name(id),
             splits: splits.iter().enumerate().map(describe).collect(),
-            segments: Vec::new(),
+            segments: segments.to_vec(),
             accumulators: accumulators.clone(),
             reads: reads.unpack(),
         };
-        Orphan { maker, output, is_remainder }
+        LoggedOutput::new(maker, &output, is_remainder)
     }
 
-    /// Takes an orphan in as if its maker had reported it. The stages must then hear that it has left.
-    pub fn inherit(&mut self, cx: &mut Context, maker: NodeId, orphan: &Orphan) {
-        let id = orphan.output.id;
-        self.flushed(cx, maker, orphan.output.clone());
-        if orphan.is_remainder {
+    /// Takes one in as if its maker had reported it. The stages must then hear that it has left.
+    pub fn inherit(&mut self, cx: &mut Context, maker: NodeId, logged: &LoggedOutput) {
+        let Some(output) = logged.output() else { return };
+        let id = output.id;
+        self.flushed(cx, maker, output);
+        if logged.is_remainder {
             self.recompute(id);
             self.lost.entry(id).and_modify(|lost| lost.is_remainder = true);
         }
