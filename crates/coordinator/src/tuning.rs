@@ -390,8 +390,10 @@ pub const BASE_READ_PATIENCE: Duration = Duration::from_secs(5);
 /// would take to map again.
 pub const SILENT_DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// A reduce without a base is tried elsewhere too after this long without progress. A worker's first
-/// report of progress can take 40 s.
-pub const SILENT_REDUCE_PATIENCE: Duration = Duration::from_secs(50);
+/// report of progress can take 10 s.
+pub const SILENT_REDUCE_PATIENCE: Duration = Duration::from_secs(15);
+/// Doing without a base or a cohort store costs far more, so a silent reduce on one has this long.
+pub const STORED_INPUT_PATIENCE: Duration = Duration::from_secs(50);
 /// How often one job goes round stalled senders, each time avoiding the worker for twice as long.
 pub const MAX_DETOURS: u32 = 3;
 /// The first time lasts no longer than this.

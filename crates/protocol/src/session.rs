@@ -14,7 +14,7 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a worker judges whether its long tasks are making progress.
-pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How long a worker keeps a blob in its trash, unless room is short.
 pub const KEEP_TRASH: Duration = Duration::from_secs(7 * 86_400);
@@ -111,7 +111,7 @@ pub enum ToLeader {
     /// A transfer left this blob here. This is reported separately, because a transfer that was
     /// aborted just as it finished is never reported as stored.
     Kept(BlobId),
-    /// The worker has had a flush, a reduce or a stage task of this job for a whole
+    /// The worker has had a flush, a reduce, a stage task or a whole file's map of this job for a whole
     /// [`PROGRESS_INTERVAL`], and all of those are getting on or are in line behind tasks that are.
     Progress(JobId),
     /// A task has something to tell the job's user. This comes before the task's result.

@@ -238,6 +238,57 @@ fn a_rival_whose_link_crawls_gives_way_to_a_holder_that_has_become_free() {
     }
 }
 
+/// Lets a map of a whole file hang, and has its other holder begin a rival that needs five minutes.
+fn begin_a_long_rival(world: &mut World) -> usize {
+    let (client, hung) = hang_a_map(world, 2, "installments");
+    world.worker(1 - hung).speed = 40_000.0 / 300.0;
+    world.after(ms(20_000), move |world| world.worker(1 - hung).speed = 50e6);
+    client
+}
+
+#[test]
+fn a_rival_that_is_long_and_gets_on_is_not_begun_again() {
+    for seed in 0..4 {
+        let mut world = cluster(seed);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        let client = begin_a_long_rival(&mut world);
+        assert!(!world.answers_within(ms(250_000), &[client]), "seed {seed}: the rival was short");
+        world.commits_within(ms(100_000), client, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_split_soon_leaves_holders_that_are_known_to_be_slow() {
+    for seed in 0..4 {
+        let mut world = cluster(seed);
+        world.checker.input = vec![400_000];
+        (0..2).for_each(|node| world.worker(node).speed = 1e3);
+        (2..WORKERS).for_each(|node| world.kill(node));
+        let first = world.submit_adopted_on(|_| vec![0, 1]);
+        world.commits_within(ms(3_600_000), first, "on the holders");
+        (2..WORKERS).for_each(|node| world.start(node));
+        let second = world.submit("ada", 0);
+        world.commits_within(ms(3_600_000), second, "on all");
+
+        (world.workload.unsplittable_file, world.checker.mapped_bytes) = (Some(0), 0);
+        let third = world.submit("ada", 0);
+        world.spec_of(third).inputs = vec![Input::Dataset("reads".into())];
+        assert!(world.run(ms(90_000), |world| world.checker.mapped_bytes > 0), "seed {seed}");
+    }
+}
+
+/// A known issue. Nobody knows that the rival's thread is slow.
+#[test]
+#[should_panic = "a slow thread is waited for"]
+fn a_file_that_cannot_be_split_soon_leaves_a_slow_thread_that_was_never_timed() {
+    let mut world = cluster(0);
+    world.workload.unsplittable_file = Some(0);
+    let client = begin_a_long_rival(&mut world);
+    let is_soon = world.answers_within(ms(60_000), &[client]);
+    world.commits_within(ms(100_000), client, "in the end");
+    assert!(is_soon, "a slow thread is waited for");
+}
+
 /// A known issue. The disk is sound, and only the task is stuck.
 #[test]
 #[should_panic = "a stuck task is waited for"]
@@ -262,9 +313,7 @@ fn a_map_whose_rival_hangs_too_is_soon_raced_again() {
     assert!(is_soon, "a stuck task is waited for");
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "a stuck task is waited for"]
 fn a_reduce_that_hangs_is_tried_elsewhere_as_soon_as_a_map() {
     let (mut world, client) = hang_a_reduce(0);
     let is_soon = world.answers_within(ms(30_000), &[client]);

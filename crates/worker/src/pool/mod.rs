@@ -134,6 +134,13 @@ impl Pool {
         let (State { queues, measured_at, .. }, now) = (&mut *lock(&self.state), Instant::now());
         // If this call comes late, a task may be old enough and yet never have been measured.
         let last = measured_at.replace(now);
+        let running = queues.running.iter().map(|running| &running.ticket);
+        if running
+            .chain(queues.waiting().map(|(ticket, _)| ticket))
+            .all(|ticket| ticket.watched_since.is_none())
+        {
+            return Vec::new();
+        }
         let is_old = |since| now - since >= PROGRESS_INTERVAL && Some(since) <= last;
         let (mut advancing_tasks, mut advancing_users) = (BTreeSet::new(), BTreeSet::new());
         for Running { ticket, task, .. } in &mut queues.running {

@@ -67,9 +67,13 @@ impl<D: Disk> Work<D> {
         }
     }
 
-    /// Whether the leader gives it up if it shows no progress. A slow map is only raced.
+    /// Whether the leader gives it up if it shows no progress. A slow map is only raced, but the
+    /// rival of one that has a whole file may be long too, and should then not be begun again.
     pub fn can_time_out(&self) -> bool {
-        matches!(self, Work::Flush(_) | Work::Reduce(_) | Work::Stage(_))
+        match self {
+            Work::Map(task) => task.split.range == (0..task.file_bytes),
+            _ => matches!(self, Work::Flush(_) | Work::Reduce(_) | Work::Stage(_)),
+        }
     }
 
     /// The partition that it reduces, in any stage.

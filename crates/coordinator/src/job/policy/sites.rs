@@ -7,7 +7,7 @@ use super::placement::{ReduceView, can_all_be_sent, is_unwell};
 use crate::cluster::Cluster;
 use crate::job::context::JobCore;
 use crate::tuning::{
-    BASE_READ_PATIENCE, CRAWL_FACTOR, MIN_TASK_TIMEOUT, RECONNECT_GRACE, SILENT_REDUCE_PATIENCE,
+    BASE_READ_PATIENCE, CRAWL_FACTOR, MIN_TASK_TIMEOUT, RECONNECT_GRACE, STORED_INPUT_PATIENCE,
     TRANSFER_COST_IN_PART_BYTES,
 };
 use rustc_hash::FxHashMap;
@@ -162,7 +162,7 @@ pub(in crate::job) fn is_holding_up(view: &ReduceView, partition: Partition) -> 
         let heard = entry.attempts.running()?.1.max(job.workers.get(&reducer)?.last_progress);
         let blobs = Some(blobs(job, cluster, partition)).filter(|blobs| !blobs.is_empty())?;
         let others = || readers(cluster, &job.program, &blobs).filter(|id| *id != reducer);
-        let mut allowed = SILENT_REDUCE_PATIENCE;
+        let mut allowed = STORED_INPUT_PATIENCE;
         if others().next().is_some() {
             allowed *= 2;
         } else if job.seems_hung(reducer) || cluster.is_stalled(reducer) {
