@@ -43,9 +43,10 @@ restart now adds 7 to 8%.
 | known issue | what was done |
 |---|---|
 | A rival on a crawling link keeps the file's other holder from racing. | A rival that has waited 10 s for its input gives way to a holder that is free. On real processes that alone left the job at 94 s, since the input still crawled out of the holder's port. With that transfer recalled, it took 25 and 32 s on a busy machine. |
-| A reduce hangs, or a map's second try, or a map on its only holder. | Left. The first costs 50 s once, and the others take two faults. Shorter waits would repeat sound tasks that are merely long. |
-| A silent sender's slot idles for 18 s, and workers that are lost with the leader idle slots for 17 s. | Left. That is about 1% of a night, and it is what keeps the transfers within the slots. |
-| A drain does not end if one pair of workers shares over 100,000 files. | Left. A cohort of 100,000 files on 400 workers has about one for each pair. |
+| A reduce hangs. | It is [tried elsewhere after 15 s](bugs/hung-reduce-is-waited-for.md), where it was 50 s. |
+| A task's second try hangs, or a map on its only holder. | Left. These take two faults. Shorter waits would repeat sound tasks that are merely long. |
+| A silent sender's slot idles for 18 s, and workers that are lost with the leader idle slots for 17 s. | Left. That is about 1% of a night, and it is what keeps the transfers within the slots. [Checkpoints](checkpoints.md#the-idle-slots-stay) has the argument. |
+| A drain does not end if one pair of workers shares over 100,000 files. | [Mended](bugs/drain-never-ends-with-many-files.md). |
 
 ## A false alarm
 

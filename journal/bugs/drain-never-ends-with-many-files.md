@@ -9,6 +9,7 @@
 **Test.** `a_drain_ends_though_the_other_copies_do_not_fit_into_a_few_orders`.
 
 **Attack.** Another independent tester saw drains of 15,000 to 97,000 files end, the last after 497 s. With 103,000 on one pair of workers it had not ended after 640 s.
-A worker remembers its readings of only 100,000 copies, so it probably never would. That is among the known issues.
+A worker remembered its readings of only 100,000 copies, so it never would have. It now remembers one more for each copy that the latest drain has had read
+(`every_copy_that_was_read_for_a_drain_is_remembered_until_the_next`).
 
 **Cost.** The leader sorts the copies that are due.
