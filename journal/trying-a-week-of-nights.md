@@ -26,6 +26,7 @@ All of it ran at `801e12f9` on one busy machine, with three schedulers and five 
 | A drain stopped that night's adoption, with "1 of --expect-workers in place of w2". We had never set that option. | The drain says so, and the message is plainer. |
 | A forgotten worker stayed in `sluice nodes` as down, also after a restart. | It is not listed. |
 | A night that read no file said that it had mapped 36.9 MB on 0 workers. | `map` leaves out what was reused. |
+| A region beyond its contig's end, as from another assembly, silently had no carriers. | It gets a warning. A refusal would break scripts that tile the genome. |
 | Python could ask a data set's output questions, but not fetch it. | It has `fetch`. |
 | The tutorial ended before the first night. | It has one, and two questions. |
 

@@ -135,6 +135,10 @@ fn an_allele_without_a_row_is_counted_from_the_store_for_those_who_may_read_the_
     ] {
         sandbox.fails(&format!("fetch 1 --alleles {allele} -o none"), reason);
     }
+    let said =
+        |region| sandbox.shell(&format!("sluice fetch 1 --carriers --regions {region} 2>&1"));
+    assert!(said("bare:9-20").contains("warning: --regions: bare ends at 8, before 9"));
+    assert!(!said("bare:8-20").contains("warning"));
 
     sandbox.ok("credentials issue cluster/credentials --user eve");
     sandbox.fails(&format!("{EVE} fetch data:reads -o none"), "not shared with eve");

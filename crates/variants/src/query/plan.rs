@@ -56,6 +56,11 @@ impl Plan {
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
         let mut regions = regions_of(&query, &numbers)?;
+        let mut warnings = match (beyond_its_contig(&regions, &contigs), &query.question) {
+            // Such a region has no mean depth.
+            (Some(problem), Question::Coverage(_)) => return Err(Failure::Input(problem)),
+            (problem, _) => Vec::from_iter(problem),
+        };
         let placed = query.alleles.map(|alleles| {
             alleles.into_iter().map(|allele| allele.place(&numbers, &contigs)).collect()
         });
@@ -63,7 +68,6 @@ impl Plan {
         regions.extend(alleles.iter().flatten().map(PlacedAllele::region));
         let is_narrow = alleles.is_some() || !regions.is_empty();
 
-        let mut warnings = Vec::new();
         let coverage =
             if let Question::Coverage(asked) = &query.question { Some(asked) } else { None };
         let needs_names =
@@ -133,6 +137,17 @@ fn regions_of(query: &Query, contigs: &FxHashMap<&str, u32>) -> Result<Vec<Regio
         regions.extend(parsed?);
     }
     Ok(regions)
+}
+
+/// Describes a region that the reference lacks, whose empty answer would pass for "nobody has it".
+fn beyond_its_contig(regions: &[Region], contigs: &[(&str, u64)]) -> Option<String> {
+    regions.iter().find_map(|region| {
+        let ((name, length), first) =
+            (contigs[region.contig as usize], u64::from(region.start) + 1);
+        (first > length.min(region.end.into())).then(|| {
+            format!("--regions: {name} ends at {length}, before {first}; check the reference")
+        })
+    })
 }
 
 /// The samples that are meant, and their names. All samples are listed only if that is needed.

@@ -62,15 +62,6 @@ impl Coverage {
         let whole =
             (0..contigs.len() as u32).map(|contig| Region { contig, start: 0, end: u32::MAX });
         let regions = if asked.is_empty() { whole.collect() } else { asked.to_vec() };
-        for &Region { contig, start, end } in asked {
-            let (name, length) = contigs[contig as usize];
-            if u64::from(start) >= length.min(end.into()) {
-                let first = start + 1;
-                return Err(Failure::Input(format!(
-                    "--regions: {name} ends at {length}, before {first}; check the reference"
-                )));
-            }
-        }
         let mut targets = Targets::within(regions, contigs);
         if self.thresholds.len() > MAX_THRESHOLDS {
             return Err(Failure::Input(format!("give {MAX_THRESHOLDS} --thresholds at most")));
