@@ -24,7 +24,6 @@ All of it ran at `801e12f9` on one busy machine, with three schedulers and five 
 | A night with one more option called every sample new and did not say why. On a large cohort that writes the whole VCF. | It warns, and names the job to give to `--since`. We kept the default, since unchanged samples' cells do differ under other options. |
 | `data put` onto an existing data set advised removing it. | It advises `data add`. |
 | A drain stopped that night's adoption, with "1 of --expect-workers in place of w2". We had never set that option. | The drain says so, and the message is plainer. |
-| A forgotten worker stayed in `sluice nodes` as down, also after a restart. | It is not listed. |
 | A night that read no file said that it had mapped 36.9 MB on 0 workers. | `map` leaves out what was reused. |
 | A region beyond its contig's end, as from another assembly, silently had no carriers. | It gets a warning. A refusal would break scripts that tile the genome. |
 | Python could ask a data set's output questions, but not fetch it. | It has `fetch`. |
@@ -35,6 +34,9 @@ All of it ran at `801e12f9` on one busy machine, with three schedulers and five 
 **Samples that have not changed can be listed as changed after a first night with `--adopt`.** That happened in three of seven tries. We first suspected the keys of unproved copies, which was wrong.
 In each of the three, a worker had mapped bytes that another had sent it, before the file had a hash. Nothing proves what such a map read, so the output rightly does not vouch for that file, and the next night delivers her again.
 The counts were right. The manual now says so.
+
+**A forgotten worker stays in `sluice nodes` as down.** We tried leaving out those that are down and off the roster (`d06af141`), and a test of drains failed. The catalog can name a worker that was never on the roster,
+and an operator must see when that one is drained. Nothing records which of the two a worker is, so we took the change back.
 
 **A question about the whole genome has a fixed cost in a cohort store.** We made 40 samples of a panel on a reference of 3.1 billion bases, whose store had 1,008 ranges, on three workers of two threads.
 

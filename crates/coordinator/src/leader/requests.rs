@@ -658,11 +658,7 @@ impl Leader {
 
     fn cluster_status(&self) -> ClusterStatus {
         let cluster = &self.cluster;
-        // A forgotten worker is gone for good, and not down.
-        let roster = &cluster.meta().workers;
-        let listed = cluster.workers().iter();
-        let listed = listed.filter(|(_, worker)| worker.up || roster.contains(&worker.name));
-        let workers = listed.map(|(id, worker)| WorkerStatus {
+        let workers = cluster.workers().iter().map(|(id, worker)| WorkerStatus {
             name: worker.name.clone(),
             machine: worker.machine.clone(),
             rack: worker.rack.clone(),
