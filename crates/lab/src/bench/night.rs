@@ -81,6 +81,8 @@ pub fn run(options: &Options, scratch: &Path) -> Result<Figures> {
 fn small(trial: &Trial, number: usize, cohort: &Cohort) -> Result<Committed> {
     let mut job = trial.options.variants(&cohort.reference);
     job.push(format!("--user=analyst-{}", number % ANALYSTS));
+    // The jobs that share a cohort stand for different ones, so none may profit from another.
+    job.push("--reuse=none".into());
     job.extend(cohort.files.iter().map(|file| file.display().to_string()));
     let committed = Client { loud: false, ..trial.client() }.run(&job)?;
     let (job, report) = (committed.status.job, &committed.status.report);
