@@ -44,4 +44,5 @@ A copy of her shared file takes over its mark, since it may be that file renamed
 
 A header does not tell whether a file has reads without a group, and the outputs' names seemed to. But the plain model lost such reads when no output had them yet, and so would a job with regions or strict filters.
 Now the withdrawal reads a file before it drops it, and the guess from the outputs is gone. Reading every file when it is added would have decompressed each night's input twice.
+On a busy machine, a withdrawal that read a BAM file of 56 MB took 0.33 s, and one that read its CRAM of 24 MB took 0.65 s. That is one thread, and one file at a time.
 A count of the whole genome is trusted only for an adopted file, whose bytes stay on its disk, and which may have been deleted since it was counted. Keeping every uncounted file would have left most people's own files in the data set.

@@ -148,7 +148,7 @@ impl Samples {
         let is_all_in_sheet =
             sheet.is_some() && groups.iter().all(|group| named(Some(&group.id)).is_some());
         samples.left_out =
-            LeftOut::new(&options.choice, path, &Vec::from_iter(names), is_all_in_sheet)?;
+            LeftOut::new(options.choice, path, &Vec::from_iter(names), is_all_in_sheet)?;
         Ok(samples)
     }
 
