@@ -30,6 +30,9 @@ pub struct Provenance {
     pub(crate) supersedes: bool,
     pub layout: Layout,
     pub(crate) remarks: Arc<sluice_protocol::Remarks>,
+    /// Whether it has counts from a copy that had yet to be hashed, also by way of its own base. Nothing has
+    /// checked those against the hash, so a cold start retires it as it does all that goes by stamps.
+    pub is_unchecked: bool,
 }
 
 /// How an output is divided. A job that builds on it passes this on unchanged.
@@ -106,6 +109,7 @@ impl Provenance {
         files: FileKeys,
         labellings: Vec<Labelling>,
         layout: Layout,
+        is_unchecked: bool,
     ) -> Option<Provenance> {
         let labelled =
             |(KeyedFile { key, bytes, .. }, labelling)| LabelledFile { key, bytes, labelling };
@@ -121,6 +125,7 @@ impl Provenance {
             supersedes: spec.reuse == Reuse::None,
             layout,
             remarks: cohort_of(spec).map(|cohort| cohort.remarks.clone()).unwrap_or_default(),
+            is_unchecked,
         };
         (size_of(&provenance) <= MAX_PROVENANCE_BYTES / 2).then_some(provenance)
     }
@@ -184,6 +189,11 @@ impl MetaState {
         Some((&entry.dataset, entry.provenance.as_ref()?))
     }
 
+    /// The same, if a job may still build on it.
+    pub fn usable_base(&self, job: JobId) -> Option<(&Dataset, &Provenance)> {
+        self.base(job).filter(|(_, provenance)| !provenance.is_unchecked || job > self.skipped_to)
+    }
+
     /// The jobs of a user whose outputs have a provenance, the newest first.
     fn bases_of<'a>(&'a self, user: &'a str) -> impl Iterator<Item = (JobId, &'a Provenance)> {
         let own = self.jobs.iter().rev().filter(move |(_, record)| record.spec.user == user);
@@ -203,7 +213,9 @@ impl MetaState {
             let settled = it.compare(job, files).intact_bytes;
             (settled > 0 && settled >= bytes.max(it.bytes()).div_ceil(2)).then_some((job, settled))
         };
-        let candidates = self.bases_of(&spec.user).filter(fits).take(MAX_CANDIDATES);
+        let candidates =
+            self.bases_of(&spec.user).filter(|(job, _)| self.usable_base(*job).is_some());
+        let candidates = candidates.filter(fits).take(MAX_CANDIDATES);
         let mut bases = Vec::from_iter(candidates.filter_map(weigh));
         bases.sort_by_key(|(_, settled)| std::cmp::Reverse(*settled));
         bases
@@ -255,8 +267,14 @@ mod tests {
             ..Labelling::default()
         };
         let layout = Layout { bounds: Arc::default(), input_bytes, waves: 1 };
-        Provenance::new(&spec("", 0), keys(names), names.split(' ').map(letters).collect(), layout)
-            .unwrap()
+        Provenance::new(
+            &spec("", 0),
+            keys(names),
+            names.split(' ').map(letters).collect(),
+            layout,
+            false,
+        )
+        .unwrap()
     }
 
     fn commit(meta: &mut MetaState, user: &str, provenance: Provenance) -> JobId {

@@ -7,7 +7,9 @@
 //!
 //! A restore or a rollback forgets the latest rereads, and a rollback cannot be told from a restart. So
 //! every cold start counts as a reread of every file that is known only by its stamp. One with a hash cannot
-//! have changed unnoticed, since every read of it was checked, and so loses nothing.
+//! have changed unnoticed, since every read of it was checked, and so loses nothing. What was read of it
+//! before it had that hash is checked by the worker that has kept it, and
+//! [a base with such counts](crate::Provenance::is_unchecked) is retired.
 
 use super::MetaState;
 use serde::{Deserialize, Serialize};

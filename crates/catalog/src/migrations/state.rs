@@ -181,7 +181,14 @@ impl Migrate for Provenance {
 
     fn migrate(self) -> Self::Live {
         let Provenance { series, files, supersedes, layout } = self;
-        crate::Provenance { series, files, supersedes, layout, remarks: Arc::default() }
+        crate::Provenance {
+            series,
+            files,
+            supersedes,
+            layout,
+            remarks: Arc::default(),
+            is_unchecked: true,
+        }
     }
 }
 

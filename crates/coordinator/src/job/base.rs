@@ -20,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(super) struct Base {
     pub job: JobId,
     pub layout: Layout,
+    /// See [`Provenance::is_unchecked`](sluice_catalog::Provenance::is_unchecked).
+    pub is_unchecked: bool,
     /// One for each partition.
     parts: Arc<[BasePart]>,
     /// What each of this job's files gave the base. That is nothing, if it was not there.
@@ -30,9 +32,9 @@ pub(super) struct Base {
 }
 
 impl Base {
-    /// A job's output as the base for these files, unless it has been removed.
+    /// A job's output as the base for these files, unless it has been removed or retired.
     pub fn new(meta: &MetaState, job: JobId, files: &FileKeys) -> Option<Base> {
-        let (output, provenance) = meta.base(job)?;
+        let (output, provenance) = meta.usable_base(job)?;
         let Comparison { labellings, intact, .. } = provenance.compare(job, files);
         let part = |file: &DataFile| match &file.location {
             Location::Blocks(blocks) if let [Block { blob, hash, .. }] = blocks[..] => {
@@ -47,6 +49,7 @@ impl Base {
         (parts.len() == provenance.layout.bounds.partitions() as usize).then(|| Base {
             job,
             layout: provenance.layout.clone(),
+            is_unchecked: provenance.is_unchecked,
             files: labellings.into_iter().map(|it| it.cloned().unwrap_or_default()).collect(),
             digest,
             settled: intact.into_iter().cloned().collect(),

@@ -255,3 +255,19 @@ fn restarts_of_all_schedulers_cost_no_reuse_of_files_that_have_hashes() {
         assert_eq!((after.base.is_some(), after.reused_bytes), (has_base, after.input_bytes));
     }
 }
+
+#[test]
+fn a_restart_of_all_schedulers_retires_the_bases_of_a_lazy_adoption_and_keeps_its_pileups() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --threads 1 --schedulers 1");
+    sandbox.ok("admin store-room 0");
+    write_reads(&sandbox, "reads/a.sam", "", &[(7, "C", "")]);
+    let night = |input: &str| count_as(&sandbox, "", input, "reads");
+    night(&format!("--adopt {} data:reads", sandbox.path("reads").display()));
+    assert_eq!(built_on(night("data:reads")), Some((1, 1)));
+    for has_base in [false, true] {
+        sandbox.signal("scheduler", Signal::KILL);
+        sandbox.restart();
+        let after = night("data:reads");
+        assert_eq!((after.base.is_some(), after.reused_bytes), (has_base, after.input_bytes));
+    }
+}

@@ -4,6 +4,7 @@
 //! link to the file that the map wrote, and so costs no second write. A job that takes a run up
 //! makes a link of its own, which outlasts any deletion.
 
+use crate::files::chunks_read::ChunksRead;
 use crate::state::{Audience, KeptRun};
 use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations::{self, KeptTrailer};
@@ -37,6 +38,8 @@ pub struct Trailer {
     pub accumulators: Accumulators,
     /// The file as this worker found it, unless every read of it was checked against a hash.
     pub stamp: Option<PlainFile>,
+    /// What was read of it, if it was a copy that had yet to be hashed.
+    pub chunks_read: Option<ChunksRead>,
 }
 
 impl Trailer {
@@ -45,16 +48,26 @@ impl Trailer {
         mapped: &Mapped,
         accumulators: &Accumulators,
         stamp: Option<PlainFile>,
+        chunks_read: Option<ChunksRead>,
     ) -> Trailer {
         let Mapped { boundaries, took, reading, .. } = *mapped;
         let (watermark, accumulators) = (mapped.watermark.clone(), accumulators.clone());
-        Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp }
+        Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp, chunks_read }
     }
 
     fn migrate(version: Version, bytes: &[u8]) -> io::Result<Trailer> {
         let KeptTrailer { contents, boundaries, watermark, took, reading, accumulators, stamp } =
             migrations::kept_trailer(version, bytes)?;
-        Ok(Trailer { contents, boundaries, watermark, took, reading, accumulators, stamp })
+        Ok(Trailer {
+            contents,
+            boundaries,
+            watermark,
+            took,
+            reading,
+            accumulators,
+            stamp,
+            chunks_read: None,
+        })
     }
 
     /// What the map reported, without its samples.

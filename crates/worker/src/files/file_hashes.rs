@@ -8,10 +8,13 @@
 //! [hashes of the chunks](crate::files::chunk_hashes) are kept.
 
 use crate::files::chunk_hashes::{CHUNK_BYTES, ChunkHash, Draft, HashFolder};
+use crate::files::chunks_read::ChunksRead;
 use crate::files::plain::unreadable;
 use crate::lock;
 use sluice_mapreduce::Result;
-use sluice_protocol::{ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, Stamp};
+use sluice_protocol::{
+    ContentHash, ContentHasher, Failure, HASH_CHUNK_BYTES, HashProgress, MAX_HEADER_BYTES, Stamp,
+};
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::mem::replace;
@@ -183,7 +186,7 @@ impl FileHashes {
 
     /// For an unproved copy that has this stamp, before any of it is read.
     pub fn read_hasher(&self, state: FileState) -> ReadHasher {
-        ReadHasher(self.tree(state))
+        ReadHasher { tree: self.tree(state), read: Mutex::default() }
     }
 }
 
@@ -252,12 +255,16 @@ impl Tree {
 }
 
 /// Hashes whatever tasks read of a file, so that the file need not be read for its hash.
-pub struct ReadHasher(Arc<Mutex<Tree>>);
+pub struct ReadHasher {
+    tree: Arc<Mutex<Tree>>,
+    read: Mutex<ChunksRead>,
+}
 
 impl ReadHasher {
     /// Takes in a chunk that was read at this offset. Returns false if it was read otherwise before.
     pub fn saw(&self, offset: u64, hash: ChunkHash) -> bool {
-        let mut tree = lock(&self.0);
+        lock(&self.read).note(offset, &hash);
+        let mut tree = lock(&self.tree);
         let known = tree.get(offset);
         if known.is_none() {
             tree.add(offset, hash);
@@ -268,7 +275,16 @@ impl ReadHasher {
     /// The file's hash, once all of it has been read. It holds only if the file is then found
     /// untouched.
     pub fn hash(&self) -> Option<ContentHash> {
-        lock(&self.0).hash
+        lock(&self.tree).hash
+    }
+
+    /// The chunks that it has taken in. The file's start counts too, since a task may have its header from an
+    /// earlier one.
+    pub fn chunks_read(&self) -> ChunksRead {
+        let (mut read, tree) = (lock(&self.read).clone(), lock(&self.tree));
+        let start = (0..tree.prefix_bytes().min(MAX_HEADER_BYTES)).step_by(HASH_CHUNK_BYTES);
+        start.for_each(|offset| read.note(offset, &tree.get(offset).unwrap_or_default()));
+        read
     }
 }
 

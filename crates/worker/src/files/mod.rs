@@ -1,6 +1,7 @@
 //! Files that are not the worker's own: opening them, hashing them, and noticing when they change.
 
 pub(crate) mod chunk_hashes;
+pub(crate) mod chunks_read;
 pub(crate) mod file_hashes;
 pub(crate) mod findings;
 pub(crate) mod mounts;

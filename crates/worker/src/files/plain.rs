@@ -2,6 +2,7 @@
 //! were listed.
 
 use crate::files::chunk_hashes::{ChunkHashes, ChunkReader};
+use crate::files::chunks_read::ChunksRead;
 use crate::files::file_hashes::{FileHashes, FileState, ReadHasher, read_directly};
 use crate::files::storage_slots::StorageSlots;
 use crate::lock;
@@ -206,6 +207,18 @@ impl Plain {
         let Against::EarlierReads(hasher) = self.against()? else { return None };
         let hash = hasher.hash()?;
         self.check_unchanged().ok().map(|()| hash)
+    }
+
+    /// What has been read of it, if it is an unproved copy.
+    pub fn chunks_read(&self) -> Option<ChunksRead> {
+        let Against::EarlierReads(hasher) = self.against()? else { return None };
+        Some(hasher.chunks_read())
+    }
+
+    /// Whether it has a hash, and these chunks are of that content.
+    pub fn vouches_for(&self, read: &ChunksRead) -> bool {
+        let Some(Against::Hash(chunks, _)) = self.against() else { return false };
+        read.agree_with(|offset| chunks.get(offset))
     }
 
     /// Whether every read is checked against the hash that the catalog has.

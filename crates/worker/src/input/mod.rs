@@ -10,6 +10,7 @@ mod undeclared;
 pub(crate) mod unproved;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
+use crate::files::chunks_read::ChunksRead;
 use crate::files::plain::Plain;
 use crate::files::shortcut::{Extent, OpenBlobs, Shortcut, clip};
 use crate::input::shared_input::SharedInput;
@@ -196,9 +197,23 @@ impl Input {
         self.seen().filter(|_| !matches!(&self.backing, Backing::Plain(it) if it.is_hashed()))
     }
 
-    /// Whether the content is still that from which a run with this [`Input::stamp`] was made.
-    pub fn is_as_stamped(&self, stamp: Option<&PlainFile>) -> bool {
-        stamp.cloned() == if stamp.is_some() { self.seen() } else { self.stamp() }
+    /// See [`Plain::chunks_read`].
+    pub fn chunks_read(&self) -> Option<ChunksRead> {
+        if let Backing::Plain(plain) = &self.backing { plain.chunks_read() } else { None }
+    }
+
+    /// Whether the content is that from which a run was made, given its [`Input::stamp`] and
+    /// [`Input::chunks_read`]. What passes for a hashed file goes into outputs and stores that outlast every
+    /// check, so there a stamp is not enough.
+    pub fn is_as_mapped(&self, stamp: Option<&PlainFile>, read: Option<&ChunksRead>) -> bool {
+        match (stamp, &self.backing) {
+            (None, _) => self.stamp().is_none(),
+            _ if stamp != self.seen().as_ref() => false,
+            (_, Backing::Plain(plain)) if plain.is_hashed() => {
+                read.is_some_and(|read| plain.vouches_for(read))
+            }
+            _ => true,
+        }
     }
 
     /// Whether any write from now on is sure to change the [`Input::stamp`], or to fail a check.
@@ -267,5 +282,42 @@ impl Open {
             }
             Err(error) => Err(disk(remote_range.path())(error)),
         }
+    }
+}
+
+/// A misread moves no time, so to a worker it looks as if the catalog had the hash of another file.
+#[cfg(test)]
+#[test]
+fn what_was_mapped_before_the_hash_was_known_serves_only_if_it_agrees_with_that() {
+    use crate::files::{chunk_hashes::HashFolder, file_hashes::FileHashes};
+    let (dir, host) = (tempfile::tempdir().unwrap(), sluice_mapreduce::Host::of_user());
+    let store = Store::open(&dir.path().join("worker")).unwrap();
+    let hashes = FileHashes::new(HashFolder::open(&store));
+    let (bytes, middle) = (1_000_000, 500_000);
+    let content = |odd: Option<u64>| Vec::from_iter((0..bytes).map(|at| u8::from(Some(at) == odd)));
+    let write = |odd: Option<u64>| {
+        let path = dir.path().join(format!("{odd:?}"));
+        std::fs::write(&path, content(odd)).unwrap();
+        let stamp = sluice_protocol::Stamp::of(&path.metadata().unwrap());
+        PlainFile { path: path.display().to_string(), stamp }
+    };
+    let input = |plain: Result<Plain>| Input { bytes, backing: Backing::Plain(plain.unwrap()) };
+    let listed = write(None);
+    let [_of_header, mapped] = [0, middle].map(|offset| {
+        let unproved = input(Plain::open_unproved(&host, &hashes, &listed, bytes));
+        unproved.read_at(offset, &mut [0; 100_000], None).map(|_| unproved).unwrap()
+    });
+    let (stamp, read) = (mapped.stamp(), mapped.chunks_read());
+    assert!(mapped.is_as_mapped(stamp.as_ref(), read.as_ref()));
+    for (odd, serves) in
+        [(None, true), (Some(0), false), (Some(middle), false), (Some(bytes - 1), true)]
+    {
+        let hash = ContentHash::of(&content(odd));
+        if odd.is_some() {
+            Plain::open_adopted(&host, &hashes, &write(odd), bytes, hash).unwrap();
+        }
+        let hashed = input(Plain::open_adopted(&host, &hashes, &listed, bytes, hash));
+        assert_eq!(hashed.is_as_mapped(stamp.as_ref(), read.as_ref()), serves, "{odd:?}");
+        assert!(!hashed.is_as_mapped(stamp.as_ref(), None) && hashed.is_as_mapped(None, None));
     }
 }

@@ -160,7 +160,8 @@ impl Runner<'_> {
             ..Mapped::default()
         };
         let kept = keep.zip(contents).and_then(|(keep, (key, contents))| {
-            let trailer = Trailer::new(contents, &mapped, &accumulators, input.stamp());
+            let trailer =
+                Trailer::new(contents, &mapped, &accumulators, input.stamp(), input.chunks_read());
             self.keep_for_later(keep, key, split, &run, &trailer)
         });
         Ok(Product::Run(Box::new(MappedRun {

@@ -94,8 +94,9 @@ impl Runner<'_> {
             // Its maker vouched for it to this job, as for the map output that it now stands for.
             let is_vouched_for = run.is_spare && run.job == self.job;
             match self.worker.kept.trailer(run) {
-                Ok(Trailer { stamp, .. })
-                    if !is_vouched_for && !input.is_as_stamped(stamp.as_ref()) => {}
+                Ok(Trailer { stamp, chunks_read, .. })
+                    if !is_vouched_for
+                        && !input.is_as_mapped(stamp.as_ref(), chunks_read.as_ref()) => {}
                 Ok(trailer) => {
                     let split = Split { file: file.file, range: run.start..run.end };
                     let mapped = Mapped { content: file.content, ..trailer.mapped(split) };

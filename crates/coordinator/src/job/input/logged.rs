@@ -42,7 +42,7 @@ impl MapStage {
                 // No leader gives out these.
                 attempt: AttemptId(u64::MAX - at as u64),
                 split: split.clone(),
-                content: self.locality.identity(split.file).id(),
+                content: self.locality.content_as_read(split.file),
                 boundaries,
                 cuts,
                 watermark: self.order.watermark(split),

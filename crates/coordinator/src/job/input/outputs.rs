@@ -171,14 +171,16 @@ impl MapStage {
         self.duplicates.with_records.extend(with_records.map(|flushed| flushed.split.file));
         let mut labellings = Vec::new();
         let are_foreign = splits.iter().map(|flushed| flushed.is_foreign).collect();
-        let take = |FlushedSplit { split, boundaries, cuts, watermark, labelling, .. }| {
-            cx.compare_with_base(split.file, &labelling);
-            self.label_files.add(split.file, &labelling);
-            labellings.push((split.file, labelling));
-            self.input.set_mapped(&split, boundaries, cuts);
-            self.order.mapped(&split, watermark, true);
-            split
-        };
+        let take =
+            |FlushedSplit { split, content, boundaries, cuts, watermark, labelling, .. }| {
+                self.locality.note_read(split.file, content);
+                cx.compare_with_base(split.file, &labelling);
+                self.label_files.add(split.file, &labelling);
+                labellings.push((split.file, labelling));
+                self.input.set_mapped(&split, boundaries, cuts);
+                self.order.mapped(&split, watermark, true);
+                split
+            };
         let splits = Vec::from_iter(splits.into_iter().map(take));
         let files = Vec::from_iter(splits.iter().map(|split| split.file));
         accumulators.labels.iter().for_each(|label| self.labels.add(label));
