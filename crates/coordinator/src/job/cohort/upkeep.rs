@@ -59,6 +59,8 @@ struct Tended {
     /// How many steps have failed in a row, and until when it is therefore left alone.
     failures: u32,
     rests_until: Time,
+    /// How often the present head could not be moved.
+    failed_moves: u32,
 }
 
 /// What a store needs, if it is not a fill.
@@ -101,6 +103,12 @@ impl Upkeep {
         if let Change::Edit(_) = change {
             self.note_busy(cluster.now());
         }
+        for (id, tended) in self.stores.iter_mut().filter(|(_, tended)| tended.failed_moves > 0) {
+            // The head that could not be moved is gone, and what comes next is not to pay for it.
+            if cluster.meta().stores.get(id).is_some_and(|store| !store.head_is_stale()) {
+                *tended = Tended { due_since: tended.due_since, ..Tended::default() };
+            }
+        }
         let is_upset = |step: &Step, job: &RunningJob| match change {
             Change::Unshare(_) | Change::Recall(_) => {
                 job.core.goal.is_background() && job.core.program.folders.is_some()
@@ -130,6 +138,9 @@ impl Upkeep {
         let pause = FIRST_PAUSE * (1 << tended.failures.min(10));
         (tended.failures, tended.rests_until) =
             (tended.failures + 1, cluster.now() + pause.min(MAX_UPKEEP_DELAY));
+        if let (Sponsor::Upkeep, Work::Version(_)) = (&step.sponsor, &step.work) {
+            tended.failed_moves += 1;
+        }
         if let Sponsor::Fill(job) = step.sponsor
             && tended.failures >= MAX_TRIES
         {
@@ -263,7 +274,7 @@ impl Upkeep {
         };
         // Another revision may summarize otherwise under these options.
         let can_move =
-            program.revision == store.spec.program.revision && tended.failures < MAX_TRIES;
+            program.revision == store.spec.program.revision && tended.failed_moves < MAX_TRIES;
         let spec = &JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
         let order = Order { store: id, spec, sponsor: Sponsor::Upkeep };
         let change = match chore {
