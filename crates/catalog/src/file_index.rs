@@ -5,7 +5,7 @@
 //! needed, follows every edit, and is dropped by any other change to the files.
 
 use crate::limits::{plan_size, weight};
-use sluice_protocol::{DataFile, Location, Unproved};
+use sluice_protocol::{ContentHash, DataFile, FileKind, Location, PlainFile, Unproved};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -47,6 +47,18 @@ impl FileIndex {
             added.iter().for_each(|file| places.push(file));
         }
     }
+
+    /// Follows a change to the file in one place.
+    pub fn replace(&mut self, place: usize, before: &DataFile, after: &DataFile) {
+        if let Some(totals) = self.totals.get_mut().map(Arc::make_mut) {
+            totals.count(before, -1);
+            totals.count(after, 1);
+        }
+        if let Some(places) = self.places.get_mut().map(Arc::make_mut) {
+            places.unlist(places.serials[place], before);
+            places.list(places.serials[place], after);
+        }
+    }
 }
 
 /// Sums over a data set's files.
@@ -70,9 +82,9 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// The workers that have the copies of an adopted file. A list comes only once.
-    pub fn holders(&self) -> impl Iterator<Item = &[String]> {
-        self.holders.values().map(|(workers, _)| &workers[..])
+    /// The workers that have the copies of an adopted file, and of how many. A list comes only once.
+    pub fn holders(&self) -> impl Iterator<Item = (&[String], u64)> {
+        self.holders.values().map(|(workers, files)| (&workers[..], *files))
     }
 
     /// Adds a file if the `sign` is 1, and takes it out if that is -1.
@@ -92,13 +104,12 @@ impl Totals {
         }
         add(&mut self.adopted, 1);
         for (_, copy) in file.adopted_copies().filter(|_| !file.by_operator) {
-            let folder = copy.path.rsplit_once('/').map_or("", |(folder, _)| folder);
+            let folder = folder_of(copy);
             if add(self.folders.entry(folder.into()).or_default(), 1) == 0 {
                 self.folders.remove(folder);
             }
         }
-        let workers = file.adopted_copies().map(|(worker, _)| worker);
-        let key = workers.clone().fold(0, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key));
+        let (workers, key) = (holders_of(file), holders_key(holders_of(file)));
         if add(&mut self.holders.entry(key).or_insert_with(|| (workers.cloned().collect(), 0)).1, 1)
             == 0
         {
@@ -107,62 +118,153 @@ impl Totals {
     }
 }
 
-/// Finds files by their names and by their content. Each has a serial number, which outlasts a shift of its place.
+/// Finds files by their names, their content and where they lie. Each has a serial number, which outlasts a shift of its place.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Places {
     /// The number of the file in each place. They ascend.
     serials: Vec<u64>,
-    /// A hash of each file's name with its number, and one of its length and content. Two may collide.
+    /// Each file's number, after a hash of its name, of its content, or of its holders. Two may collide.
     names: BTreeSet<(u64, u64)>,
-    contents: BTreeSet<(u64, u64)>,
+    contents: BTreeSet<(ContentKey, u64)>,
+    holders: BTreeSet<(u64, u64)>,
+    /// The files that have an adopted copy in each folder, and those with a copy that is not of alignments.
+    folders: BTreeMap<String, BTreeSet<u64>>,
+    unaligned: BTreeSet<u64>,
     /// How many of the files have the content of an earlier one.
     repeats: usize,
 }
 
-fn content_key(file: &DataFile) -> u64 {
-    xxh3_64_with_seed(&file.hash.unwrap_or_default().0, file.bytes)
+/// A length, and a short hash.
+type ContentKey = (u64, u64);
+
+fn content_key(bytes: u64, hash: Option<ContentHash>) -> ContentKey {
+    (bytes, xxh3_64(&hash.unwrap_or_default().0))
 }
 
-fn serials_of(set: &BTreeSet<(u64, u64)>, key: u64) -> impl Iterator<Item = u64> {
-    set.range((key, 0)..=(key, u64::MAX)).map(|(_, serial)| *serial)
+pub(crate) fn name_key(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+fn holders_of(file: &DataFile) -> impl Iterator<Item = &String> {
+    file.adopted_copies().map(|(worker, _)| worker)
+}
+
+fn holders_key<'a>(workers: impl Iterator<Item = &'a String>) -> u64 {
+    workers.fold(0, |key, worker| xxh3_64_with_seed(worker.as_bytes(), key))
+}
+
+pub(crate) fn folder_of(copy: &PlainFile) -> &str {
+    copy.path.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+fn serials_of<K: Ord + Copy>(set: &BTreeSet<(K, u64)>, key: K) -> impl Iterator<Item = &u64> {
+    set.range((key, 0)..=(key, u64::MAX)).map(|(_, serial)| serial)
 }
 
 impl Places {
     fn of(files: &[DataFile]) -> Places {
-        let names = files.iter().map(|file| xxh3_64(file.name.as_bytes())).zip(0..).collect();
-        let contents = BTreeSet::from_iter(files.iter().map(content_key).zip(0..));
-        let repeats = contents
-            .iter()
-            .zip(contents.iter().skip(1))
-            .filter(|(one, next)| one.0 == next.0)
-            .count();
-        Places { serials: (0..files.len() as u64).collect(), names, contents, repeats }
+        let keys = files.iter().map(|file| content_key(file.bytes, file.hash));
+        let contents = BTreeSet::from_iter(keys.zip(0..));
+        let neighbours = contents.iter().zip(contents.iter().skip(1));
+        let mut places = Places {
+            serials: (0..files.len() as u64).collect(),
+            names: files.iter().map(|file| name_key(&file.name)).zip(0..).collect(),
+            holders: files.iter().map(|file| holders_key(holders_of(file))).zip(0..).collect(),
+            repeats: neighbours.filter(|(one, next)| one.0 == next.0).count(),
+            contents,
+            ..Places::default()
+        };
+        (0..).zip(files).for_each(|(serial, file)| places.list_copies(serial, file));
+        places
+    }
+
+    fn places_of<'a>(
+        &'a self,
+        serials: impl Iterator<Item = &'a u64>,
+    ) -> impl Iterator<Item = usize> {
+        serials.filter_map(|serial| self.serials.binary_search(serial).ok())
     }
 
     /// The places of the files that may have this name.
     pub fn of_name(&self, name: &str) -> impl Iterator<Item = usize> + use<'_> {
-        serials_of(&self.names, xxh3_64(name.as_bytes()))
-            .filter_map(|serial| self.serials.binary_search(&serial).ok())
+        self.of_name_key(name_key(name))
+    }
+
+    pub fn of_name_key(&self, key: u64) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.names, key))
+    }
+
+    pub fn of_content(&self, bytes: u64, hash: ContentHash) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.contents, content_key(bytes, Some(hash))))
+    }
+
+    pub fn of_length(&self, bytes: u64) -> impl Iterator<Item = usize> {
+        let alike = self.contents.range(((bytes, 0), 0)..=((bytes, u64::MAX), u64::MAX));
+        self.places_of(alike.map(|(_, serial)| serial))
+    }
+
+    fn of_holders(&self, key: u64) -> impl Iterator<Item = usize> {
+        self.places_of(serials_of(&self.holders, key))
+    }
+
+    pub fn of_unaligned(&self) -> impl Iterator<Item = usize> {
+        self.places_of(self.unaligned.iter())
+    }
+
+    /// The folders of adopted copies in order, from this one on, each with the place of a file that has one there.
+    pub fn one_in_each_folder(&self, from: &str) -> impl Iterator<Item = (&str, usize)> + use<'_> {
+        self.folders.range(from.to_owned()..).filter_map(|(folder, serials)| {
+            Some((folder.as_str(), self.places_of(serials.iter()).next()?))
+        })
     }
 
     fn has_content_of(&self, file: &DataFile) -> bool {
-        serials_of(&self.contents, content_key(file)).next().is_some()
+        serials_of(&self.contents, content_key(file.bytes, file.hash)).next().is_some()
     }
 
     fn push(&mut self, file: &DataFile) {
         let serial = self.serials.last().map_or(0, |last| last + 1);
-        self.repeats += usize::from(self.has_content_of(file));
         self.serials.push(serial);
-        self.names.insert((xxh3_64(file.name.as_bytes()), serial));
-        self.contents.insert((content_key(file), serial));
+        self.list(serial, file);
     }
 
     fn remove(&mut self, removed: &[(usize, DataFile)]) {
         let serials = take_out(&mut self.serials, removed.iter().map(|(place, _)| *place));
         for ((_, serial), (_, file)) in serials.into_iter().zip(removed) {
-            self.names.remove(&(xxh3_64(file.name.as_bytes()), serial));
-            self.contents.remove(&(content_key(file), serial));
-            self.repeats -= usize::from(self.has_content_of(file));
+            self.unlist(serial, file);
+        }
+    }
+
+    fn list(&mut self, serial: u64, file: &DataFile) {
+        self.repeats += usize::from(self.has_content_of(file));
+        self.names.insert((name_key(&file.name), serial));
+        self.contents.insert((content_key(file.bytes, file.hash), serial));
+        self.holders.insert((holders_key(holders_of(file)), serial));
+        self.list_copies(serial, file);
+    }
+
+    fn list_copies(&mut self, serial: u64, file: &DataFile) {
+        let mut last_path = "";
+        for (_, copy) in file.adopted_copies() {
+            if std::mem::replace(&mut last_path, &copy.path) != copy.path {
+                self.folders.entry(folder_of(copy).into()).or_default().insert(serial);
+                self.unaligned
+                    .extend((!FileKind::Alignments.matches(&copy.path)).then_some(serial));
+            }
+        }
+    }
+
+    fn unlist(&mut self, serial: u64, file: &DataFile) {
+        self.names.remove(&(name_key(&file.name), serial));
+        self.contents.remove(&(content_key(file.bytes, file.hash), serial));
+        self.holders.remove(&(holders_key(holders_of(file)), serial));
+        self.unaligned.remove(&serial);
+        self.repeats -= usize::from(self.has_content_of(file));
+        for folder in file.adopted_copies().map(|(_, copy)| folder_of(copy)) {
+            let serials = self.folders.get_mut(folder);
+            if serials.is_some_and(|serials| serials.remove(&serial) && serials.is_empty()) {
+                self.folders.remove(folder);
+            }
         }
     }
 }
@@ -188,6 +290,19 @@ impl crate::Entry {
         self.index.places(&self.dataset.files)
     }
 
+    /// Its files whose adopted copies are on exactly one of these lists of workers, or that have one of these
+    /// lengths and hashes. A few others may be among them.
+    pub fn files_by_holders_or_content<'a>(
+        &self,
+        holders: impl Iterator<Item = &'a [String]>,
+        contents: impl Iterator<Item = (u64, ContentHash)>,
+    ) -> impl Iterator<Item = &DataFile> {
+        let held =
+            holders.flat_map(|workers| self.places().of_holders(holders_key(workers.iter())));
+        let equal = contents.flat_map(|(bytes, hash)| self.places().of_content(bytes, hash));
+        BTreeSet::from_iter(held.chain(equal)).into_iter().map(|place| &self.dataset.files[place])
+    }
+
     /// Its files, for any change but an edit.
     pub(crate) fn files_mut(&mut self) -> &mut Vec<DataFile> {
         self.index = FileIndex::default();
@@ -209,7 +324,6 @@ impl crate::Entry {
 #[test]
 fn an_index_that_has_followed_edits_is_the_one_that_would_be_made_anew() {
     use rand::{Rng, SeedableRng};
-    use sluice_protocol::{ContentHash, PlainFile};
     let (mut random, mut files, mut index) =
         (rand::rngs::StdRng::seed_from_u64(1), Vec::new(), FileIndex::default());
     for night in 0..300 {
@@ -235,6 +349,8 @@ fn an_index_that_has_followed_edits_is_the_one_that_would_be_made_anew() {
         assert!(
             files.iter().enumerate().all(|(place, file)| places.of_name(&file.name).eq([place]))
         );
-        assert_eq!([places.names.len(), places.contents.len()], [files.len(); 2]);
+        let Places { names, contents, holders, unaligned, .. } = places;
+        assert_eq!([names.len(), contents.len(), holders.len(), unaligned.len()], [files.len(); 4]);
+        assert!(places.one_in_each_folder("").eq(anew.places(&files).one_in_each_folder("")));
     }
 }

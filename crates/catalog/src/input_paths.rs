@@ -1,6 +1,7 @@
 //! Which files the cluster reads where they lie, so that `--overwrite` can spare them.
 
-use crate::{MetaState, output_name};
+use crate::file_index::folder_of;
+use crate::{Entry, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use sluice_protocol::{DataFile, FileKind, FileStamp, Input, JobId, Location, PlainFile, Resource};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,19 +46,16 @@ impl MetaState {
             }
         }
         let mut folders = FxHashSet::default();
+        let lengths = BTreeSet::from_iter(doomed.iter().map(|file| file.bytes));
         for (name, entry) in &self.datasets {
             let is_seen = may_see(&Resource::in_catalog(name));
-            // An unfinished job still reads the files that an edit has taken out.
-            for file in entry.kept_files() {
-                for (_, copy) in file.adopted_copies() {
-                    is_read |= is_doomed((file.bytes, copy));
-                    let folder = copy.path.rsplit_once('/').map(|(folder, _)| folder);
-                    // No job delivers alignments, so of those one in each folder shows where they all lie.
-                    if is_seen
-                        && (!FileKind::Alignments.matches(&copy.path) || folders.insert(folder))
-                    {
-                        others.push(&copy.path);
-                    }
+            for (bytes, copy) in entry.telling_copies(destination, &lengths) {
+                is_read |= is_doomed((bytes, copy));
+                if is_seen
+                    && (!FileKind::Alignments.matches(&copy.path)
+                        || folders.insert(folder_of(copy)))
+                {
+                    others.push(&copy.path);
                 }
             }
         }
@@ -66,6 +64,40 @@ impl MetaState {
         // Of what she may not see, she learns only that it has a file in the place that she named.
         sure.extend(is_read.then(|| destination.to_owned()));
         sure
+    }
+}
+
+impl Entry {
+    /// Those of its adopted copies that tell whether any lies in a `destination` whose files have these `lengths`,
+    /// each after its own length. No job delivers alignments, so of those one in each folder shows where they all
+    /// lie, and a cohort's others are not looked at.
+    fn telling_copies(&self, destination: &str, lengths: &BTreeSet<u64>) -> Vec<(u64, &PlainFile)> {
+        fn copies(file: &DataFile) -> impl Iterator<Item = (u64, &PlainFile)> {
+            file.adopted_copies().map(|(_, copy)| (file.bytes, copy))
+        }
+        let mut telling = Vec::new();
+        if self.totals().adopted > 0 {
+            let (places, files) = (self.places(), &self.dataset.files);
+            let one = |(folder, place): (&str, usize)| {
+                copies(&files[place]).find(|(_, copy)| folder_of(copy) == folder)
+            };
+            telling.extend(places.of_unaligned().flat_map(|place| copies(&files[place])));
+            for from in [destination, &format!("{destination}/")] {
+                telling.extend(places.one_in_each_folder(from).next().and_then(one));
+            }
+            let mut path_bytes = 0;
+            telling.extend(places.one_in_each_folder("").filter_map(one).take_while(
+                |(_, copy)| {
+                    path_bytes += copy.path.len();
+                    path_bytes <= REPLY_BYTES
+                },
+            ));
+            let alike = lengths.iter().flat_map(|bytes| places.of_length(*bytes));
+            telling.extend(alike.flat_map(|place| copies(&files[place])));
+        }
+        // An unfinished job still reads the files that an edit has taken out.
+        telling.extend(self.retired_files().flat_map(copies));
+        telling
     }
 }
 

@@ -25,6 +25,7 @@ mod lazy_adoption;
 pub mod limits;
 mod memos;
 pub mod migrations;
+mod missed_copies;
 mod profiles;
 mod receipts;
 mod rereads;
@@ -39,6 +40,7 @@ pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
 pub use lazy_adoption::{AdoptionState, Listings, Supposed};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use memos::{Doubt, Seen};
+pub use missed_copies::{CopySearch, SearchStep};
 pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
@@ -194,6 +196,8 @@ pub struct Entry {
     /// outputs. Earlier releases did not record them.
     sources: Option<BTreeSet<String>>,
     withdrawals: Arc<withdrawals::Withdrawals>,
+    /// The searches for copies on workers that were down at an adoption, the oldest first.
+    pub searches: Vec<Arc<CopySearch>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -310,6 +314,8 @@ pub enum Change {
     Checkpoint(JobId, Arc<checkpoint::CheckpointUpdate>),
     /// Names blobs that stand in for copies of adopted files, and gives others up.
     StandIns { added: Vec<StandIn>, dropped: BTreeSet<BlobId> },
+    /// Takes a step of a search for further copies of this data set's files.
+    Search(String, Arc<SearchStep>),
 }
 
 impl Change {
@@ -378,6 +384,7 @@ impl Entry {
             index: Default::default(),
             sources: None,
             withdrawals: Arc::default(),
+            searches: Vec::new(),
         }
     }
 
@@ -534,6 +541,7 @@ impl MetaState {
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
             Change::StandIns { added, dropped } => self.stand_ins.change(added, dropped),
+            Change::Search(dataset, step) => self.take_search_step(dataset, step),
             Change::Remove(name) => self.remove(name),
             Change::Expire(name) => self.expire(name),
             Change::Elapsed(span) => {

@@ -164,6 +164,7 @@ impl Migrate for Entry {
             index: Default::default(),
             sources: None,
             withdrawals: Arc::default(),
+            searches: Vec::new(),
         }
     }
 }

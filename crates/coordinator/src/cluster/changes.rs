@@ -213,7 +213,9 @@ impl Cluster {
         match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
-            Change::Remove(name) | Change::Expire(name) => vec![name.clone()],
+            Change::Remove(name) | Change::Expire(name) | Change::Search(name, _) => {
+                vec![name.clone()]
+            }
             // The keys of kept runs follow the copies and the hashes.
             Change::Adoption(_) => {
                 let in_doubt = self.meta.datasets.iter().filter(|(_, entry)| entry.is_in_doubt());
@@ -278,6 +280,9 @@ impl<'a> Touched<'a> {
             [Change::Edit(edit)] => {
                 let added = edit.added.files.iter().map(|file| &file.name);
                 Some(retired.chain(added).chain(&edit.edit.remove).cloned().collect())
+            }
+            [Change::Search(_, step)] => {
+                Some(retired.chain(step.found().iter().map(|copy| &copy.name)).cloned().collect())
             }
             [Change::End { .. }] if meta.datasets.contains_key(dataset) => {
                 Some(retired.cloned().collect())

@@ -287,7 +287,7 @@ impl Footprint {
         for entry in meta.datasets.values().filter(|entry| entry.owner == user) {
             let bytes = entry.totals().weight
                 + entry.retired_files().map(weight).sum::<u64>()
-                + size_of(&(&entry.adoption, &entry.making, &entry.input_paths))
+                + size_of(&(&entry.adoption, &entry.making, &entry.input_paths, &entry.searches))
                 + 2 * ITEM_BYTES * entry.edits() as u64
                 + 8 * entry.dropped().len() as u64;
             footprint.bytes += ENTRY_BYTES + bytes;

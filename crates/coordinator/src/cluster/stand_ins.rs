@@ -5,7 +5,8 @@
 //! workers have seen enough of the file's own copies again, or until no data set that may be read has the file.
 //!
 //! One review of the catalog decides all of this. It is repeated only while some file is short or has a
-//! stand-in, and otherwise waits for a worker or a copy to go missing.
+//! stand-in, and otherwise waits for a worker or a copy to go missing. It looks only at the files that have stand-ins, and
+//! at those whose holders may be too few.
 
 use super::Cluster;
 use super::third_copies::{IdleSlots, MAX_PASSED_OVER};
@@ -58,7 +59,8 @@ struct Shortage {
 /// What a review has found.
 #[derive(Default)]
 struct Survey<'a> {
-    files: u32,
+    /// How many files and lists of holders it has looked at.
+    steps: u32,
     short: Vec<&'a DataFile>,
     needed: FxHashSet<BlobId>,
 }
@@ -93,11 +95,11 @@ impl Cluster {
         {
             return;
         }
-        let Survey { files, short, needed } = self.survey_adopted_files();
+        let Survey { steps, short, needed } = self.survey_adopted_files();
         let mut upkeep = StandInUpkeep {
             is_active: !short.is_empty() || !self.meta.stand_ins.is_empty(),
             // However many files there are, this takes a small part of the leader's time.
-            next_review: now + Duration::from_micros(50) * files,
+            next_review: now + Duration::from_micros(50) * steps,
             room: self.stand_ins.room.clone(),
             recount_at: self.stand_ins.recount_at.clone(),
             ..StandInUpkeep::default()
@@ -152,16 +154,27 @@ impl Cluster {
     fn survey_adopted_files(&self) -> Survey<'_> {
         let (mut survey, is_any_missing) = (Survey::default(), self.is_any_worker_missing());
         for entry in self.meta.datasets.values() {
-            let is_adopted = |file: &&DataFile| file.adopted_copies().next().is_some();
-            let mut files = entry.kept_files().filter(is_adopted).peekable();
-            if files.peek().is_none() {
+            let totals = entry.totals();
+            if totals.adopted == 0 && entry.retired_files().next().is_none() {
                 continue;
             }
             let mut closed_copy = self.meta.closed_copy_finder(entry);
             // A worker that was down at the adoption may have the second copy of any file.
             let least = if is_any_missing && is_laid_out_in_pairs(entry) { 2 } else { 1 };
-            for file in files {
-                survey.files += 1;
+            let holders = totals.holders().map(|(holders, _)| holders);
+            let suspects = holders.filter(|holders| {
+                let workers = holders.iter().filter_map(|name| self.workers.find(name));
+                let sound =
+                    workers.filter(|id| self.workers[*id].up && self.doubts_no_copy_of(*id));
+                sound.clone().count() < holders.len().max(least) && !self.are_enough(sound)
+            });
+            let contents =
+                self.meta.stand_ins.iter().map(|stand_in| (stand_in.bytes, stand_in.hash));
+            let files =
+                entry.files_by_holders_or_content(suspects, contents).chain(entry.retired_files());
+            survey.steps += (totals.holders().count() + self.meta.stand_ins.iter().count()) as u32;
+            for file in files.filter(|file| file.adopted_copies().next().is_some()) {
+                survey.steps += 1;
                 let is_short_by = |counts: fn(&Cluster, NodeId, &DataFile, &_) -> bool| {
                     let holders = file.adopted_copies().filter_map(|copy| {
                         self.workers.find(&copy.0).filter(|id| counts(self, *id, file, copy))
@@ -303,8 +316,9 @@ impl Cluster {
 /// Whether a data set's files seem meant to have two copies each. If one of three workers was down at
 /// the adoption, a third of them are known to.
 fn is_laid_out_in_pairs(entry: &Entry) -> bool {
-    let files = entry.dataset.files.iter();
-    let with =
-        |copies| files.clone().filter(|file| file.adopted_copies().count() >= copies).count();
+    let with = |copies| {
+        let lists = entry.totals().holders().filter(|(holders, _)| holders.len() >= copies);
+        lists.map(|(_, files)| files).sum::<u64>()
+    };
     4 * with(2) >= with(1).max(1)
 }

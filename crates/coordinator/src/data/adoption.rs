@@ -19,8 +19,8 @@ use rustc_hash::FxHashSet;
 use sluice_catalog::duplicates::check_distinct;
 use sluice_catalog::limits::size_of;
 use sluice_catalog::{
-    Absences, AdoptionState, AdoptionStep, Change, Entry, LazyAdoption, MadeEdit, blocks, identity,
-    stamps,
+    Absences, AdoptionState, AdoptionStep, Change, CopySearch, Entry, LazyAdoption, MadeEdit,
+    SearchStep, blocks, identity, stamps,
 };
 use sluice_protocol::*;
 use sluice_slots::NodeId;
@@ -248,6 +248,33 @@ impl Adoption {
                 let files = self.join(cluster, cluster.caller(request_id).is_operator)?;
                 Ok(Success::Change(self.dataset.change_without(files, absences)))
             }),
+        })
+    }
+
+    /// What follows the `change` of an adoption by name: a search for the files that are short of copies, on
+    /// the workers that did not answer.
+    pub fn search_after(&self, cluster: &mut Cluster, change: &Change) -> Option<Change> {
+        let files = match change {
+            _ if self.options.only.is_empty() => return None,
+            Change::Add { dataset, .. } => &dataset.files,
+            Change::Edit(edit) => &edit.added.files,
+            _ => return None,
+        };
+        let is_absent = |name: &&String| {
+            !self.has_answered(cluster, name) && !self.options.roll_call.excused().contains(*name)
+        };
+        let absent = BTreeSet::from_iter(cluster.meta().workers.iter().filter(is_absent).cloned());
+        let is_short = |file: &&DataFile| {
+            let holders =
+                file.adopted_copies().filter_map(|(name, _)| cluster.workers().find(name));
+            file.is_hashed() && cluster.spread(holders).copies() < Copies::MIN.into()
+        };
+        let short =
+            Vec::from_iter(files.iter().filter(|file| !absent.is_empty() && is_short(file)));
+        (!short.is_empty()).then(|| {
+            let search = CopySearch::new(cluster.fresh_id(), self.folder.clone(), absent, &short);
+            let begin = SearchStep::Begin { owner: self.dataset.owner.clone(), search };
+            Change::Search(self.dataset.name.clone(), begin.into())
         })
     }
 

@@ -20,7 +20,7 @@ mod transfers;
 mod tries;
 
 use crate::cluster::{Cluster, Command, Effort, LeaderInit, RequestId, SessionId};
-use crate::data::{LazyAdoptions, Operation, RenderAhead};
+use crate::data::{CopySearches, LazyAdoptions, Operation, RenderAhead};
 use crate::job::Jobs;
 use crate::transfers::attachments::Attachments;
 use crate::transfers::loans::Loans;
@@ -62,6 +62,7 @@ pub struct Leader {
     jobs: Jobs,
     attachments: Attachments,
     adoptions: LazyAdoptions,
+    copy_searches: CopySearches,
     operations: BTreeMap<RequestId, Operation>,
     /// The look-up whose plan each client has last been given. Its entry in the audit log covers one selection too.
     planned: BTreeMap<sluice_slots::NodeId, (String, Reach)>,
@@ -91,6 +92,7 @@ impl Leader {
         Leader {
             attachments: Attachments::default(),
             adoptions: LazyAdoptions::inherit(&cluster),
+            copy_searches: CopySearches::default(),
             jobs: Jobs::inherit(&mut cluster),
             next_review: cluster.now(),
             next_housekeeping: cluster.now(),
@@ -238,6 +240,7 @@ impl Leader {
                 self.cluster.note_gone_workers();
                 self.cluster.note_draining_workers();
                 self.cluster.review_stand_ins();
+                self.copy_searches.advance(&mut self.cluster);
             }
         }
     }

@@ -133,6 +133,7 @@ impl Leader {
 
     pub(super) fn finish_operation(&mut self, request_id: RequestId, mut finish: OperationResult) {
         let (cluster, job) = (&mut self.cluster, self.tries.jobs.remove(&request_id));
+        let mut search = None;
         match self.operations.remove(&request_id) {
             Some(Operation::Upload(upload)) => cluster.suspend_upload(&upload.pending),
             Some(Operation::Export(export)) => {
@@ -140,7 +141,8 @@ impl Leader {
                 self.planned.extend(planned.map(|read| (request_id.0, read)));
                 export.stop(cluster)
             }
-            Some(Operation::Adoption(_)) if let Ok(Success::Change(change)) = &finish => {
+            Some(Operation::Adoption(adoption)) if let Ok(Success::Change(change)) = &finish => {
+                search = adoption.search_after(cluster, change);
                 finish = cluster.check_room_of(request_id.0, size_of(change)).and(finish);
             }
             _ => {}
@@ -151,7 +153,10 @@ impl Leader {
                 let begin = if let Success::Change(begin) = success { Some(begin) } else { None };
                 return self.submit_with(request_id, spec, begin);
             }
-            Ok(Success::Change(change)) => return cluster.commit_flow(request_id, change),
+            Ok(Success::Change(change)) => {
+                cluster.commit_flow(request_id, change);
+                return search.into_iter().for_each(|search| cluster.propose(search, None));
+            }
             Ok(Success::Reply(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
         };

@@ -589,7 +589,8 @@ impl Leader {
         };
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();
-        let by_holders = totals.holders().map(|names| self.cluster.count_adopted_copies(names));
+        let by_holders =
+            totals.holders().map(|(names, _)| self.cluster.count_adopted_copies(names));
         let by_holders = by_holders
             .collect::<Option<Vec<_>>>()
             .filter(|_| totals.blocks == 0 && self.cluster.meta().stand_ins.is_empty());

@@ -141,6 +141,7 @@ impl Leader {
                         adoption.listed(cluster, node, number, &files);
                     }
                 }
+                self.copy_searches.listed(cluster, node, number, &files);
                 self.adoptions.listed(cluster, node, number, files);
             }
             ToLeader::Storage(storage) if is_worker => cluster.note_storage(node, storage),
@@ -150,11 +151,13 @@ impl Leader {
                         adoption.unmounted(cluster, node, number, &why);
                     }
                 }
+                self.copy_searches.unmounted(node, number);
                 self.adoptions.unmounted(cluster, node, number, &why);
             }
             ToLeader::HashedCopy(copy) if is_worker => self.adoptions.hashed(cluster, node, copy),
             ToLeader::Hashed(number, progress) if is_worker => {
-                let mut is_awaited = self.adoptions.awaits(node, number);
+                let mut is_awaited =
+                    self.adoptions.awaits(node, number) || self.copy_searches.awaits(node, number);
                 for operation in self.operations.values_mut() {
                     if let Operation::Adoption(adoption) = operation {
                         is_awaited |= adoption.hashed(node, number, progress);

@@ -132,3 +132,25 @@ fn stand_ins_take_half_of_a_workers_room_and_no_more() {
     assert_eq!(copies_and_stand_ins(&sandbox), [1, 7]);
     sandbox.shell("umount --lazy cluster/worker-3");
 }
+
+#[test]
+fn a_holder_that_was_down_at_an_adoption_by_name_adds_its_equal_copies_when_it_returns() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    for (worker, content) in [(1, "one"), (2, "two")] {
+        sandbox.write(&format!("root-{worker}/reads/notes"), content);
+    }
+    sandbox.signal("worker-2", Signal::KILL);
+    until("it has left", || sandbox.workers_up() == 2);
+    sandbox.ok("data adopt notes reads notes");
+    sandbox.ok("data adopt reads reads a.sam");
+    assert_eq!(sandbox.ok("data ls reads")["files"].as_array().unwrap().len(), 1);
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.restart();
+    until("its copy counts", || copies_and_stand_ins(&sandbox) == [2, 0]);
+    let notes = sandbox.ok("data ls")["datasets"][0].take();
+    assert!(notes["name"] == "notes" && notes["copies"] == 1, "{notes}");
+
+    sandbox.signal("worker-1", Signal::KILL);
+    count(&sandbox, "");
+    sandbox.ok("data rm reads");
+}

@@ -1,0 +1,119 @@
+//! The copies that an adoption may have missed, because their workers were down.
+//!
+//! An adoption that names its files needs only one copy of each. It leaves a *search* for the others, which each
+//! absent worker answers when it is back. A copy is taken only if it has the hash of the file that then has its
+//! name. So a search never changes what a data set holds, however late it ends.
+
+use crate::file_index::name_key;
+use crate::{Entry, MetaState};
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{DataFile, FoundFile, Location};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Beyond so many searches of one data set, or so many files in them, the oldest are given up.
+const MAX_SEARCHES: usize = 256;
+const MAX_FILES: usize = 50_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopySearch {
+    pub number: u64,
+    pub folder: String,
+    /// Whether an operator has adopted the files. Otherwise the workers look with the owner's rights.
+    pub by_operator: bool,
+    /// Those that have yet to answer.
+    pub workers: BTreeSet<String>,
+    /// Hashes of the files' names, since a file may be dropped for privacy.
+    names: Vec<u64>,
+}
+
+impl CopySearch {
+    pub fn new(
+        number: u64,
+        folder: String,
+        workers: BTreeSet<String>,
+        files: &[&DataFile],
+    ) -> Self {
+        let names = files.iter().map(|file| name_key(&file.name)).collect();
+        let by_operator = files.iter().all(|file| file.by_operator);
+        CopySearch { number, folder, by_operator, workers, names }
+    }
+}
+
+/// What a [`Change::Search`](crate::Change::Search) does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SearchStep {
+    /// Begins a search, if the data set has this owner.
+    Begin { owner: String, search: CopySearch },
+    /// Takes in a worker's answer to the search with this number.
+    Answered { search: u64, worker: String, found: Vec<FoundFile> },
+}
+
+impl SearchStep {
+    /// The copies that it may add.
+    pub fn found(&self) -> &[FoundFile] {
+        if let SearchStep::Answered { found, .. } = self { found } else { &[] }
+    }
+}
+
+impl Entry {
+    /// The files of a search of which this worker may have a further copy.
+    pub fn sought_on(&self, search: &CopySearch, worker: &str) -> impl Iterator<Item = &DataFile> {
+        let places = search.names.iter().flat_map(|name| self.places().of_name_key(*name));
+        let files = places.map(|place| &self.dataset.files[place]);
+        files.filter(move |file| may_gain_copy(file, search, worker))
+    }
+
+    fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
+        let equal = self.places().of_content(copy.bytes, copy.hash);
+        // The copies of two equal files might be one file on that worker.
+        let [place] = Vec::from_iter(equal.take(2))[..] else { return };
+        let file = &mut Arc::make_mut(&mut self.dataset).files[place];
+        let before = file.clone();
+        if (&file.name, file.hash) == (&copy.name, Some(copy.hash))
+            && may_gain_copy(file, search, worker)
+            && let Location::Adopted(copies) = &mut file.location
+        {
+            copies.push((worker.into(), copy.file.clone()));
+            file.ids.extend(copy.id.clone().map(|id| (worker.into(), id)));
+            self.index.replace(place, &before, file);
+        }
+    }
+}
+
+fn may_gain_copy(file: &DataFile, search: &CopySearch, worker: &str) -> bool {
+    file.is_hashed()
+        && file.by_operator == search.by_operator
+        && file.adopted_copies().all(|(holder, _)| holder != worker)
+}
+
+impl MetaState {
+    pub(super) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
+        let Some(entry) = self.datasets.get_mut(dataset) else { return };
+        match step {
+            SearchStep::Begin { owner, .. } if *owner != entry.owner => {}
+            SearchStep::Begin { search, .. } => {
+                let mut files = search.names.len();
+                let staying =
+                    entry.searches.iter().rev().take(MAX_SEARCHES - 1).take_while(|older| {
+                        files += older.names.len();
+                        files <= MAX_FILES
+                    });
+                entry.searches.drain(..entry.searches.len() - staying.count());
+                entry.searches.push(search.clone().into());
+            }
+            SearchStep::Answered { search, worker, found } => {
+                let Some(at) = entry.searches.iter().position(|own| own.number == *search) else {
+                    return;
+                };
+                let search = entry.searches[at].clone();
+                found.iter().for_each(|copy| entry.add_copy(&search, worker, copy));
+                Arc::make_mut(&mut entry.searches[at]).workers.remove(worker);
+            }
+        }
+        // A worker that has been forgotten will not answer.
+        entry
+            .searches
+            .retain(|search| search.workers.iter().any(|worker| self.workers.contains(worker)));
+    }
+}
