@@ -1,6 +1,7 @@
 //! Chooses the workers that read back what an export has written.
 //!
-//! A range is read on any machine but its writer's, and the workers take turns. One that cannot open the
+//! A range is read on any machine but its writer's, by the worker that should have done so first. The delivery
+//! waits for the last reader, so a slow machine gets only what it can read meanwhile. One that cannot open the
 //! file is not asked again in that export. A reader may see the storage wrongly itself, so a write counts
 //! as lost only once two machines have missed it. If nobody is left to ask, the client reads the range.
 
@@ -63,10 +64,12 @@ impl Check {
     }
 }
 
-/// Whose turn it is to read, in one export.
+/// Who reads how much, in one export.
 #[derive(Default)]
 pub(super) struct Readers {
-    next: usize,
+    /// Each worker's speed at the output's kind of job, and the bytes that it has been given.
+    speeds: Vec<f64>,
+    given_bytes: Vec<u64>,
     unable: FxHashSet<NodeId>,
 }
 
@@ -76,22 +79,34 @@ impl Readers {
         self.unable.insert(worker);
     }
 
-    /// The next worker on a machine that has neither written this range nor read it, and is not `reading` it.
+    /// The best worker on a machine that has neither written this range nor read it, and is not `reading` it.
     pub fn choose(
         &mut self,
         cluster: &Cluster,
+        kind: &str,
         check: &Check,
         reading: impl Iterator<Item = NodeId>,
     ) -> Option<NodeId> {
         let (workers, writer) = (cluster.workers(), check.write.as_ref().map(|write| write.writer));
         let involved = cluster.spread(reading.chain(writer).chain(check.missed_by.iter().copied()));
-        let in_turn = (self.next..workers.len()).chain(0..self.next).map(|id| NodeId(id as u32));
-        let mut able = in_turn.filter(|id| {
+        let ExportStep::Check { expected: Rendering { bytes, .. }, .. } = check.step else {
+            return None;
+        };
+        if self.speeds.len() < workers.len() {
+            self.speeds = workers.speeds(kind);
+            self.given_bytes.resize(workers.len(), 0);
+        }
+        let able = workers.ids().filter(|id| {
             workers[*id].up && !involved.contains(workers[*id].port) && !self.unable.contains(id)
         });
-        let is_well = |id: &NodeId| workers[*id].can_work(cluster.now()) && !workers[*id].is_sick();
-        let chosen = able.clone().find(is_well).or_else(|| able.next())?;
-        self.next = chosen.0 as usize + 1;
+        let chosen = able.min_by_key(|id| {
+            let (worker, at) = (&workers[*id], id.0 as usize);
+            let busy_s =
+                self.given_bytes[at].saturating_add(bytes) as f64 / self.speeds[at].max(1.0);
+            (!worker.can_work(cluster.now()) || worker.is_sick(), (busy_s * 1e9) as u64)
+        })?;
+        let given_bytes = &mut self.given_bytes[chosen.0 as usize];
+        *given_bytes = given_bytes.saturating_add(bytes);
         Some(chosen)
     }
 }
