@@ -312,7 +312,9 @@ fn what_was_mapped_before_the_hash_was_known_serves_only_if_it_agrees_with_that(
     for (odd, serves) in
         [(None, true), (Some(0), false), (Some(middle), false), (Some(bytes - 1), true)]
     {
-        let hash = ContentHash::of(&content(odd));
+        // The worker has restarted.
+        let (hashes, hash) =
+            (FileHashes::new(hashes.folder.clone()), ContentHash::of(&content(odd)));
         if odd.is_some() {
             Plain::open_adopted(&host, &hashes, &write(odd), bytes, hash).unwrap();
         }
