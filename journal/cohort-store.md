@@ -40,11 +40,11 @@ I ran 1,000,000 tiny SAM files of 250,000 samples through four workers of two th
 The first try showed the leader spending about 60% of its time on going over all earlier answers about copies whenever one came in. It also showed the client fetching the whole list after it had adopted a folder, which took 132 s.
 Both are mended. A scheduler took 6.7 GB, and one edit of 100,000 files held the leader up for 3.5 s, which was long enough to lose its workers for a moment.
 
-These still grow with the cohort:
+Two more steps of an ordinary night went over all files, and now go by the index. `--overwrite` asks several times whether the folder holds input, which needs only one file of each folder and those of the same
+length as a doomed one. The review of stand-ins runs whenever some worker is missing, which in a large cluster is always.
+Beside a data set of 100,000 files, a tiny `data get --overwrite` took 1,359 ms before and 48 ms after (medians of 15, on the busy machine). The change to the review was not timed.
 
-- The review, on one worker, reads a record for each member. That is probably most of the night above, but I did not profile it.
-- Dropping a file shifts the data set's list, and a new leader builds the index anew.
-- `--overwrite` asks for the input's folders. A data set with equal, unhashed or uploaded files is gone over in full.
+The review of a version, on one worker, still reads a record for each member. That is probably most of the night above, but I did not profile it. [The limits](../docs/reference/limits.md#large-data-sets) list what else grows.
 
 ## Hashing on shared storage
 
@@ -76,6 +76,7 @@ now given up. Erasure also ran at idle priority and waited up to two minutes for
 
 That was not the whole cause, for seed 6 went on failing under load. Eight runs at once, with the nodes' logs kept, showed a fill that had begun after its reference was replaced. It waited half an hour for a client
 to send the old one, and its store took no other step meanwhile. Any step that nobody waits for now gives up in that case, and other steps go on beside a fill's append. Four runs at once then passed.
+A store also had one count for all of its failures, which outlasted a dropped head. So the next head could be dropped untried. Failed moves are now counted for each head.
 
 ## The edit cost more than the night
 

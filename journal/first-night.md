@@ -63,6 +63,20 @@ But `data adopt` would have refused, and with kept runs the second try is cheap.
 We first failed a job whose unproved copy had been touched, since only the stamp says what such a copy is. The torture test soon
 restored a machine's files and failed a sound job. Now the worker hashes such a copy at once, and the job maps the file again.
 
+### The reads may not be those that gave the hash
+
+We took a first night's pileups for verified, since their reads give the file its hash. But the unfinished tree is only in memory. If the worker restarts, the hash comes from a second reading,
+and nothing compared that with the first. This mattered once a cold start kept whatever was verified: a misread, a `--reuse none` that corrects it, and a rollback past that check would have brought the wrong counts back.
+We found this by reading, and have not seen it happen.
+
+| option | verdict |
+|---|---|
+| A cold start retires what is kept under a copy's stamp. | Not enough. Those pileups have by then gone into a base and a cohort store, under the file's hash. Not built. |
+| It retires all that was ever made of a lazily adopted file. | A power cut would have the whole cohort read again. Not built. |
+| **A kept run records the chunks that it read, and serves a hashed file only if they agree with that hash.** | Chosen. A store then takes in nothing that is unverified. |
+
+The first night's own output is made before that comparison can be. So it is marked, as is any output that is built on it, and a cold start retires those as bases. The next job then reads only pileups.
+
 ## Which copy
 
 A file's holders can no longer share it, and it is large: on `congested` a slow worker needs up to 11 s for one, and the last worker starts

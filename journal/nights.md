@@ -62,11 +62,13 @@ A genome has 1.7 GB of pileups, and the sums are assumed to have 62 GB.
 
 ## What a rebuild costs
 
-`biobank-three-rounds` counts 3,072 genomes from nothing, at full size. Uncharged, its appends took 547 s, against 461 s for reading, and its first sums 95 s.
-**By extrapolation**, 100,000 genomes take 4.9 and 0.9 hours, which is just under the target of six. The roofline is 4.2 hours.
-Rounds do not overlap, so the storage idles for a sixth of each.
+`biobank-rebuild` counts all 100,000 genomes from nothing, in 98 rounds. It models one rack's share: an eighth of the machines, slots and storage, on an eighth of each genome. With `--charged`, at `801e12f9`, it was delivered after
+**20,629 s, or 5.73 hours** (one run), against a target of six and a roofline of 4.17. The appends took 4.88 hours and the first sums 0.85. Rounds do not overlap, so the storage idles for a seventh of each.
+The leader's longest step took 0.11 s, but it has an eighth of the workers there.
 
-`biobank-rebuild` runs all 98 rounds on one rack's share. It had not ended after 14 CPU minutes of a lightly optimized build, so it has given no figure yet.
+`biobank-three-rounds` checks that share at full size, on 3,072 genomes. Uncharged, its appends took 547 s, against 461 s for reading, and its first sums 95 s. From that we had extrapolated 5.8 hours.
+
+We first suspected that the rebuild hung, since a lightly optimized build had not ended after 14 CPU minutes. It has 18 million messages, and the optimized build needs 11 minutes for them.
 
 ## What the simulator found
 

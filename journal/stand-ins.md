@@ -21,8 +21,12 @@ if the catalog lacks it. That makes erasure hold for workers that were down and 
 **Ten seconds,** where minutes were first proposed. A needless copy takes only idle slots, and a worker's restart is shorter.
 
 **The leader's time.** A flag is set when a worker leaves, when a copy is found unsound and at the start of a term. It is cleared by the first review that finds no file short and no stand-in. While it is clear, nothing is looked at.
-While it is set, reviews are 50 µs apart for each adopted file.
+While it is set, a review judges each distinct list of holders once, and looks only at the files of the lists that may be too short and at those with stand-ins. Reviews are 50 µs apart for each of those.
 
 **Room.** A worker tells of its room every two seconds. Going by that alone, a small disk was sent eleven files where seven were half of its room. So a worker's room does not grow for ten seconds after a copy to it begins.
+
+**A holder that was down at the adoption.** A file that was adopted by name then had one recorded copy. Its stand-in went when that holder returned, though the catalog never learnt of the second copy. Keeping the stand-in
+for good would have cost a third copy of the file. A lazy adoption asks late workers, but only until the next edit, and a copy that differs would then fail jobs. So the adoption leaves a search in the catalog,
+with hashes of the names. Each absent worker answers it when it is back, and only a copy with the file's present hash is taken.
 
 **Not measured.** The copying at full size.
