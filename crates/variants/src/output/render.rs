@@ -53,9 +53,10 @@ pub fn write_blocks(
         }
         Ok(())
     };
-    let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
     table.for_blocks(&Places::ALL, &mut |blocks| {
-        blocks.chunks(at_once).try_for_each(&mut write_some)
+        // Asking for the number of threads starts them, which takes longer than a small answer does.
+        let threads = if blocks.len() > 1 { rayon::current_num_threads() } else { 1 };
+        blocks.chunks(threads.min(MAX_BLOCKS_AT_ONCE)).try_for_each(&mut write_some)
     })
 }
 

@@ -144,6 +144,10 @@ impl Piece<'_> {
             });
             let runs =
                 Vec::from_iter(runs.map(|blocks| Run { names, blocks, places, picks, wanted }));
+            // One run is not worth starting the threads.
+            if let [run] = &runs[..] {
+                return take(work(run)?);
+            }
             for runs in runs.chunks(2 * rayon::current_num_threads()) {
                 let results = runs.par_iter().map(&work).collect::<io::Result<Vec<T>>>()?;
                 results.into_iter().try_for_each(&mut take)?;
