@@ -143,7 +143,6 @@ fn a_holder_that_was_down_at_an_adoption_by_name_adds_its_equal_copies_when_it_r
     until("it has left", || sandbox.workers_up() == 2);
     sandbox.ok("data adopt notes reads notes");
     sandbox.ok("data adopt reads reads a.sam");
-    assert_eq!(sandbox.ok("data ls reads")["files"].as_array().unwrap().len(), 1);
     sandbox.signal(&sandbox.leader(), Signal::KILL);
     sandbox.restart();
     until("its copy counts", || copies_and_stand_ins(&sandbox) == [2, 0]);

@@ -140,6 +140,10 @@ impl Upkeep {
             (tended.failures + 1, cluster.now() + pause.min(MAX_UPKEEP_DELAY));
         if let (Sponsor::Upkeep, Work::Version(_)) = (&step.sponsor, &step.work) {
             tended.failed_moves += 1;
+            // The head is dropped next, which needs no pause.
+            if tended.failed_moves >= MAX_TRIES {
+                tended.rests_until = cluster.now();
+            }
         }
         if let Sponsor::Fill(job) = step.sponsor
             && tended.failures >= MAX_TRIES
