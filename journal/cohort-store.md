@@ -120,6 +120,7 @@ were told to give way, and kept their ports until their leases ended. [Either en
 
 At `7701ebc6`, on a quiet machine with seed 50917, the second night took 3.39 s straight after the first, 3.37 s after its third copies, and 3.09 s beside a full store. These are single runs of three labs that overlapped,
 and only the last night ran alone. The commits came after 2.97, 2.87 and 2.70 s, against 2.79 s at `43c42085`. So it is still slower than it was, mostly because writing the output takes 0.4 s in place of 0.1.
+That was [the slowest worker reading a part back](delivery-without-one-port.md#the-slowest-reader-set-the-time).
 
 ## Bases stay
 

@@ -38,6 +38,25 @@ from no edit, and no more is asked of it. Old marks are still read. Listing the 
 The two changes were not timed apart. Each saves one reading of the file, which is 4.5 s here. The workers now read the output once, and if the storage is
 behind the switch, that doubles a delivery's bytes in slots. The checks also double the leader's reports, each of which made it go over all of an export's tasks. It now looks only at that worker's.
 
+## The slowest reader set the time
+
+`second-night` came out 0.3 s slower than at `43c42085`, all of it after the commit. We suspected syncs in series. A trace of the client showed that they take 5 ms together, and that the time passes while the workers write and read back.
+The lab's workers read at 1.7 to 7 MB/s, and they took turns. So each delivery waited for one of the slowest to read a whole part. At `43c42085` the client did that reading, at the host's speed.
+
+Each part now goes to the worker that should be through with it first, by its speed at mapping and the bytes that it has been given.
+These are from `bench second-night --workers 32 --untimed --seed 50917`, with 24 parts and optimized workers. The first two rows alternated, and the last was run afterwards, at a lower load.
+
+| who reads back | writing and reading back on the first night, ms | on the second |
+|---|---|---|
+| the client, at `43c42085` (its reading is not in these figures, and is under 50 ms) | 124, 62, 47 | 35, 28, 34 |
+| the workers in turn | 351, 346, 319 | 258, 325, 324 |
+| the worker that ends first | 123, 110, 107 | 111, 108, 102 |
+
+The 70 ms that are left are the price of not passing one port. A part is checked against one hash, so one machine reads all of it.
+
+A tiny `fetch --format bcf` also started a thread for each core, only to learn their number. Without that the client takes 18 ms of CPU in place of 25, and ends after 35 ms in place of 37 (medians of 40).
+The rest is a TLS handshake and two rounds to a holder, each of which starts an executor.
+
 ## S3
 
 `scripts/time-s3-delivery.py` puts SeaweedFS behind a relay that adds 30 ms to each request and limits each connection. Eight workers of two threads deliver a VCF of 125 MB.
