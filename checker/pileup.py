@@ -93,7 +93,14 @@ def fields(counted, allele):
 
 
 def table_of_vcf(text: str) -> bytes:
-    """Drops what the documents leave open: the header, ID, QUAL, FILTER and the order of INFO."""
+    """Drops what the documents leave open: the header, ID, QUAL, FILTER and the order of INFO.
+
+    Of what `--genotypes` adds, only GT is kept. AF is turned back into a count, since its digits depend on the format.
+    """
+    if "\tGT:" in text:
+        text = re.sub(r":GQ:PL|:[\d.]+:[\d,.]+(?=[\t\n]|$)", "", text)
+    text = re.sub(r";QS=[^;\t\n]*", "", text)
+    text = re.sub(r";AN=(\d+);AF=(\d[^;\t\n]*)", lambda of: f";AN={of[1]};AF={round(int(of[1]) * float(of[2]))}", text)
     names, *rows = (line.split("\t") for line in text.splitlines() if not line.startswith("##"))
     lines = [names[9:]]
     lines += [[*row[:2], *row[3:5], *sorted(row[7].split(";")), *row[8:]] for row in rows]

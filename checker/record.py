@@ -247,6 +247,8 @@ class Night:
     end: float = 0
     job: int | None = None
     error: str | None = None
+    # The only samples that it counts, if it is given any.
+    subset: list[str] | None = None
 
 
 @dataclass

@@ -109,11 +109,15 @@ class Cohort:
     def random_night(self, random: Random, user: str) -> None:
         if user == self.owner and random.random() < 0.15:
             self.rename(random)
-        options, tells_changes = random.choice(["usual"] * 5 + ["fraction"] * 2 + ["region"]), random.random() < 0.7
-        earlier = [night.job for night in self.kept() if (night.user, night.options) == (user, options)]
+        options = random.choice(["usual"] * 5 + ["fraction", "genotypes"] * 2 + ["region"])
+        tells_changes = random.random() < 0.7
+        earlier = [one.job for one in self.kept() if (one.user, one.options, one.subset) == (user, options, None)]
         since = random.choice(earlier) if tells_changes and earlier and random.random() < 0.2 else None
         night = Night(self.name, user, options, self.sheet, tells_changes, since, self.lab.now())
         flags = ["--reuse=none"] * (not tells_changes and random.random() < 0.1)
+        if not tells_changes and random.random() < 0.35:
+            names = sorted(samples_of(self.counted(), night.sheet))
+            night.subset = random.sample(names, random.randint(1, max(1, len(names) // 2)))
         with self.lab.acting_as(user):
             if random.random() < 0.5:
                 self.run(night, flags + random_route(random))
@@ -128,6 +132,8 @@ class Cohort:
         folder, token = self.lab.folder / "input", self.lab.unique("night")
         words = ["variants", f"data:{self.name}", "--reference", folder / "reference.fa", "--token", token]
         words += OPTIONS[night.options].words() + ["--deliver=changes"] * night.tells_changes
+        if night.subset:
+            words += ["--samples", ",".join(night.subset)]
         if night.sheet:
             sheet = folder / f"{token}.tsv"
             groups = [(file, sample) for file, lanes in self.files.items() for sample in lanes]

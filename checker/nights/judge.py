@@ -8,7 +8,7 @@ from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Fault, Holding, LookUp, Night, Record, Withdrawal
 from . import questions
 from .questions import Question
-from .truth import OPTIONS, Allele, Truth, digest_of, files_of, samples_of
+from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -67,12 +67,12 @@ class Case:
         """For each holding that the job may have counted."""
         night = self.nights[job]
         options = OPTIONS[night.options]
-        return [self.truth.rows(samples_of(held.files, night.sheet), options) for held in self.possible[job]]
+        return [self.truth.rows(counted_by(night, held), options) for held in self.possible[job]]
 
     def answers(self, asked: LookUp, held: Holding) -> Iterator[str | None]:
         """The digests that a look-up may give if its job counted these files, or None for a refusal."""
         night, question = self.nights[asked.job], Question(**asked.question)
-        samples, options = samples_of(held.files, night.sheet), OPTIONS[night.options]
+        samples, options = counted_by(night, held), OPTIONS[night.options]
         for old in self.rows(question.new_since) if question.new_since else [set()]:
             text = questions.answer(question, self.truth, samples, options, old)
             yield None if text is None else digest_of(text)
@@ -83,9 +83,9 @@ class Case:
     def right(self, delivery: Delivery, held: Holding) -> Iterator[dict[str, str]]:
         """What the folder may have, if its job counted these files."""
         night = self.nights[delivery.job]
-        samples, options = samples_of(held.files, night.sheet), OPTIONS[night.options]
+        samples, options = counted_by(night, held), OPTIONS[night.options]
         if not delivery.of_changes:
-            if set(delivery.samples or []) <= set(samples):
+            if set(delivery.samples or []) <= set(samples) and has_subset(night, held):
                 yield {"variants": self.truth.digest(samples, options, delivery.samples, delivery.region)}
             return
         since = named_baseline(delivery)
@@ -104,6 +104,15 @@ class Case:
 
     def is_removed(self, job: int | None, by: float) -> bool:
         return self.removed.get(f"job-{job}", math.inf) < by
+
+
+def counted_by(night: Night, held: Holding) -> Samples:
+    samples = samples_of(held.files, night.sheet)
+    return {name: lanes for name, lanes in samples.items() if name in (night.subset or samples)}
+
+
+def has_subset(night: Night, held: Holding) -> bool:
+    return set(night.subset or []) <= counted_by(night, held).keys()
 
 
 def promise(check: Callable) -> Callable:
@@ -135,7 +144,7 @@ def changes_are_told_since_the_last_output_that_their_user_got(case: Case) -> It
         for got in case.deliveries:
             earlier = case.nights[got.job]
             is_alike = (earlier.cohort, earlier.user, earlier.options) == (night.cohort, night.user, night.options)
-            is_whole = got.found and not got.region and not got.samples
+            is_whole = got.found and not got.region and not got.samples and not earlier.subset
             if is_alike and is_whole and got.user == night.user and got.job < night.job and got.start < night.end:
                 published.add(got.job)
                 if got.status == 0 and got.end < night.start and not case.is_removed(got.job, night.end):
@@ -161,7 +170,7 @@ def an_output_can_be_fetched_until_it_is_removed(case: Case) -> Iterator[str]:
         night, asked = case.nights[delivery.job], set(delivery.samples or [])
         # A `run` that fails is judged as a night.
         if delivery.status and not night.error and not case.is_removed(delivery.job, delivery.end):
-            if all(asked <= set(samples_of(held.files, night.sheet)) for held in case.possible[delivery.job]):
+            if all(asked <= set(counted_by(night, held)) for held in case.possible[delivery.job]):
                 yield f"{describe(delivery)} failed: {delivery.error}"
 
 
@@ -177,6 +186,9 @@ def no_night_fails_without_a_cause(case: Case) -> Iterator[str]:
         is_repeat = any(call.user == night.user and night.start <= call.start < night.end for call in unsure)
         # An edit may add a file after the sheet was written.
         is_overtaken = len(case.possible.get(night.job, [])) > 1 and "the sample sheet" in night.error
+        # Or it may take away a sample that was chosen.
+        lacks_one = not all(has_subset(night, held) for held in case.holdings(night.cohort, night.start, night.accepted))
+        is_overtaken |= lacks_one and any(name in night.error for name in night.subset)
         if not is_readers and not is_overtaken and not (is_repeat and "token" in night.error):
             yield f"the night of {night.user} at {night.start:.1f} s, job {night.job}, failed: {night.error}"
 
@@ -222,7 +234,7 @@ def a_data_sets_name_stands_for_its_owners_newest_whole_output_that_the_caller_m
             own = [call for call in shares if call.words[1] == f"job-{job}"]
             may_read = asked.user != "guest" or any(call.start < asked.end for call in own)
             can_read = asked.user != "guest" or any(call.status == 0 and call.end < asked.start for call in own)
-            if is_whole and night.user.startswith("owner") and may_read:
+            if is_whole and not night.subset and night.user.startswith("owner") and may_read:
                 allowed.add(job)
                 if can_read and night.end < asked.start and not case.is_removed(job, asked.end):
                     newest = max(newest, job)
@@ -244,7 +256,8 @@ def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: C
         for job, night in case.nights.items():
             is_kept = not night.error and job not in gone and not case.is_removed(job, one.end)
             if night.cohort == one.cohort and night.accepted < one.start and is_kept:
-                has_her = all(samples_of(held.files, {}).keys() & one.samples for held in case.possible[job])
+                chosen = set(one.samples) & set(night.subset or one.samples)
+                has_her = all(samples_of(held.files, {}).keys() & chosen for held in case.possible[job])
                 if has_her and (job not in named or named[job]["removed"] != one.removes_them):
                     yield f"{title} says of job {job}, which has her: {named.get(job)}"
         gone |= {job for job in named if named[job]["removed"]}
@@ -302,6 +315,9 @@ def chances(case: Case) -> dict[str, int]:
     return dict(Counter(f"look-ups of {asked.question['kind']}" for asked in answered)) | {
         "look-ups of alleles without a row": sum(all(case.needs_pileups(asked)) for asked in of_alleles),
         "look-ups of what is new": sum(bool(asked.question["new_since"]) for asked in answered),
+        "look-ups of frequencies": sum(asked.question["frequencies"] for asked in answered),
+        "look-ups in Parquet": sum(asked.question["format"] == "parquet" for asked in answered),
+        "look-ups of subsets": sum(bool(case.nights[asked.job].subset) for asked in answered),
         "look-ups by a data set's name": sum(asked.by_name for asked in answered),
         "look-ups of guests": sum(bool(asked.found) for asked in of_guests),
         "guests who asked for pileups": sum(all(case.needs_pileups(asked)) for asked in of_guests),
@@ -312,5 +328,6 @@ def chances(case: Case) -> dict[str, int]:
         "folders of guests": sum(delivery.user == "guest" for delivery in folders),
         "changes of readers": sum(one.of_changes and (one.user or "").startswith("reader") for one in folders),
         "nights with a sheet": sum(bool(night.sheet) and not night.error for night in case.nights.values()),
+        "subsets": sum(bool(night.subset) and not night.error for night in case.nights.values()),
         "deliveries killed half-way": len(torn),
     }

@@ -9,7 +9,7 @@ from ..lab import Lab
 from ..record import Call, Edit, Holding, LookUp, Withdrawal
 from . import questions
 from .clients import GUEST, Cohort, new_output
-from .truth import Allele, samples_of
+from .truth import OPTIONS, Allele, samples_of
 
 # Letters in a tag of each read of an adopted file. They make it long enough for several threads, and for spare runs.
 PADDING = 2000
@@ -114,7 +114,9 @@ class MorningCohort(Cohort):
             topic = topic if topic.startswith("data:") else str(night.job)
         jobs = [one.job for one in kept if one.user == (user or night.user)] or [night.job]
         names = sorted(samples_of(self.counted(), night.sheet))
-        question = questions.draw(random, self.genome, self.seen, names, jobs)
+        # A subset's version must not answer for the others, though its batches have them.
+        names = [*night.subset, *sorted({random.choice(names)} - set(night.subset))] if night.subset else names
+        question = questions.draw(random, self.genome, self.seen, names, jobs, OPTIONS[night.options])
         with lab.acting_as(user):
             call = lab.insist("fetch", topic, *question.words(), "-o", output)
         try:

@@ -1,15 +1,24 @@
 """Look-ups: what an analyst asks of an output, how its answer is read, and what samtools' counts say that it is."""
 
+import json
 import subprocess
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
 from .. import cohort, pileup
-from .truth import LENGTHS, Allele, Options, Samples, Truth, is_within, text_of
+from .truth import LENGTHS, Allele, Options, Samples, Truth, genotype, is_within, text_of
 
 THRESHOLDS = (1, 4, 30)
 CARRIERS = "CHROM POS REF ALT SAMPLE DEPTH REF_FORWARD REF_REVERSE ALT_FORWARD ALT_REVERSE".split()
+# The columns of Parquet that hold a cell, in the order of `Truth.cell`.
+COUNTS = "depth ref_forward alt_forward ref_reverse alt_reverse".split()
+PYTHON_WITH_DUCKDB = Path(__file__).resolve().parents[2] / "target/python/bin/python"
+PRINT_PARQUET = """
+import duckdb, json, sys
+table = duckdb.connect(config={"threads": 1}).read_parquet(sys.argv[1:])
+print(json.dumps([table.columns, *table.fetchall()]))
+"""
 
 
 class Question(NamedTuple):
@@ -23,12 +32,14 @@ class Question(NamedTuple):
     alleles: list[str] | None = None
     unfit: list[str] | None = None
     new_since: int | None = None
+    frequencies: bool = False
 
     def words(self) -> list[str]:
         lists = {"samples": self.samples, "exclude-samples": self.excluded, "alleles": self.alleles}
         values = {"format": self.format, "regions": self.region, "new-since": self.new_since}
         values |= {flag: ",".join(names or []) for flag, names in lists.items()}
         kind = {"variants": [], "sites": ["--no-samples"]}.get(self.kind, [f"--{self.kind}"])
+        kind += ["--frequencies"] * self.frequencies
         thresholds = [f"--thresholds={','.join(map(str, THRESHOLDS))}"] * (self.kind == "coverage")
         return [*kind, *thresholds, *(f"--{flag}={value}" for flag, value in values.items() if value)]
 
@@ -61,12 +72,18 @@ def positions(region: str | None) -> list[tuple[str, int]]:
     return [(contig, position) for position in range(int(first), int(last) + 1)]
 
 
-def draw(random: Random, genome: dict[str, str], seen: list[Allele], names: list[str], jobs: list[int]) -> Question:
+def draw(
+    random: Random, genome: dict[str, str], seen: list[Allele], names: list[str], jobs: list[int], options: Options
+) -> Question:
     """`seen` has an allele for each read that shows one."""
     kind = random.choice(["variants", "variants", "sites", "carriers", "coverage"])
     question = Question(kind, random.choice(["vcf", "bcf"]) if kind in ("variants", "sites") else "tsv")
+    if kind != "coverage" and random.random() < 0.15:
+        question = question._replace(format="parquet")
+    if kind in ("variants", "sites"):
+        question = question._replace(frequencies=random.random() < (0.7 if options.genotypes else 0.05))
     some = random.sample(names, min(2, len(names)))
-    if kind != "sites":
+    if kind != "sites" or question.frequencies:
         question = random.choice([question, question._replace(samples=some), question._replace(excluded=some)])
     contig = random.choice(list(LENGTHS))
     first, last = sorted(random.randint(1, LENGTHS[contig]) for _ in range(2))
@@ -91,6 +108,8 @@ def read(question: Question, folder: Path) -> bytes:
     (file,) = (path for path in folder.iterdir() if path.suffix not in (".csi", ".tbi"))
     if file.name.removesuffix(".gz") != f"{question.kind}.{question.format}":
         raise ValueError(f"the answer is called {file.name}")
+    if question.format == "parquet":
+        return read_parquet(question, sorted(file.iterdir()) if file.is_dir() else [file])
     if question.format != "tsv":
         return pileup.table_of_vcf(subprocess.check_output(["bcftools", "view", file], text=True))
     if question.kind == "carriers":
@@ -100,10 +119,36 @@ def read(question: Question, folder: Path) -> bytes:
     return text_of([name, bases, *(round(float(part) * int(bases)) for part in parts)] for name, bases, *parts in rows)
 
 
+def read_parquet(question: Question, files: list[Path]) -> bytes:
+    titles, *rows = json.loads(subprocess.check_output([PYTHON_WITH_DUCKDB, "-c", PRINT_PARQUET, *files]))
+    if question.kind == "carriers":
+        return text_of([map(str.upper, titles), *rows])
+    records = [dict(zip(titles, row, strict=True)) for row in rows]
+    for record in records:
+        if "AF" in record:
+            record["AF"] = "." if record["AF"] is None else round(record["AF"] * record["AN"])
+    judged = ["chrom", "pos", "ref", "alt", "sample", "samples", *COUNTS, "genotype", "AC", "AN", "AF"]
+    return text_of([record[title] for title in judged if title in record] for record in records)
+
+
+def parquet_of(question: Question, truth: Truth, samples: Samples, options: Options, rows: set[Allele]) -> bytes:
+    lines, columns = [], question.columns(samples)
+    for allele in truth.in_order(rows):
+        cells = {name: truth.cell(lanes, allele) for name, lanes in samples.items()}
+        if question.kind == "sites":
+            frequencies = truth.frequencies(samples, allele, columns * question.frequencies).values()
+            sums = map(sum, zip(*cells.values(), strict=True))
+            lines.append([*allele, sum(cell[0] > 0 for cell in cells.values()), *sums, *frequencies])
+        else:
+            for name in columns:
+                lines.append([*allele, name, *cells[name], *[genotype(allele, cells[name])] * options.genotypes])
+    return text_of(lines)
+
+
 def answer(question: Question, truth: Truth, samples: Samples, options: Options, old: set[Allele]) -> bytes | None:
     """What `read` must give, or None for a refusal. `old` has the rows of the job `new_since`."""
     columns, rows = question.columns(samples), truth.rows(samples, options)
-    if not columns or parse(question.unfit) - rows:
+    if not columns or parse(question.unfit) - rows or (question.frequencies and not options.genotypes):
         return None
     if question.kind == "coverage":
         places, lines = positions(question.region or options.region), []
@@ -115,12 +160,16 @@ def answer(question: Question, truth: Truth, samples: Samples, options: Options,
     if question.leaves(options.region):
         return None
     rows = {allele for allele in parse(question.alleles) or rows - old if is_within(allele, question.region)}
+    if question.kind != "carriers" and question.format == "parquet":
+        return parquet_of(question, truth, samples, options, rows)
     if question.kind != "carriers":
-        return truth.table(samples, rows, [] if question.kind == "sites" else columns)
-    lines = [list(CARRIERS)]
+        shown = [] if question.kind == "sites" else columns
+        return truth.table(samples, rows, shown, options.genotypes, columns * question.frequencies)
+    lines = [CARRIERS + ["GENOTYPE"] * options.genotypes]
     for allele in truth.in_order(rows):
         for name in columns:
             if allele in truth.earned(samples[name], options):
-                depth, ref_forward, alt_forward, ref_reverse, alt_reverse = truth.cell(samples[name], allele)
-                lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse])
+                depth, ref_forward, alt_forward, ref_reverse, alt_reverse = cell = truth.cell(samples[name], allele)
+                call = [genotype(allele, cell)] * options.genotypes
+                lines.append([*allele, name, depth, ref_forward, ref_reverse, alt_forward, alt_reverse, *call])
     return text_of(lines)

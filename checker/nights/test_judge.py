@@ -49,6 +49,8 @@ CARRIERS_1 = digest_of(text_of([CARRIERS, ["chr2", 1, "A", "C", "al", 9, 0, 0, 3
 # In the first job, two reads are too few for a row.
 ROWLESS = Question("sites", alleles=["chr2:3:A:C"])
 ROWLESS_1 = digest_of(text_of([[], "chr2 3 A C AD=0,2 ADF=0,2 ADR=0,0 DP=9 NS=1".split()]))
+FREQUENCIES = Question("sites", "parquet", "chr2:2-2", frequencies=True)
+FREQUENCIES_5 = digest_of(text_of(["chr2 2 A C 1 9 0 4 0 0 1 2 1".split()]))
 FIRST, SECOND = {"variants": table(al="a", cy="c")}, {"variants": table(bo="b", cy="cd")}
 CHANGES = changes("job-1", "al\twithdrawn\nbo\tadded\ncy\tchanged\n", bo="b", cy="cd")
 # The second night's client is killed, so the third tells its changes again.
@@ -75,6 +77,12 @@ HONEST = [
     Call(["data", "rm", "job-1"], 60, 61, 0, False, {}, ""),
     delivery(1, 62, None, status=1),
     Erasure(["al"], [], [], 3),
+    night(5, 63, options="genotypes"),
+    look_up(5, FREQUENCIES, FREQUENCIES_5),
+    look_up(3, FREQUENCIES, None),
+    night(6, 63, subset=["cy"]),
+    delivery(6, 65, {"variants": table(cy="cd")}),
+    night(7, 63, subset=["al"], error="the input lacks al"),
 ]
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
@@ -84,6 +92,8 @@ FORGERIES = {
         [delivery(3, 50, CHANGES | {"sites": table([], al="a", bo="b", cy="cd")})],
         [delivery(3, 50, {"changes": CHANGES["changes"]})],
         [delivery(3, 50, {"variants": table(["al"], al="a", cy="c")}, samples=["al"])],
+        [delivery(6, 65, {"variants": table(["cy"], bo="b", cy="cd")})],
+        [night(4, 63, subset=["al", "cy"]), delivery(4, 65, {"variants": table(cy="cd")})],
         # `cy` shares a file with `bo`, and so has changed.
         [
             Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"cy": "d"}}),
@@ -109,6 +119,7 @@ FORGERIES = {
     ],
     judge.no_night_fails_without_a_cause: [
         [night(4, 50, error="a blob is missing")],
+        [night(4, 50, subset=["bo"], error="the input lacks bo")],
         [night(None, 50, error="only its owner may")],
         [night(4, 50, error="the sample sheet lacks a file")],
     ],
@@ -121,6 +132,9 @@ FORGERIES = {
         [look_up(3, SITES._replace(new_since=2), SITES_3)],
         [look_up(3, Question("variants", excluded=["al"]), SECOND["variants"])],
         [look_up(3, SITES, None, status=0)],
+        [look_up(3, FREQUENCIES, FREQUENCIES_5)],
+        [look_up(5, FREQUENCIES._replace(samples=["cy"]), FREQUENCIES_5)],
+        [look_up(6, SITES, SITES_3)],
     ],
     judge.no_look_up_fails_without_a_cause: [[look_up(1, SITES, None)], [look_up(3, DEPTH, None)]],
     judge.a_share_of_an_output_gives_only_its_rows: [
@@ -132,6 +146,7 @@ FORGERIES = {
         [look_up(None, SITES, None, by_name=True)],
         [look_up(3, SITES, SITES_3, by_name=True, user="guest")],
         [look_up(1, SITES, SITES_1, by_name=True, user="guest")],
+        [look_up(6, SITES, table([], cy="cd"), by_name=True)],
         [night(4, 45, user="reader"), look_up(4, SITES, SITES_3, by_name=True)],
         [night(4, 45, options="region"), look_up(4, SITES, table([]), by_name=True)],
     ],

@@ -4,6 +4,7 @@ A *lane* is a third of one person's reads. Samtools counts each lane once, and a
 """
 
 import hashlib
+import math
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
@@ -27,14 +28,20 @@ class Options(NamedTuple):
     min_reads: int = 3
     min_fraction: str = "0"
     region: str | None = None
+    genotypes: bool = False
 
     def words(self) -> list[str]:
         words = [f"--min-alt-reads={self.min_reads}", f"--min-alt-fraction={self.min_fraction}"]
-        return words + [f"--regions={self.region}"] * bool(self.region)
+        return words + [f"--regions={self.region}"] * bool(self.region) + ["--genotypes"] * self.genotypes
 
 
 # With a fraction, a top-up lane can take a row away.
-OPTIONS = {"usual": Options(), "fraction": Options(2, "0.25"), "region": Options(region="chr2:500-5000")}
+OPTIONS = {
+    "usual": Options(),
+    "fraction": Options(2, "0.25"),
+    "region": Options(region="chr2:500-5000"),
+    "genotypes": Options(genotypes=True),
+}
 
 
 def make_lanes(folder: Path, random: Random) -> tuple[dict[str, str], dict[str, list[cohort.Read]]]:
@@ -131,7 +138,7 @@ class Truth:
         """Of these samples' table, or of a piece of it, in the form of `pileup.table_of_vcf`."""
         columns = sorted(samples) if columns is None else columns
         rows = {allele for allele in self.rows(samples, options) if is_within(allele, region)}
-        return digest_of(self.table(samples, rows, columns))
+        return digest_of(self.table(samples, rows, columns, options.genotypes))
 
     def rows(self, samples: Samples, options: Options) -> set[Allele]:
         return set().union(*(self.earned(lanes, options) for lanes in samples.values()))
@@ -140,16 +147,47 @@ class Truth:
     def in_order(alleles: set[Allele]) -> list[Allele]:
         return sorted(alleles, key=lambda allele: (list(LENGTHS).index(allele[0]), allele[1:]))
 
-    def table(self, samples: Samples, rows: set[Allele], columns: list[str]) -> bytes:
+    def frequencies(self, samples: Samples, allele: Allele, names: list[str]) -> dict[str, str]:
+        """AF is given as the count that it stands for."""
+        calls = "".join(genotype(allele, self.cell(samples[name], allele)) for name in names)
+        alt, total = calls.count("1"), calls.count("0") + calls.count("1")
+        return {"AC": str(alt), "AN": str(total), "AF": str(alt) if total else "."} if names else {}
+
+    def table(
+        self, samples: Samples, rows: set[Allele], columns: list[str], genotypes: bool, among: list[str] | None = None
+    ) -> bytes:
+        """With the frequencies `among` these samples, if there are any."""
         lines = [columns]
         for allele in self.in_order(rows):
             cells = {name: self.cell(lanes, allele) for name, lanes in samples.items()}
             sums = fields(*map(sum, zip(*cells.values(), strict=True)))
             sums["NS"] = str(sum(cell[0] > 0 for cell in cells.values()))
+            sums |= self.frequencies(samples, allele, among or [])
             info = sorted(f"{key}={value}" for key, value in sums.items())
-            shown = [":".join(fields(*cells[name]).values()) for name in columns]
-            lines.append([*map(str, allele), *info, *["DP:AD:ADF:ADR"] * bool(columns), *shown])
+            shown = [fields(*cells[name]) for name in columns]
+            if genotypes:
+                shown = [{"GT": genotype(allele, cells[name])} | fields(*cells[name]) for name in columns]
+            texts = [":".join(cell.values()) for cell in shown]
+            lines.append([*map(str, allele), *info, *map(":".join, shown[:1]), *texts])
         return text_of(lines)
+
+
+@cache
+def genotype(allele: Allele, cell: tuple[int, ...]) -> str:
+    """By the model in docs/guide/counting.md."""
+    depth, reads, growth = cell[0], cell[2] + cell[4], len(allele[3]) - len(allele[2])
+    loss = min(0.8, 0.04 + max(0.04 * growth, -0.015 * growth)) if growth else 0.01
+    errors = 0.1 if growth else 0.3
+    models = {"0/0": (errors, 100 * errors), "0/1": (6 / loss, 6 / loss + 12), "1/1": (3 / loss, 3)}
+
+    def log_beta(alpha: float, beta: float) -> float:
+        return math.lgamma(alpha) + math.lgamma(beta) - math.lgamma(alpha + beta)
+
+    def likelihood(call: str) -> float:
+        alpha, beta = models[call]
+        return log_beta(alpha + reads, beta + depth - reads) - log_beta(alpha, beta)
+
+    return max(models, key=likelihood) if depth else "./."
 
 
 def fields(depth: int, ref_forward: int, alt_forward: int, ref_reverse: int, alt_reverse: int) -> dict[str, str]:
