@@ -108,6 +108,11 @@ impl ChunkHashes {
         self.rest.is_empty()
     }
 
+    /// Whether they go up to the end of a file of this length. A loss of power leaves them short, or as zeros.
+    pub fn reach(&self, file_bytes: u64) -> bool {
+        self.get(file_bytes.saturating_sub(1)).is_some_and(|last| last != ChunkHash::default())
+    }
+
     /// The hash of the chunk that begins at this offset.
     pub fn get(&self, offset: u64) -> Option<ChunkHash> {
         self.read(offset, || self.open.get_or_init(|| self.open_anew()).clone())

@@ -181,7 +181,7 @@ impl Plain {
                 return Ok(false);
             }
         }
-        let chunks = match hashes.folder.get(hash) {
+        let chunks = match hashes.folder.get(hash).filter(|chunks| chunks.reach(bytes)) {
             Some(chunks) => chunks,
             None if bytes == 0 => Arc::default(),
             None => {
@@ -382,4 +382,24 @@ fn open_copy(host: &Host, path: &Path) -> Result<(File, Metadata)> {
 
 pub fn unreadable(path: &Path, error: io::Error) -> Failure {
     Failure::of_storage(&error, format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+#[test]
+fn no_read_fails_for_hashes_that_a_loss_of_power_has_emptied() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = sluice_store::Store::open(&folder.path().join("worker")).unwrap();
+    let hashes = FileHashes::new(crate::files::chunk_hashes::HashFolder::open(&store));
+    let (path, hash) = (folder.path().join("reads"), ContentHash::of(b"ACGT"));
+    std::fs::write(&path, "ACGT").unwrap();
+    let stamp = FileState::of(&path.metadata().unwrap()).stamp;
+    let listed = PlainFile { path: path.to_string_lossy().into(), stamp };
+    let open = || Plain::open_adopted(&Host::of_user(), &hashes, &listed, 4, hash).unwrap();
+    open();
+    for left in [&[0; 32][..], &[]] {
+        std::fs::write(folder.path().join(format!("worker/chunk-hashes/{hash}")), left).unwrap();
+        let mut read = [0; 4];
+        open().read_exact_at(0, &mut read).unwrap();
+        assert_eq!(&read, b"ACGT");
+    }
 }
