@@ -14,6 +14,14 @@ type Heard = Arc<Mutex<Vec<(Request, Option<(Nonce, Option<Proviso>)>)>>>;
 
 /// Gives these answers in turn. At `None`, and after the last, it hears the request and hangs up.
 async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) {
+    leader_of(usize::MAX, script).await
+}
+
+/// The same, for only so many sessions.
+async fn leader_of(
+    sessions: usize,
+    script: Vec<Option<Result<Reply, Refusal>>>,
+) -> (Client, Heard) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client =
         Client::new(&Contact::parse(&listener.local_addr().unwrap().to_string()).unwrap()).unwrap();
@@ -26,7 +34,7 @@ async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) 
         reuse_delay: std::time::Duration::ZERO,
     };
     tokio::spawn(async move {
-        loop {
+        for _ in 0..sessions {
             let (stream, _) = Security::plaintext(false)
                 .accept(listener.accept().await.unwrap().0)
                 .await
@@ -96,6 +104,14 @@ async fn a_submission_waits_for_what_the_leader_lacks() {
     let refusal = Refusal::invalid("at last");
     let (mut client, _) = leader(vec![later(), Some(Err(refusal.clone()))]).await;
     assert!(matches!(client.submit(&spec()).await, Err(Error::Refused(it)) if it == refusal));
+}
+
+#[tokio::test]
+async fn a_busy_leader_is_asked_again_in_the_same_session() {
+    let busy = Some(Err(Refusal::overloaded("too many requests", Duration::from_millis(1))));
+    let (mut client, heard) = leader_of(1, vec![busy.clone(), busy, Some(Ok(Reply::Done))]).await;
+    client.adopt("reads", "/scratch", AdoptOptions::default(), None, "token").await.unwrap();
+    assert_eq!(heard.lock().unwrap().len(), 3);
 }
 
 #[tokio::test]

@@ -241,6 +241,8 @@ impl Client {
                         return Err(refusal.into());
                     }
                     retries.pause("the cluster", refusal.reason).await;
+                    // A new session for each try would cost a busy leader far more than the refusals do.
+                    self.session = (refusal.code == RefusalCode::Overloaded).then_some(session);
                 }
                 Ok(Ok(answer)) => {
                     // A session that had transfers ends with them.
