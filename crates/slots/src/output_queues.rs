@@ -186,6 +186,25 @@ impl OutputQueues {
         self.pop(ports(partner))
     }
 
+    /// The next chosen batch for this receiver, from a port that is not in `full_out`.
+    pub fn take_into(
+        &mut self,
+        port: Port,
+        full_out: &PortSet,
+        is_chosen: impl Fn(&Batch) -> bool,
+    ) -> Option<Batch> {
+        let is_next = |from: &Port| self.batches[&(*from, port)].front().is_some_and(&is_chosen);
+        let from =
+            self.receivers.partners.get(&port)?.after(self.senders.last, full_out).find(is_next)?;
+        self.senders.last = from;
+        self.pop((from, port))
+    }
+
+    /// Whether a batch waits for this receiver.
+    pub fn wait_into(&self, port: Port) -> bool {
+        self.receivers.ports.contains(port)
+    }
+
     /// Whether a batch waits for the port at this end of a route.
     pub fn wait_for(&self, route: Route, at: End) -> bool {
         let side = if at == End::Sender { &self.senders } else { &self.receivers };

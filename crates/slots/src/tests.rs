@@ -412,6 +412,34 @@ fn downloads_are_not_chained_because_a_client_could_start_them_all_at_once() {
 }
 
 #[test]
+fn short_downloads_connect_ahead_and_are_still_granted_one_at_a_time() {
+    for (item_bytes, ahead) in [(RATE / 1000, 3), (RATE / 100, 0)] {
+        let mut scenario = Scenario { item_bytes, ..Scenario::just_elected(8) };
+        (0..6).for_each(|sender| scenario.want(1, sender, CLIENT));
+        while scenario.granted.is_empty() {
+            scenario.pass(Duration::from_millis(50));
+        }
+        for nth in 0..6 {
+            scenario.receiver_says(nth, TransferEvent::Drained);
+            assert_eq!(scenario.granted.len(), nth + 1);
+            assert_eq!(scenario.table.counts().ready, ahead.min(5 - nth));
+            scenario.sender_says(nth, TransferEvent::Sent);
+        }
+    }
+}
+
+#[test]
+fn short_downloads_do_not_keep_a_port_from_another_users_long_one() {
+    let mut scenario = Scenario { item_bytes: RATE / 1000, ..Scenario::with_slots(8) };
+    (0..20).for_each(|sender| scenario.want(1, sender, CLIENT));
+    scenario.sender_says(0, TransferEvent::Sent);
+    scenario.item_bytes = RATE;
+    scenario.want(2, 20, CLIENT);
+    (1..5).for_each(|nth| scenario.sender_says(nth, TransferEvent::Sent));
+    assert_eq!(scenario.granted[5].1.from.node, NodeId(20));
+}
+
+#[test]
 fn a_client_cannot_keep_a_slot_by_reporting_more_progress_than_there_are_bytes() {
     let mut scenario = Scenario::with_slots(1);
     (0..2).for_each(|pair| scenario.want(1, pair, CLIENT + pair));

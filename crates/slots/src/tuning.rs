@@ -55,6 +55,11 @@ pub(crate) const MAX_CHAINED_AT_SENDER: usize = 2;
 /// the leader. Longer transfers gain little from a fast hand-off, and a chained transfer reserves
 /// its sender's port while it waits.
 pub(crate) const CHAIN_QUEUED_MS: u64 = 150;
+/// A download that needs less than this takes longer to connect than to cross.
+pub(crate) const SHORT_DOWNLOAD_MS: u64 = 2;
+/// So many of those may book one port. Connecting takes up to three times as long as a grant and its
+/// report, and each further one would only keep a worker's port idle.
+pub(crate) const MAX_SHORT_DOWNLOADS: u64 = 4;
 /// One slot in this many is given only to transfers that have shown that they can connect.
 pub(crate) const SPARE_SLOT_IN: u32 = 8;
 /// After this long a chain gives up its slot, for other receivers and for transfers that cannot be
