@@ -14,10 +14,10 @@ pub const STRATEGIES: [&str; 4] = ["installments", "one-installment", "equal", "
 
 /// The strategy that a job's token names before a colon, or else Sluice's own.
 pub fn strategy_of(spec: &JobSpec) -> &'static dyn Strategy {
-    match spec.token.split_once(':') {
-        Some(("one-installment", _)) => &FixedShares { are_equal: false },
-        Some(("equal", _)) => &FixedShares { are_equal: true },
-        Some(("dynamic", _)) => &Dynamic,
+    match &spec.token {
+        token if token.starts_with("one-installment:") => &FixedShares { are_equal: false },
+        token if token.starts_with("equal:") => &FixedShares { are_equal: true },
+        token if token.starts_with("dynamic:") => &Dynamic,
         _ => &Installments,
     }
 }

@@ -16,6 +16,7 @@ use crate::ports::PortSet;
 use crate::throughput::Census;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{LinkName, Uplinks};
+use smallvec::SmallVec;
 
 /// A worker, or a client's session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,7 +61,7 @@ pub enum FailureDomain {
 /// The machines that hold the copies of something.
 pub struct Spread<'t> {
     topology: &'t Topology,
-    ports: Vec<Port>,
+    ports: SmallVec<[Port; 4]>,
 }
 
 impl Spread<'_> {
@@ -343,7 +344,7 @@ impl Topology {
 
     /// The machines on these ports, as holders of copies.
     pub fn spread(&self, ports: impl Iterator<Item = Port>) -> Spread<'_> {
-        let mut ports = Vec::from_iter(ports);
+        let mut ports = SmallVec::from_iter(ports);
         ports.sort_unstable();
         ports.dedup();
         Spread { topology: self, ports }

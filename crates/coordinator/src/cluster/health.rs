@@ -17,6 +17,7 @@ use super::workers::{WorkerInfo, WorkerRegistry};
 use crate::tuning::*;
 use sluice_protocol::{Failure, FromLeader, Symptom, Time};
 use sluice_slots::{NodeId, Outcome, Reads, Route};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::time::Duration;
@@ -190,7 +191,7 @@ impl Cluster {
     /// Whether cuts keep what a worker holds from being copied until it has so many copies.
     pub fn is_marooned(&self, id: NodeId, copies: u8) -> bool {
         let (workers, now) = (&self.workers, self.now);
-        let (mut reached, mut next, mut has_met_cut) = (vec![id], 0, false);
+        let (mut reached, mut next, mut has_met_cut) = (SmallVec::from_buf([id]), 0, false);
         while let Some(&from) = reached.get(next) {
             if workers.cut_off_from(now, from).next().is_none() {
                 return false;

@@ -57,10 +57,11 @@ impl Stage {
     }
 
     pub(super) fn sealed_part(&self, partition: Partition) -> Option<Part> {
-        if self.wave(partition).is_inherited {
+        let wave = self.wave(partition);
+        if wave.is_inherited {
             return self.inherited_part(partition);
         }
-        let (seal, wave) = (self.partitions[partition].attempts.seal?, self.wave(partition));
+        let seal = self.partitions[partition].attempts.seal?;
         (seal.wave == (wave.version, wave.digest)).then_some(seal.part)
     }
 
@@ -86,7 +87,11 @@ impl Stage {
         let exact = parts.filter(|part| !is_inherited && part.digest == self.digest(partition));
         let current =
             exact.chain(self.sealed_part(partition)).filter(|part| is_in_reach(cluster, part));
-        current.min_by_key(|part| (!is_durable(cluster, part), is_stranded(cluster, part)))
+        let rank = |part: &Part| (!is_durable(cluster, part), is_stranded(cluster, part));
+        // As a rule there is one, which need not be ranked.
+        current.reduce(
+            |best, part| if part != best && rank(&part) < rank(&best) { part } else { best },
+        )
     }
 
     /// The same, if it is on two machines.
