@@ -65,7 +65,7 @@ pub fn main(registry: Registry) -> ExitCode {
 fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcome> {
     let grammar = args::grammar(registry);
     let mut arguments = config_file::expand(&grammar, arguments)?;
-    let parsed = grammar.clone().try_get_matches_from(&arguments);
+    let parsed = grammar.try_get_matches_from(&arguments);
     let mut matches = parsed.map_err(args::explain_removed_option)?;
     let serves = matches!(matches.subcommand_name(), Some("scheduler" | "worker"));
     if !serves {
@@ -73,7 +73,7 @@ fn parse_and_run(arguments: Vec<OsString>, registry: &Registry) -> Result<Outcom
     }
     let copied_urls = s3_options::localize(&mut arguments, &matches)?;
     if !copied_urls.is_empty() {
-        matches = grammar.try_get_matches_from(arguments)?;
+        matches = args::grammar(registry).try_get_matches_from(arguments)?;
     }
     let cli = Cli::from_arg_matches(&matches)?;
     cli.global.start_logging(if serves { "info" } else { "error" });

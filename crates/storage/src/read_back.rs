@@ -145,7 +145,8 @@ pub fn crc_of(content: &[u8]) -> u64 {
 /// The CRC-64 of pieces in a row, given the CRC and the length of each.
 pub fn crc_of_joined(pieces: impl IntoIterator<Item = (u64, u64)>) -> u64 {
     let join = |before, (crc, bytes)| crc_fast::checksum_combine(Crc64Nvme, before, crc, bytes);
-    pieces.into_iter().filter(|(_, bytes)| *bytes > 0).fold(crc_of(&[]), join)
+    let mut pieces = pieces.into_iter().filter(|(_, bytes)| *bytes > 0);
+    pieces.next().map_or(crc_of(&[]), |(first, _)| pieces.fold(first, join))
 }
 
 #[cfg(test)]

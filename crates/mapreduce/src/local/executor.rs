@@ -54,10 +54,12 @@ impl<'a> Executor<'a> {
         items: impl IntoIterator<Item = I, IntoIter: Send>,
         work: impl Fn(I) -> Result<O> + Sync,
     ) -> Result<Vec<O>> {
-        let queue = Mutex::new(items.into_iter().enumerate());
+        let items = items.into_iter().enumerate();
+        let is_one_at_most = matches!(items.size_hint(), (_, Some(0 | 1)));
+        let queue = Mutex::new(items);
         let next = || queue.lock().expect("taking an item does not panic").next();
         let failure = OnceLock::new();
-        let by_thread = self.pool.broadcast(|_| {
+        let work_through = || {
             let mut results = Vec::new();
             while let (None, Some((place, item))) = (failure.get(), next()) {
                 match work(item) {
@@ -66,7 +68,12 @@ impl<'a> Executor<'a> {
                 }
             }
             results
-        });
+        };
+        // Waking every thread costs more than a small job's task.
+        let by_thread = match is_one_at_most {
+            true => vec![self.pool.install(work_through)],
+            false => self.pool.broadcast(|_| work_through()),
+        };
         if let Some(failure) = failure.into_inner() {
             return Err(failure);
         }

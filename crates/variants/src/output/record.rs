@@ -33,7 +33,8 @@ pub fn for_each_in_block(block: &dyn Block, visit: &mut RecordVisitor<'_>) -> io
     let mut genotypes = Vec::new();
     block.for_each_row(&mut |row| {
         genotypes.clear();
-        genotypes.extend(row.cells.genotypes((row.contig, row.position), row.change, row.counts));
+        let called = row.cells.genotypes((row.contig, row.position), row.change, row.counts);
+        called.for_each(|genotype| genotypes.push(genotype));
         visit(&Record {
             contig: row.contig,
             position: row.position,
