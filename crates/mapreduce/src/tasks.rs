@@ -42,6 +42,16 @@ pub struct MapResult<R = Run> {
     pub note: Vec<u8>,
 }
 
+impl MapResult {
+    /// The same with its run [detached](Run::detach).
+    pub fn detach(self) -> MapResult<crate::DetachedRun> {
+        let MapResult { run, boundaries, accumulators, sample, skew_sample, watermark, note } =
+            self;
+        let run = run.detach();
+        MapResult { run, boundaries, accumulators, sample, skew_sample, watermark, note }
+    }
+}
+
 /// Maps a split into a run, which is partitioned if the bounds are chosen, and otherwise sampled.
 /// The job's code gets half of the split's workspace, and the sort buffer the rest.
 pub fn map(

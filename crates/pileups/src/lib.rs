@@ -21,9 +21,11 @@ pub mod pileup;
 pub mod reference;
 pub mod selection;
 mod simd;
+mod storage;
 pub mod window;
 mod zeros;
 
 pub use count::mates;
 pub use options::{MapOptions, PileupOptions};
 pub use simd::{Simd, Width};
+pub use storage::Storage;

@@ -17,9 +17,10 @@ pub(crate) use cache::{PAGE_LEAD, Page, PageCache, code};
 pub use packed::{Contig, LastBlock};
 
 use crate::names::NameIndex;
+use crate::storage::Storage;
 use crate::window::{WIDTH, Window};
 use md5::{Digest, Md5};
-use packed::{Packed, Packer, Storage};
+use packed::{Packed, Packer};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, Result, disk};
 use std::fs::{File, Metadata};
 use std::io::{self, Write};
@@ -310,7 +311,7 @@ fn pack(path: &Path, file: &File, cache: Option<&Cache>) -> Result<(ContentHash,
     if metadata.len() <= MAX_UNCACHED_BYTES && !fasta::is_bgzipped(file) {
         let mut bytes = Vec::new();
         write(&mut bytes)?;
-        return Ok((ContentHash::of(&bytes), Storage::Memory(bytes)));
+        return Ok((ContentHash::of(&bytes), Storage::Memory(bytes.into())));
     }
     let (hash, packed) = match cache {
         Some(cache) => cache.derive(packed::RECIPE, (path, file), &mut write)?,

@@ -11,12 +11,11 @@
 //! however its FASTA is compressed or its lines are broken.
 
 use crate::names::{NameIndex, Named};
+use crate::storage::Storage;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
-use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Names this layout in the cache. Change it whenever the layout changes, or more files are refused.
@@ -168,30 +167,6 @@ fn write_checked(out: &mut dyn Write, bytes: &[u8], seed: u64) -> io::Result<()>
     out.write_all(&xxh3_64_with_seed(bytes, seed).to_le_bytes())
 }
 
-/// Where the bytes of a packed reference lie.
-pub enum Storage {
-    Memory(Vec<u8>),
-    File(File),
-}
-
-impl Storage {
-    fn bytes(&self) -> io::Result<u64> {
-        match self {
-            Storage::Memory(bytes) => Ok(bytes.len() as u64),
-            Storage::File(file) => Ok(file.metadata()?.len()),
-        }
-    }
-
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        match self {
-            Storage::Memory(bytes) => {
-                io::Read::read_exact(&mut bytes.get(offset as usize..).unwrap_or_default(), buffer)
-            }
-            Storage::File(file) => file.read_exact_at(buffer, offset),
-        }
-    }
-}
-
 /// Returns the content of what [`write_checked`] wrote.
 fn verify(bytes: &[u8], seed: u64) -> io::Result<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
@@ -324,7 +299,7 @@ proptest::proptest! {
         }
         packer.finish().unwrap();
 
-        let packed = Packed::open(Storage::Memory(bytes)).unwrap();
+        let packed = Packed::open(Storage::Memory(bytes.into())).unwrap();
         let mut last = LastBlock::default();
         for (letters, number) in contigs.iter().map(|it| it.to_uppercase()).zip(0..) {
             assert_eq!(packed.contigs()[number as usize].md5[..], Md5::digest(&letters)[..]);

@@ -89,6 +89,14 @@ struct Hold {
     believed_until: Time,
 }
 
+impl Hold {
+    /// For a transfer of an earlier leader, whose route is not known.
+    fn inherited(topology: &Topology, sender: NodeId, now: Time, believed_until: Time) -> Hold {
+        let (loads, since, until) = (Loads::of_unknown_route(topology), now, now);
+        Hold { sender, port: None, loads, payer: None, upload: None, since, until, believed_until }
+    }
+}
+
 impl Holds {
     /// All that is held.
     fn loads(&self, topology: &Topology) -> Loads {
@@ -301,16 +309,7 @@ impl SlotTable {
         if self.is_inherited(id) && now < believed_until {
             self.holds.add(
                 &self.topology,
-                Hold {
-                    sender,
-                    port: None,
-                    loads: Loads::of_unknown_route(&self.topology),
-                    payer: None,
-                    upload: None,
-                    since,
-                    until: now,
-                    believed_until,
-                },
+                Hold { since, ..Hold::inherited(&self.topology, sender, now, believed_until) },
             );
             self.count_holds();
         }
@@ -363,19 +362,9 @@ impl SlotTable {
         for (ticket, upload) in std::mem::take(&mut holds.interrupted) {
             if let Some(&sender) = holds.returned.get(&ticket) {
                 holds.suppose_busy(sender, now + self.lease.margin);
-                settled.extend(holds.add(
-                    &self.topology,
-                    Hold {
-                        sender,
-                        port: None,
-                        loads: Loads::of_unknown_route(&self.topology),
-                        payer: None,
-                        upload: Some(upload),
-                        since: now,
-                        until: now,
-                        believed_until: self.opens + longest_hold(sender),
-                    },
-                ));
+                let believed_until = self.opens + longest_hold(sender);
+                let hold = Hold::inherited(&self.topology, sender, now, believed_until);
+                settled.extend(holds.add(&self.topology, Hold { upload: Some(upload), ..hold }));
             } else if is_late {
                 settled.push(upload);
             } else {

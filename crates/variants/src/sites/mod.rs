@@ -17,9 +17,10 @@ mod vetting;
 pub use packed::{Block, Totals};
 pub use vetting::{SiteRules, can_shift_left, change};
 
-use packed::{Packed, Packer, Storage};
+use packed::{Packed, Packer};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Cache, ContentHash, Failure, Host, KeyRange, Result, Workspace, disk};
+use sluice_pileups::Storage;
 use sluice_pileups::selection::{Compressed, Region, Regions, unreadable};
 use sluice_pileups::window::{KEY_BYTES, Window};
 use std::cell::RefCell;
@@ -62,7 +63,7 @@ pub struct Sites {
 /// Where the packed list is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Place {
-    Inline(Compressed<Arc<[u8]>>),
+    Inline(Compressed<Arc<Vec<u8>>>),
     /// It is the file that has this hash.
     Cached(ContentHash),
 }

@@ -10,13 +10,12 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{ContentHash, ContentHasher, Result, Sorter, Workspace, disk};
+use sluice_pileups::Storage;
 use sluice_pileups::pileup::{Allele, Change};
 use sluice_pileups::window::{WIDTH, Window, undecodable};
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3Default;
 use zstd::bulk::Compressor;
 
@@ -94,35 +93,16 @@ impl Block {
     }
 }
 
-#[derive(Debug)]
-pub enum Storage {
-    Memory(Arc<[u8]>),
-    File(File),
+fn read(storage: &Storage, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
+    if start > end || end > storage.bytes()? {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let mut bytes = vec![0; (end - start) as usize];
+    storage.read_exact_at(&mut bytes, start).map(|()| bytes)
 }
 
-impl Storage {
-    fn bytes(&self) -> io::Result<u64> {
-        match self {
-            Storage::Memory(bytes) => Ok(bytes.len() as u64),
-            Storage::File(file) => Ok(file.metadata()?.len()),
-        }
-    }
-
-    fn read(&self, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
-        if start > end || end > self.bytes()? {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let mut bytes = vec![0; (end - start) as usize];
-        match self {
-            Storage::Memory(all) => bytes.copy_from_slice(&all[start as usize..end as usize]),
-            Storage::File(file) => file.read_exact_at(&mut bytes, start)?,
-        }
-        Ok(bytes)
-    }
-
-    fn decode<T: DeserializeOwned>(&self, frame: Range<u64>) -> io::Result<T> {
-        postcard::from_bytes(&zstd::decode_all(&self.read(frame)?[..])?).map_err(io::Error::other)
-    }
+fn decode<T: DeserializeOwned>(storage: &Storage, frame: Range<u64>) -> io::Result<T> {
+    postcard::from_bytes(&zstd::decode_all(&read(storage, frame)?[..])?).map_err(io::Error::other)
 }
 
 #[derive(Debug)]
@@ -134,13 +114,13 @@ pub struct Packed {
 impl Packed {
     pub fn open(storage: Storage) -> io::Result<Packed> {
         let end = storage.bytes()?.saturating_sub(8);
-        let length = u64::from_le_bytes(storage.read(end..end + 8)?.as_chunks().0[0]);
-        Ok(Packed { manifest: storage.decode(end.wrapping_sub(length)..end)?, storage })
+        let length = u64::from_le_bytes(read(&storage, end..end + 8)?.as_chunks().0[0]);
+        Ok(Packed { manifest: decode(&storage, end.wrapping_sub(length)..end)?, storage })
     }
 
     pub fn block(&self, number: usize) -> io::Result<Block> {
         let Columns { windows, steps, changes, ids } =
-            self.storage.decode(self.manifest.blocks[number].bytes.clone())?;
+            decode(&self.storage, self.manifest.blocks[number].bytes.clone())?;
         let mut sites = Vec::with_capacity(steps.len());
         let mut rest = steps.into_iter().zip(changes);
         for (window, count) in windows {

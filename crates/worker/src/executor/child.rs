@@ -163,29 +163,7 @@ impl OpenJob {
                     }
                     None => (map(code, split, bounds)?, None),
                 };
-                let MapResult {
-                    run,
-                    boundaries,
-                    accumulators,
-                    sample,
-                    skew_sample,
-                    watermark,
-                    note,
-                } = result;
-                let (run, reading) = (run.detach(), *lock(&file.reading));
-                Ok((
-                    MapResult {
-                        run,
-                        boundaries,
-                        accumulators,
-                        sample,
-                        skew_sample,
-                        watermark,
-                        note,
-                    },
-                    reading,
-                    kept,
-                ))
+                Ok((result.detach(), *lock(&file.reading), kept))
             }),
             Call::Trial { run, labels } => {
                 self.answer(worker, || trial(code, run, &labels, workspace))
