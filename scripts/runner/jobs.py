@@ -12,10 +12,11 @@ FOR_TESTS = ("build", "setup/test")
 WITH_PROGRAMS = 'PATH="$PWD/target/release:$PATH"'
 
 # The tests that take longest, in the order in which they start, with the cores that each needs.
-# Those down to `variants` fit on 32 cores together. All other tests come after them, and fill in.
+# Those down to `known-issues` fit on 32 cores together. All other tests come after them, and fill in.
 LONGEST = {
     "checker/slow-disks": 1,
     "lab/benchmarks": 2,
+    "lab/benchmarks/faults-and-rivals": 2,
     "lab/spark": 3,
     "lab/survival": 6,
     "sluice/end_to_end": 6,
@@ -47,6 +48,8 @@ THREADS_OF = {"lab/survival": 32, "sluice/end_to_end": 16, "variants/variants": 
 HEAD_STARTS_S = {"checker/slow-disks": 30}
 
 LARGEST_CLUSTER = "the_largest_cluster"
+# The benchmarks' suite runs one lab at a time. So its tests that have any of these in their names are a second job.
+FAULTS_AND_RIVALS = ("only_time", "reducer", "leader", "rival", "beside")
 
 
 def groups(host_cores: int) -> dict[str, list[Job]]:
@@ -96,7 +99,9 @@ def of_suite(name: str, folder: Path, host_cores: int) -> list[Job]:
         return [replace(job, needs=(*FOR_TESTS, "next-release"))]
     if name == "lab/benchmarks":
         alone = Job("lab/largest-cluster", f"{command} {LARGEST_CLUSTER}", Kind.ALONE, needs=FOR_TESTS)
-        return [replace(job, command=f"{job.command} --skip {LARGEST_CLUSTER}"), alone]
+        second = replace(job, name=f"{name}/faults-and-rivals", command=" ".join([job.command, *FAULTS_AND_RIVALS]))
+        rest = replace(job, command=" --skip ".join([job.command, LARGEST_CLUSTER, *FAULTS_AND_RIVALS]))
+        return [rest, second, alone]
     return [job]
 
 

@@ -4,6 +4,7 @@ The runner starts them through those links. `cargo test` would wait for any comp
 """
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -34,7 +35,8 @@ def discover() -> dict[str, Path]:
 def build() -> None:
     """This builds the programs too. Tests ask for more of tokio, so `cargo build` would compile most crates again."""
     command = "cargo test --release --locked --workspace --no-run --message-format=json-render-diagnostics"
-    cargo = subprocess.run(command.split(), stdout=subprocess.PIPE, check=False)
+    environment = {"RUSTC_WRAPPER": str(Path(__file__).with_name("rustc.sh")), **os.environ}
+    cargo = subprocess.run(command.split(), env=environment, stdout=subprocess.PIPE, check=False)
     if cargo.returncode != 0:
         sys.exit(cargo.returncode)
     shutil.rmtree(LINKS, ignore_errors=True)
