@@ -10,6 +10,7 @@ use crate::session::requests::expect_reply;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
     ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, Reply, Request,
+    name_hash,
 };
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
@@ -33,12 +34,15 @@ pub(super) struct NamedFile {
     pub labels: Vec<String>,
     /// Whether that job is known to have read it.
     pub is_counted: bool,
+    /// Whether that job's options have put other labels in the place of its own.
+    pub is_renamed: bool,
 }
 
 impl NamedFile {
     fn new(
         ListedFile { name, declared, counted }: ListedFile,
         output: Option<&OutputLabels>,
+        withdrawn: &BTreeSet<u64>,
     ) -> NamedFile {
         let given = match (counted, output) {
             (Some(CountedAs::Labels(labels)), _) => Some(labels),
@@ -49,7 +53,21 @@ impl NamedFile {
         };
         let is_counted = given.is_some();
         let labels = given.filter(|labels| !labels.is_empty()).unwrap_or_else(|| declared.clone());
-        NamedFile { name, declared, labels, is_counted }
+        let file = NamedFile { name, declared, labels, is_counted, is_renamed: false };
+        NamedFile { is_renamed: file.has_other_labels(withdrawn), ..file }
+    }
+
+    /// A withdrawal takes labels away, and undeclared records add the file's name. Neither renames.
+    fn has_other_labels(&self, withdrawn: &BTreeSet<u64>) -> bool {
+        let [declared, labels] = [&self.declared, &self.labels].map(BTreeSet::from_iter);
+        let mut lost = declared.difference(&labels);
+        match Vec::from_iter(labels.difference(&declared))[..] {
+            [] => false,
+            [gained] if **gained == self.stem() => {
+                lost.any(|label| !withdrawn.contains(&name_hash(label)))
+            }
+            _ => lost.next().is_some(),
+        }
     }
 
     /// The label of any records that its header gives to none.
@@ -60,17 +78,11 @@ impl NamedFile {
     pub fn is_nameless(&self) -> bool {
         !self.is_counted && self.declared.is_empty()
     }
-
-    /// A withdrawal only takes labels away, and records that the file does not provide for only add some.
-    pub fn is_renamed(&self) -> bool {
-        let [declared, labels] = [&self.declared, &self.labels].map(BTreeSet::from_iter);
-        !labels.is_subset(&declared) && !labels.is_superset(&declared)
-    }
 }
 
 /// The files that this output has not read, and whose own labels are missing or cannot be trusted.
 fn unknown_files(files: &[NamedFile], output: Option<&OutputLabels>) -> Vec<String> {
-    let renames = files.iter().any(NamedFile::is_renamed);
+    let renames = files.iter().any(|file| file.is_renamed);
     // Some outputs have no record of their files. A label that no file declares may then stand for any that they lack.
     let unrecorded = output.filter(|_| !files.iter().any(|file| file.is_counted));
     let given = HashSet::<_>::from_iter(unrecorded.into_iter().flat_map(OutputLabels::names));
@@ -128,8 +140,11 @@ impl Client {
                 break page.state;
             }
         };
-        let files =
-            Vec::from_iter(files.into_iter().map(|file| NamedFile::new(file, output.as_ref())));
+        let files = Vec::from_iter(
+            files
+                .into_iter()
+                .map(|file| NamedFile::new(file, output.as_ref(), &descendants.withdrawn)),
+        );
         let mut jobs = descendants.jobs.iter();
         let has_read_all = jobs.any(|whole| Some(whole.job) == job && whole.stands_for_dataset);
         Ok(Naming {

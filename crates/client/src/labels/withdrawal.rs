@@ -156,7 +156,7 @@ impl Leaving<'_> {
             false
         } else if self.labels.contains(&stem) {
             let is_settled = file.is_counted && naming.has_read_all;
-            !is_settled && !file.is_renamed() && !naming.unknown.contains(&file.name)
+            !is_settled && !file.is_renamed && !naming.unknown.contains(&file.name)
         } else {
             self.empties(file) && !self.is_out(&stem)
         }

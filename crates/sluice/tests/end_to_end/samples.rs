@@ -191,6 +191,18 @@ fn an_uncounted_file_is_dropped_only_if_all_of_its_reads_are_hers() {
 }
 
 #[test]
+fn a_file_that_is_left_with_its_reads_without_a_group_is_not_taken_for_renamed() {
+    let sandbox = three_files();
+    let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "")];
+    write_reads(&sandbox, "cohort/loose.sam", "@RG\tID:0\tSM:S1\n", &reads);
+    sandbox.ok("data put cohort cohort/loose.sam");
+    sandbox.ok("data withdraw cohort S1");
+    sandbox.ok(&format!("run {VARIANTS} data:cohort"));
+    sandbox.ok("data add cohort cohort/two.sam");
+    assert_eq!(sandbox.ok("data withdraw cohort loose")["dropped_files"], json!(["loose.sam"]));
+}
+
+#[test]
 fn reads_that_a_job_has_passed_over_are_not_dropped_with_her() {
     let sandbox = three_files();
     let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "")];
