@@ -1,7 +1,8 @@
 #!/bin/bash
 # Checks that the tests can fail. It breaks a copy of HEAD with each patch in scripts/mutations, and
-# demands that the torture test finds a violation, or else the simulator or the model of the counting
-# rules where the patch says so. It also says how many of the simulator's seeds fail.
+# demands that the torture test finds a violation, or else the simulator, the model of the counting
+# rules or the suite of fencing where the patch says so. It also says how many of the simulator's seeds fail.
+# SEEDS is how many of each variation are run.
 #
 #   scripts/mutation-tests.sh [NAME...]      the names of the patches; all by default
 set -eu
@@ -21,13 +22,15 @@ for name in "${names[@]}"; do
     mkdir "$name"
     if is_for model; then
         env -u SEED cargo test --quiet --release --workspace --test model >"$name/model" 2>&1 || true
+    elif is_for "suite of fencing"; then
+        cargo test --quiet --release --workspace --test fencing paused_past_its_lease >"$name/fencing" 2>&1 || true
     else
         # With --workspace and a test, all three commands ask for the same features, and share one build.
         cargo build --quiet --release --workspace --bin sluice --bin sluice-lab --test randomized
         cp target/release/sluice target/release/sluice-lab "$name"
         "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
         # All seeds share one pool of threads, whose output would be captured by the first test, and lost if that passed.
-        env -u SEED SEEDS=1000 cargo test --quiet --release --workspace --test randomized every_promise -- --nocapture >"$name/simulator" 2>&1 || true
+        env -u SEED SEEDS="${SEEDS:-1000}" cargo test --quiet --release --workspace --test randomized every_promise -- --nocapture >"$name/simulator" 2>&1 || true
     fi
     git apply --reverse "$patches/$name.patch"
 done
@@ -38,6 +41,9 @@ for name in "${names[@]}"; do
     echo "== $name"
     if is_for model; then
         grep -m1 -A1 '^engine:' "$name/model" || missed=1
+        continue
+    elif is_for "suite of fencing"; then
+        grep -m1 'test result: FAILED' "$name/fencing" || missed=1
         continue
     fi
     echo "simulator: $(grep -o -m1 '[0-9]* seeds failed' "$name/simulator" || grep -m1 'test result' "$name/simulator")"

@@ -2,7 +2,7 @@
 //!
 //! A read's own record divides its positions into its own half and its mate's. But it does not tell
 //! how far the mate reaches, or whether that counts at all, and the mate may lie in any split of any
-//! file. So a mapper adds only the own half to its pileups, and says the rest in [`Claim`]s, whose key
+//! file. So a mapper adds only the own half to its pileups, and says the rest in `Claim`s, whose key
 //! is the window, the sample and the read's name. That brings a pair's claims together. What one mate
 //! offers and the other does not keep is added to the pileups by [`Paired`], just before the reduce.
 

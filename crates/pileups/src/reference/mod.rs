@@ -2,7 +2,7 @@
 //!
 //! A mapper sends only how reads differ from the reference, so a worker with another reference
 //! would make counts that look right and are wrong. No task therefore reads the FASTA file. Each
-//! machine [packs](packed) it once and keeps the result in its [`Cache`], and a job names its
+//! machine packs it once and keeps the result in its [`Cache`], and a job names its
 //! reference by the hash of the packed form. A worker uses nothing that has another hash. If it
 //! has no such FASTA file, it is sent the packed form.
 //!
@@ -218,7 +218,7 @@ impl Reference {
         self.read_as(&mut LastBlock::default(), (contig, range.start), letters, |letter| letter)
     }
 
-    /// See [`Packed::read`].
+    /// See `Packed::read`.
     #[inline]
     pub fn read_as(
         &self,
