@@ -93,5 +93,41 @@ What that gains by itself was not measured. The processors' time alone is 11:45,
 Gangs, uplinks and spare runs gave the simulator more to do. Its events now lie in a heap in place of a B-tree, and the hash of its commands no longer grows a buffer byte by byte. Together those took 9.2 s to 8.2
 on eight seeds of each variation, side by side on one core. The 400 workers use four cores on average, so they no longer wait for the background jobs, which give way to them.
 
-The tests' build has meanwhile grown from 3:51 to 5:57. `variants` is one unit of compilation, for the map's sake, and with the look-ups and formats in it that takes one core for 3:36. All else waits two minutes for it.
-Those parts need no such inlining, and should become a crate of their own.
+## Over the limit again
+
+A whole run then took 16:04, and 23,600 CPU s. Its longest chain was the tests' build (5:57), the slow disks' head start (0:30), the
+benchmarks' suite (7:31) and the 400 workers (2:05). The changes below were each measured alone, on a busy host.
+
+| Problem | Change | What it gains by itself |
+|---|---|---|
+| `variants` was one unit of compilation, for the map's sake, and held one core for 3:36. | The map is the crate `pileups`, and only that is one unit. | It takes 1:20, beside `coordinator`'s 1:13. The rest of `variants` takes 0:30. |
+| Optimizing the suites took 2,500 CPU s, and many of them run for a second. | Most unit tests and eight small suites are not optimized (`scripts/runner/rustc.sh`). The crates that they use still are. | About 750 CPU s, less 30 s of slower runs. |
+| The benchmarks' suite runs one lab at a time. | It is two jobs. On two cores they still run in turn. | 4:38 and 3:01, so `survival`'s 6:02 is now the longest. |
+| The simulator took 9,400 CPU s. | It allocates less, and the leader no longer ranks a partition's only part. | 24.1 s became 22.9, side by side on one core. |
+
+The tests' build now takes 4,670 CPU s in place of 5,620, and 4:30 on 28 cores at a load of about 45.
+Of 612 seeds, each had the same counts and the same hash of its commands as before.
+
+The split must not slow the product. These are medians of CPU seconds on one core, run in turn, and the outputs were the same to the byte.
+Single runs differed by 10% or more.
+
+| Local job | Runs | One crate | Two |
+|---|---|---|---|
+| 97 MB of BAM | 7 | 0.65 | 0.66 |
+| The same as CRAM | 7 | 0.86 | 0.84 |
+| 500 samples, VCF with genotypes | 7 | 1.77 | 1.70 |
+| The same as BCF | 7, and 15 | 2.02, 1.88 | 2.08, 1.91 |
+| 500 samples, Parquet | 7, and 15 | 1.75, 1.56 | 1.84, 1.53 |
+
+These did not help:
+
+- **Four units in place of sixteen,** to copy less inline code. `coordinator` took 256 s in place of 271, and two suites took the same.
+- **Level 1 for the suites.** One took 79 s in place of 86, and 9 s at level 0.
+- **Level 0 for the catalog's unit tests.** They compiled 105 s faster, and then ran for 75 s. Suites that run real nodes under faults were not tried, since their timing must stay.
+- **glibc's allocator with a large cache,** for the simulator: 14.5 s against mimalloc's 12.6. After allocating and copying, no function has 2% of its time, so no large gain is left short of checking less.
+
+## On two cores
+
+With the runner confined to two cores, 27 jobs passed in 16:47: three runs of the checker, both halves of the benchmarks, the largest
+cluster, and the suites of Raft, the worker, the server's shell, the client, the wire and the exchange. Sampled every 3 s, their processes
+held at most 1.4 GB of anonymous memory. The memory itself was not limited, and the other jobs were not run there.

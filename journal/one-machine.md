@@ -64,3 +64,11 @@ records, and more threads mean smaller splits. Unsorted reads now take about 5% 
 
 The leader and the local runner each walk a file's splits and compare seams. We left both. What they share is one comparison: the leader
 stops at the first break and frees a tile for later, while the runner maps the split again on the spot and walks on.
+
+## A tiny job
+
+A file of 200 kB had come to take 20.1 ms of CPU on 32 cores, against 17.5 at 43c42085. On one core the two were equal, so the map was not to blame.
+The threads were: every step of the local runner woke all of them, even for one task, and there were twice as many calls of `futex` as before. A step with one task now wakes one thread.
+A needless join of checksums and a copy of the command line's grammar went too, which the profile put at 2% and about 1%.
+
+On 26 cores of a busier host, where a thread costs more, the medians of 60 runs in turn were 74 ms at 43c42085, 86 ms before this change, and 56 ms after it.

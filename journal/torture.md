@@ -60,6 +60,10 @@ silent transfer's lease for 1.5 s more, so the slot is reused after about 3.6 s,
 lease decides only when both ends are paused for longer than that, and wake with bytes to write. The pause now always lasts that
 long, and `ends_that_wake_when_their_slot_is_anothers_send_nothing` failed three times out of three with the patch.
 
+**Later the torture test lost that tooth.** The leader now holds a silent sender's slot for up to two minutes, which outlasts every pause, so
+the patch alone gave no violation. With that hold removed too, it gave 4 transfers in 3 slots again (one run each). The ends' own fence
+still matters in longer pauses, so the script now demands that the exchange's suite of fencing notices the patch.
+
 ## Not shown
 
 Loss of power; two machines lost before a repair; clocks that run at different rates. The gaps in P4 when both ends are paused
