@@ -39,4 +39,4 @@ pub use sluice_catalog::{
 };
 pub use spare_time::SpareTime;
 pub use strategy::{Installments, JobView, Strategy};
-pub use tuning::MIN_SPLIT_BYTES;
+pub use tuning::{MAX_EXCUSED, MIN_SPLIT_BYTES};

@@ -6,6 +6,7 @@
 //! are bounded by the leader's lease.
 
 use crate::Handle;
+use crate::leader_thread::LeaderThread;
 use crate::leadership::ReplicatedMeta;
 use crate::pacing::Pacing;
 use rustc_hash::FxHashMap;
@@ -47,6 +48,7 @@ pub struct Driver {
     leader: Leader,
     proposer: Proposer<ReplicatedMeta>,
     scheduler: Handle,
+    thread: Arc<LeaderThread>,
     sessions: FxHashMap<SessionId, Session>,
     next_session: u64,
     /// What waits for a confirmation, and when it came. Each session limits its own share.
@@ -73,13 +75,19 @@ struct Session {
 }
 
 impl Driver {
-    pub fn new(leader: Leader, proposer: Proposer<ReplicatedMeta>, scheduler: Handle) -> Driver {
+    pub fn new(
+        leader: Leader,
+        proposer: Proposer<ReplicatedMeta>,
+        scheduler: Handle,
+        thread: Arc<LeaderThread>,
+    ) -> Driver {
         let (sessions, next_session, held, next_explanation, pacing) = Default::default();
         Driver {
             leader,
             proposer,
             addresses: (scheduler.addresses(), now()),
             scheduler,
+            thread,
             sessions,
             next_session,
             held,
@@ -271,13 +279,16 @@ impl Driver {
             cluster.slow_commit = self.proposer.slow_commit();
         }
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let welcomes_worker = matches!(message, FromLeader::Welcome { .. }) && !session.is_client;
+        let is_welcome = matches!(message, FromLeader::Welcome { .. });
         if session.outbox.try_send(message).is_err() {
             tracing::warn!("session {} does not read what it is sent, and is dropped", id.0);
             self.forget(id);
-        } else if welcomes_worker {
-            session.is_welcomed_worker = true;
-            self.send(id, FromLeader::Schedulers(self.addresses.0.clone()));
+        } else if is_welcome {
+            self.thread.keep_alive(&session.outbox);
+            if !session.is_client {
+                session.is_welcomed_worker = true;
+                self.send(id, FromLeader::Schedulers(self.addresses.0.clone()));
+            }
         }
     }
 

@@ -2,14 +2,14 @@
 //! ends with the term, as do all of its sessions.
 
 use crate::Handle;
-use crate::driver::{Arrival, Driver};
+use crate::driver::Driver;
 use crate::leader_thread::LeaderThread;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations;
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
-use sluice_coordinator::{Change, Leader, MetaState, Policies, SessionId, Settings, SpareTime};
+use sluice_coordinator::{Change, Leader, MetaState, Policies, Settings, SpareTime};
 use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
@@ -70,14 +70,18 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    /// Leads whenever it is elected, and serves the sessions on this thread or on `threads`.
-    pub async fn run(&mut self, threads: &[&tokio::runtime::Handle]) -> Result<Infallible> {
+    /// Leads whenever it is elected, and serves the sessions on this `thread` or on `threads`.
+    pub async fn run(
+        &mut self,
+        thread: &Arc<LeaderThread>,
+        threads: &[&tokio::runtime::Handle],
+    ) -> Result<Infallible> {
         loop {
             let (leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
             tracing::info!("leading in term {term}");
             self.handle.is_leader.store(true, Ordering::Relaxed);
-            let end = self.lead(leader_term, meta, threads).await;
+            let end = self.lead(leader_term, meta, thread, threads).await;
             self.handle.is_leader.store(false, Ordering::Relaxed);
             tracing::warn!("no longer leading in term {term}: {}", end?);
         }
@@ -101,6 +105,7 @@ impl Leadership {
         &mut self,
         mut leader_term: LeaderTerm<ReplicatedMeta>,
         meta: MetaState,
+        thread: &Arc<LeaderThread>,
         threads: &[&tokio::runtime::Handle],
     ) -> Result<io::Error> {
         self.security.revoke(meta.revocations());
@@ -113,10 +118,11 @@ impl Leadership {
             now: sluice_wire::now(),
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         });
-        let mut driver = Driver::new(leader, leader_term.proposer(), self.handle.clone());
+        let mut driver =
+            Driver::new(leader, leader_term.proposer(), self.handle.clone(), thread.clone());
         let (to_driver, mut inbox) = mpsc::channel(MAX_WAITING_MESSAGES);
         let (mut sessions, mut arrived) = (JoinSet::new(), Vec::new());
-        let (mut spare_time, thread) = (SpareTime::default(), Arc::new(LeaderThread::current()));
+        let mut spare_time = SpareTime::default();
         let mut ticks = interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -131,7 +137,6 @@ impl Leadership {
                     Ok(LeaderEvent::QuorumConfirmed(asked)) => {
                         for (id, event) in driver.confirmed(asked) {
                             driver.release(id, event);
-                            thread.clear_if_late().await;
                         }
                     }
                     Err(end) => return Ok(end),
@@ -143,7 +148,7 @@ impl Leadership {
                         driver.note_queue();
                     }
                     let waiting = std::iter::from_fn(|| inbox.try_recv().ok()).take(waiting);
-                    feed(&mut driver, &thread, waiting).await;
+                    waiting.for_each(|(id, arrival)| driver.arrived(id, arrival));
                     driver.tick(is_behind);
                     spare_time.tick(sluice_wire::now(), sluice_wire::thread_time());
                     thread.set_spare_time(&spare_time);
@@ -158,23 +163,11 @@ impl Leadership {
                     sessions.spawn_on(link.serve(caller, outgoing), threads[id.0 as usize % threads.len()]);
                 }
                 _ = inbox.recv_many(&mut arrived, MESSAGES_PER_ROUND) => {
-                    feed(&mut driver, &thread, arrived.drain(..)).await;
+                    arrived.drain(..).for_each(|(id, arrival)| driver.arrived(id, arrival));
                 }
             }
             driver.run_commands();
-            thread.clear_if_late().await;
         }
-    }
-}
-
-async fn feed(
-    driver: &mut Driver,
-    thread: &LeaderThread,
-    arrivals: impl Iterator<Item = (SessionId, Arrival)>,
-) {
-    for (id, arrival) in arrivals {
-        driver.arrived(id, arrival);
-        thread.clear_if_late().await;
     }
 }
 

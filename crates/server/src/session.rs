@@ -16,11 +16,9 @@ use sluice_protocol::{
 use sluice_wire::{Receiver, Sender, move_to_current_runtime, now};
 use std::collections::VecDeque;
 use std::io;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::sync::futures::Notified;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, interval_at};
 
@@ -77,8 +75,6 @@ struct Exchange {
 
 struct Outgoing {
     queue: mpsc::Receiver<FromLeader>,
-    /// Taken from the queue, and not yet sent.
-    next: Option<FromLeader>,
     /// The answers to messages that were too large to send, which the driver has yet to get.
     assumed: VecDeque<ToLeader>,
 }
@@ -112,13 +108,12 @@ impl Link {
         queue: mpsc::Receiver<FromLeader>,
         connection: Connection,
     ) -> io::Result<()> {
-        let outgoing = Outgoing { queue, next: None, assumed: VecDeque::new() };
+        let outgoing = Outgoing { queue, assumed: VecDeque::new() };
         let mut exchange = Exchange { connection, outgoing, unanswered: AtomicIsize::new(0) };
-        while let Some(moving) = self.exchange_messages(exchange, None).await? {
+        while let Some(moving) = self.exchange_messages(exchange, false).await? {
             let thread = self.leader_thread.as_ref().expect("no other session moves");
             let link = self.clone();
-            let guest =
-                async move { link.exchange_messages(moving, link.leader_thread.as_deref()).await };
+            let guest = async move { link.exchange_messages(moving, true).await };
             let Some(back) = thread.host(Box::pin(guest)).await.transpose()?.flatten() else {
                 break;
             };
@@ -127,40 +122,34 @@ impl Link {
         Ok(())
     }
 
-    /// Serves the session on this thread, which may be that of the `host`. Returns it if it should move.
+    /// Serves the session on this thread, which is the leader's if it `is_guest`. Returns it if it should move.
     async fn exchange_messages(
         &self,
         Exchange { connection, mut outgoing, unanswered }: Exchange,
-        host: Option<&LeaderThread>,
+        is_guest: bool,
     ) -> io::Result<Option<Exchange>> {
         let Connection { receiver, sender, permits, worker } = connection;
         let (mut receiver, mut sender) = move_to_current_runtime(receiver, sender)?;
-        let must_leave = pin!(host.map(|host| host.must_leave.notified()));
         // It is the reader that stops for a move, since it could otherwise be holding a message.
         tokio::select! {
             biased;
-            end = self.write(&mut sender, &mut outgoing, &unanswered, host) => return end.map(|()| None),
-            end = self.read(&mut receiver, &unanswered, must_leave.as_pin_mut()) => end?,
+            end = self.write(&mut sender, &mut outgoing, &unanswered) => return end.map(|()| None),
+            end = self.read(&mut receiver, &unanswered, is_guest) => end?,
         }
         let connection = Connection { receiver, sender, permits, worker };
         Ok(Some(Exchange { connection, outgoing, unanswered }))
     }
 
-    /// Passes messages on until the session should move. On the leader's thread, it has to at `must_leave`.
+    /// Passes messages on until the session should move.
     async fn read(
         &self,
         receiver: &mut Receiver<ToLeader>,
         unanswered: &AtomicIsize,
-        mut must_leave: Option<Pin<&mut Notified<'_>>>,
+        is_guest: bool,
     ) -> io::Result<()> {
-        let is_guest = must_leave.is_some();
         let is_welcome = || self.leader_thread.as_ref().is_some_and(|thread| thread.has_time());
         while unanswered.load(Relaxed) <= MAX_UNANSWERED {
-            let frame_bytes = tokio::select! {
-                biased;
-                Some(()) = async { must_leave.as_mut()?.await; Some(()) } => return Ok(()),
-                bytes = receiver.next_frame_bytes() => bytes?,
-            };
+            let frame_bytes = receiver.next_frame_bytes().await?;
             match frame_bytes {
                 Some(..LONG_BYTES) if is_guest != is_welcome() => return Ok(()),
                 Some(..LONG_BYTES) => {}
@@ -216,9 +205,8 @@ impl Link {
     async fn write(
         &self,
         sender: &mut Sender<FromLeader>,
-        Outgoing { queue, next, assumed }: &mut Outgoing,
+        Outgoing { queue, assumed }: &mut Outgoing,
         unanswered: &AtomicIsize,
-        host: Option<&LeaderThread>,
     ) -> io::Result<()> {
         loop {
             while !assumed.is_empty() {
@@ -226,16 +214,9 @@ impl Link {
                 room.send((self.id, Arrival::Message(assumed.pop_front().expect("there is one"))));
             }
             sender.flush_unless_stalled(WRITE_TIMEOUT).await?;
-            if next.is_none() {
-                let Some(message) = queue.recv().await else { return Ok(()) };
-                *next = Some(message);
-            }
-            if let Some(host) = host.filter(|host| !host.has_time()) {
-                host.must_leave.notify_waiters();
-                return std::future::pending().await;
-            }
+            let Some(first) = queue.recv().await else { return Ok(()) };
             let queued = std::iter::from_fn(|| queue.try_recv().ok());
-            for message in next.take().into_iter().chain(queued).take(MESSAGES_PER_WRITE) {
+            for message in std::iter::once(first).chain(queued).take(MESSAGES_PER_WRITE) {
                 unanswered.fetch_sub(matches!(message, FromLeader::Reply(..)).into(), Relaxed);
                 sender.turn_to(message.subject());
                 assumed.extend(sender.feed_or(message, FromLeader::instead));

@@ -2,6 +2,7 @@
 
 use clap::Parser;
 use sluice_consensus::encoded::Card;
+use sluice_coordinator::{Installments, Policies};
 use sluice_protocol::*;
 use sluice_server::{Config, Handle, Scheduler};
 use sluice_wire::{
@@ -42,6 +43,10 @@ struct Cluster {
 
 impl Cluster {
     async fn started(size: u64) -> Cluster {
+        Cluster::started_with(size, Policies::default()).await
+    }
+
+    async fn started_with(size: u64, policies: Policies) -> Cluster {
         let folder = tempfile::tempdir().unwrap();
         let authority = Authority::create(folder.path().join("credentials")).unwrap();
         // On a loopback address of its own, nothing else will take the port.
@@ -57,7 +62,7 @@ impl Cluster {
             let config = cluster.config(id);
             let ((tell, told), (stop, stopped)) = (oneshot::channel(), oneshot::channel());
             let thread = thread::spawn(move || {
-                let scheduler = Scheduler::open(&config, Default::default()).unwrap();
+                let scheduler = Scheduler::open(&config, policies).unwrap();
                 assert!(tell.send(scheduler.handle()).is_ok());
                 scheduler.run_until(async { stopped.await.unwrap_or_default() }).unwrap();
             });
@@ -515,4 +520,62 @@ async fn an_analysts_hello_is_short() {
     // Her credential overrides the name.
     let long = || Hello { name: "x".repeat(1 << 20), ..hello() };
     assert!(Dialer::new(cluster.addresses.clone(), credential).open(long).await.is_err());
+}
+
+/// Opens a worker's session and a client's, and submits a job. The leader then asks for the job's strategy.
+async fn sessions_with_a_job(cluster: &Cluster) -> (Session, Session) {
+    let inventory = || Hello { worker: Some(Inventory::default()), ..hello() };
+    let mut dialer = Dialer::new(cluster.addresses.clone(), cluster.credential(Role::Worker, "w"));
+    let mut client = cluster.operator().await;
+    let worker = dialer.open(inventory).await.unwrap();
+    // The worker's session moves to the leader's thread meanwhile.
+    sleep(4 * HEARTBEAT_INTERVAL).await;
+    status(&mut client).await;
+    let location = Location::Shared(PlainFile { path: "/text".into(), ..PlainFile::default() });
+    let file = DataFile::new("text".into(), 1, None, location);
+    let spec = JobSpec::new("once", Program::new("wordcount", "{}"), vec![Input::File(file)]);
+    client.uplink().send(ToLeader::Request(2, Request::Submit(spec)));
+    (worker, client)
+}
+
+async fn end_of(session: &mut Session) -> std::io::Error {
+    loop {
+        if let Err(error) = session.recv().await {
+            return error;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_step_of_twice_the_timeout_ends_no_session() {
+    static STEP: std::sync::Once = std::sync::Once::new();
+    let strategy = |_: &JobSpec| {
+        STEP.call_once(|| thread::sleep(2 * SESSION_TIMEOUT));
+        &Installments as _
+    };
+    let cluster = Cluster::started_with(1, Policies { strategy, ..Policies::default() }).await;
+    let (mut worker, mut client) = sessions_with_a_job(&cluster).await;
+    let step_and_more = async {
+        while !STEP.is_completed() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        sleep(SESSION_TIMEOUT).await;
+    };
+    tokio::select! {
+        error = end_of(&mut worker) => panic!("the worker's session has ended: {error}"),
+        error = end_of(&mut client) => panic!("the client's session has ended: {error}"),
+        waited = timeout(FOR_EVER, step_and_more) => waited.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_step_never_ends_is_given_up() {
+    let strategy = |_: &JobSpec| loop {
+        thread::park();
+    };
+    let cluster = Cluster::started_with(1, Policies { strategy, ..Policies::default() }).await;
+    let (mut worker, mut client) = sessions_with_a_job(&cluster).await;
+    let ends = async { tokio::join!(end_of(&mut worker), end_of(&mut client)) };
+    let (workers_end, clients_end) = timeout(FOR_EVER, ends).await.unwrap();
+    assert_eq!([workers_end.kind(), clients_end.kind()], [ErrorKind::TimedOut; 2]);
 }
