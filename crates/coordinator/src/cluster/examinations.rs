@@ -8,11 +8,17 @@ use super::workers::WorkerRegistry;
 use crate::tuning::HASHING_IS_STUCK_AFTER;
 use sluice_protocol::{Examination, Finding, FromLeader, Question, Time};
 use sluice_slots::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// By their numbers.
 #[derive(Default)]
-pub(super) struct Examinations(BTreeMap<u64, Open>);
+pub(super) struct Examinations {
+    /// By their numbers.
+    open: BTreeMap<u64, Open>,
+    /// The same numbers, by their workers.
+    asked_of: BTreeSet<(NodeId, u64)>,
+    /// When those are next dropped that have ended, and that nobody has come for.
+    next_pruning: Time,
+}
 
 struct Open {
     worker: NodeId,
@@ -40,7 +46,7 @@ pub(crate) enum Examined {
 
 impl Examinations {
     pub fn answered(&mut self, worker: NodeId, number: u64, findings: &[Finding], now: Time) {
-        if let Some(open) = self.0.get_mut(&number).filter(|open| open.worker == worker) {
+        if let Some(open) = self.open.get_mut(&number).filter(|open| open.worker == worker) {
             open.findings
                 .extend(findings.iter().take(open.questions - open.findings.len()).cloned());
             open.last_news = now;
@@ -48,7 +54,20 @@ impl Examinations {
     }
 
     pub fn worker_joined(&mut self, worker: NodeId) {
-        self.0.values_mut().for_each(|open| open.has_rejoined |= open.worker == worker);
+        for (_, number) in self.asked_of.range((worker, 0)..=(worker, u64::MAX)) {
+            self.open.entry(*number).and_modify(|open| open.has_rejoined = true);
+        }
+    }
+
+    fn prune_if_due(&mut self, now: Time, workers: &WorkerRegistry) {
+        if now >= self.next_pruning {
+            self.next_pruning = now + HASHING_IS_STUCK_AFTER;
+            self.open.retain(|_, open| {
+                now - open.last_news < 2 * HASHING_IS_STUCK_AFTER
+                    || open.findings.len() < open.questions && !open.is_interrupted(workers)
+            });
+            self.asked_of.retain(|(_, number)| self.open.contains_key(number));
+        }
     }
 }
 
@@ -61,11 +80,7 @@ impl Cluster {
         questions: Vec<Question>,
     ) -> u64 {
         let (number, now) = (self.fresh_id(), self.now());
-        // Those that have ended, and that nobody has come for.
-        self.examinations.0.retain(|_, open| {
-            now - open.last_news < 2 * HASHING_IS_STUCK_AFTER
-                || open.findings.len() < open.questions && !open.is_interrupted(&self.workers)
-        });
+        self.examinations.prune_if_due(now, &self.workers);
         let open = Open {
             worker,
             questions: questions.len(),
@@ -73,16 +88,18 @@ impl Cluster {
             last_news: now,
             has_rejoined: false,
         };
-        self.examinations.0.insert(number, open);
+        self.examinations.open.insert(number, open);
+        self.examinations.asked_of.insert((worker, number));
         self.send(worker, FromLeader::Examine(Examination { number, folders, questions }));
         number
     }
 
     /// How an examination has ended, if it has. Its findings can be taken only once.
     pub fn take_examined(&mut self, number: u64) -> Option<Examined> {
-        let (now, all) = (self.now(), &mut self.examinations.0);
+        let (now, all) = (self.now(), &mut self.examinations.open);
         match all.get(&number) {
             Some(open) if open.findings.len() == open.questions => {
+                self.examinations.asked_of.remove(&(open.worker, number));
                 all.remove(&number).map(|open| Examined::Done(open.findings))
             }
             Some(open) if !open.is_interrupted(&self.workers) => {

@@ -8,6 +8,7 @@
 //! log may say something else than its workers have.
 
 use super::Cluster;
+use crate::tuning::WORKERS_TOLD_AT_ONCE;
 use rustc_hash::FxHashSet;
 use sluice_catalog::{Change, Place};
 use sluice_protocol::units::show_rate;
@@ -24,6 +25,8 @@ pub(super) struct Places {
     noted: BTreeMap<NodeId, Option<Place>>,
     /// The worker of each of those proposals.
     unlogged: Vec<NodeId>,
+    /// Whether the topology has yet to count some machine that is in service.
+    is_census_due: bool,
 }
 
 impl Places {
@@ -135,8 +138,32 @@ impl Cluster {
         if self.places.noted.insert(worker, place.clone()).flatten() != place {
             self.places.unlogged.push(worker);
             self.propose(Change::Place((self.workers[worker].name.clone(), place)), None);
+            return self.survey_places();
         }
-        self.survey_places();
+        self.survey_for(worker);
+    }
+
+    /// Follows a worker that has come or gone, and states what it did before.
+    ///
+    /// Unless another on its machine states something else, that changes no link. It matters only to the
+    /// estimates of what all machines carry. Thousands may come at once, so a large cluster leaves those to the next tick.
+    pub(super) fn survey_for(&mut self, worker: NodeId) {
+        let own = &self.workers[worker];
+        let is_disputed = self.workers.iter().any(|(_, other)| {
+            other.port == own.port
+                && (&other.rack, other.stated_rate) != (&own.rack, own.stated_rate)
+        });
+        if is_disputed || self.workers.len() <= WORKERS_TOLD_AT_ONCE {
+            return self.survey_places();
+        }
+        self.places.is_census_due = true;
+        self.count_workers();
+    }
+
+    pub fn take_census_if_due(&mut self) {
+        if self.places.is_census_due {
+            self.tell_topology();
+        }
     }
 
     /// Follows the log, which now has a worker's place.
@@ -161,6 +188,7 @@ impl Cluster {
 
     fn tell_topology(&mut self) {
         let Cluster { workers, places, table, now, .. } = self;
+        places.is_census_due = false;
         let unlogged = FxHashSet::from_iter(&places.unlogged);
         let statements = |up: bool| {
             let (workers, unlogged) = (&*workers, &unlogged);
@@ -181,6 +209,10 @@ impl Cluster {
     /// Brings the topology up to date, after a worker has come, gone or been told to drain.
     pub(super) fn survey_places(&mut self) {
         self.tell_topology();
+        self.count_workers();
+    }
+
+    fn count_workers(&mut self) {
         let staying = self.workers.ids().filter(|id| self.workers[*id].is_staying());
         self.places.staying_machines = self.workers.machines(staying);
         self.places.workers_up = self.workers.iter().filter(|(_, worker)| worker.up).count() as u32;

@@ -246,7 +246,7 @@ impl Cluster {
             tracing::warn!(worker = self.workers[node].name, "worker left");
             self.workers.leave(self.now, node);
             self.stand_ins.wake();
-            self.survey_places();
+            self.survey_for(node);
             self.repair.review_soon(self.now);
         }
         Some(node)

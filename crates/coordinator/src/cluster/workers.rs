@@ -8,6 +8,7 @@ use sluice_protocol::{Inventory, Program, REFUSED_REVISION, Time};
 use sluice_slots::{NodeId, Port, Reads};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub(crate) struct WorkerRegistry {
     workers: Vec<WorkerInfo>,
     by_name: FxHashMap<String, NodeId>,
     last_join: Time,
+    /// Those of the worker that joined then.
+    last_revisions: Arc<BTreeMap<String, u32>>,
     /// When the cluster last went from idle to busy. Workers are expected from then on.
     wanted_since: Time,
 }
@@ -46,8 +49,8 @@ pub(crate) struct WorkerInfo {
     pub partitions: u32,
     pub free_bytes: u64,
     pub failed_disks: u32,
-    /// The revision of its code for each kind of job.
-    revisions: BTreeMap<String, u32>,
+    /// The revision of its code for each kind of job. Equal maps are shared, so that a scan of all workers finds them in the cache.
+    revisions: Arc<BTreeMap<String, u32>>,
     /// The on-demand files that it lacks, and that no job waits for any longer.
     pub(super) does_without: Vec<String>,
     calibration: f64,
@@ -184,7 +187,7 @@ impl WorkerRegistry {
             free_bytes: 0,
             failed_disks: 0,
             does_without: Vec::new(),
-            revisions: BTreeMap::new(),
+            revisions: Arc::default(),
             calibration: 0.0,
             throughputs: BTreeMap::new(),
         });
@@ -213,7 +216,10 @@ impl WorkerRegistry {
         worker.throughputs.clear();
         worker.failed_disks = inventory.failed_disks;
         worker.kernel.clone_from(&inventory.kernel);
-        worker.revisions.clone_from(&inventory.revisions);
+        if *self.last_revisions != inventory.revisions {
+            self.last_revisions = Arc::new(inventory.revisions.clone());
+        }
+        self[id].revisions = self.last_revisions.clone();
         self.last_join = now;
     }
 
@@ -280,23 +286,20 @@ impl WorkerRegistry {
     /// scaled as the others' calibrations turned out; one that was never seen is taken to be
     /// average.
     pub fn speeds(&self, kind: &str) -> Vec<f64> {
-        let pairs = self
-            .workers
-            .iter()
-            .filter_map(|worker| Some((worker.measured_speed(kind)?, worker.calibration)));
+        let timed =
+            Vec::from_iter(self.workers.iter().map(|worker| (worker, worker.measured_speed(kind))));
+        let pairs =
+            timed.iter().filter_map(|(worker, speed)| Some(((*speed)?, worker.calibration)));
         let (measured, calibrated) =
             pairs.fold((0.0, 0.0), |sum, pair| (sum.0 + pair.0, sum.1 + pair.1));
         let scale = if calibrated > 0.0 { measured / calibrated } else { 1.0 };
-        let speed =
-            |worker: &WorkerInfo| worker.measured_speed(kind).unwrap_or(worker.calibration * scale);
-        let seen: Vec<f64> =
-            self.workers.iter().filter(|worker| worker.since.is_some()).map(speed).collect();
+        let speeds = timed.iter().map(|(worker, speed)| {
+            worker.since.map(|_| speed.unwrap_or(worker.calibration * scale))
+        });
+        let seen = Vec::from_iter(speeds.clone().flatten());
         let average =
             if seen.is_empty() { 100e6 } else { seen.iter().sum::<f64>() / seen.len() as f64 };
-        self.workers
-            .iter()
-            .map(|worker| if worker.since.is_some() { speed(worker) } else { average })
-            .collect()
+        speeds.map(|speed| speed.unwrap_or(average)).collect()
     }
 
     /// What an average thread maps of a kind of job in a second.

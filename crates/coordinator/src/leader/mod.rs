@@ -24,7 +24,7 @@ use crate::data::{CopySearches, LazyAdoptions, Operation, RenderAhead};
 use crate::job::Jobs;
 use crate::transfers::attachments::Attachments;
 use crate::transfers::loans::Loans;
-use crate::tuning::{MIN_LAPSE, REVIEW_PAUSE_PER_WORKER};
+use crate::tuning::{DEPARTURES_PER_TICK, MIN_LAPSE, REVIEW_PAUSE_PER_WORKER};
 use sluice_catalog::Change;
 use sluice_catalog::backup::Backups;
 use sluice_protocol::*;
@@ -201,9 +201,10 @@ impl Leader {
 
     fn tick(&mut self) {
         let now = self.cluster.now();
-        for session in self.cluster.silent_sessions() {
+        for session in self.cluster.silent_sessions().into_iter().take(DEPARTURES_PER_TICK) {
             self.close_session(session, None);
         }
+        self.cluster.take_census_if_due();
         if std::mem::take(&mut self.must_review_rights) {
             self.stop_work_without_rights();
         }

@@ -90,7 +90,7 @@ impl MapStage {
 
     /// The seconds for which the heir that is worst off would map again what a worker has mapped.
     pub fn cost_of_losing(&self, cx: &Context, worker: NodeId) -> f64 {
-        let speeds = cx.cluster.workers().speeds(cx.job.kind());
+        let speeds = std::cell::LazyCell::new(|| cx.cluster.workers().speeds(cx.job.kind()));
         let pairs = self.exposure.pairs.range((worker, NodeId(0))..=(worker, NodeId(u32::MAX)));
         let costs =
             pairs.map(|((_, heir), exposed)| exposed.needed_bytes as f64 / speeds[heir.0 as usize]);
