@@ -235,7 +235,7 @@ fn misses_old_after_a_rollback(earlier: &[Change], lost: Vec<Event>, expect_work
     for event in [joining(0, "w")].into_iter().chain(lost) {
         for command in happen(&mut leader, now, event) {
             if let Command::Send(SessionId(0), FromLeader::Memos(more)) = command {
-                held.extend(more);
+                held.extend_from_slice(&more);
             }
         }
     }

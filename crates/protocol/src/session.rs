@@ -278,7 +278,7 @@ pub enum FromLeader {
     /// These blobs have enough good copies, so delete any that has failed a read.
     DropDamaged(Vec<BlobId>),
     /// To a worker: keep these, and show them to every later leader.
-    Memos(Vec<Memo>),
+    Memos(Arc<[Memo]>),
     /// Nobody waits for the [`FromLeader::List`] with this number any more.
     StopList(u64),
     /// Answer these questions about files.

@@ -196,7 +196,7 @@ impl FromLeader {
             FromLeader::ReadBlobs((number, all)) => {
                 halves(all, |it| FromLeader::ReadBlobs((number, it)))
             }
-            FromLeader::Memos(all) => halves(all, FromLeader::Memos),
+            FromLeader::Memos(all) => halves(all.to_vec(), |half| FromLeader::Memos(half.into())),
             FromLeader::Revoked(revoked) => halves(revoked, FromLeader::Revoked),
             FromLeader::Trash(blobs) => halves(blobs, FromLeader::Trash),
             FromLeader::Recover(blobs) => halves(blobs, FromLeader::Recover),

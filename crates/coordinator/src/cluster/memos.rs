@@ -6,28 +6,45 @@
 use super::Cluster;
 use crate::tuning::{ROSTER_NEWS_PAUSE_PER_WORKER, WORKERS_TOLD_AT_ONCE};
 use sluice_catalog::{MetaState, Seen};
-use sluice_protocol::{FromLeader, Time};
+use sluice_protocol::{FromLeader, Memo, Time};
+use sluice_slots::NodeId;
+use std::sync::Arc;
 
 pub(super) struct SentMemos {
     seen: Seen,
     /// When those are next sent that are not urgent.
     next_batch: Time,
+    /// All memos up to the last batch at least, which the workers that join with none share.
+    for_newcomers: Option<Arc<[Memo]>>,
 }
 
 impl SentMemos {
     /// A worker gets the memos of earlier terms when it joins.
     pub fn new(meta: &MetaState) -> SentMemos {
-        SentMemos { seen: meta.memos.seen.clone(), next_batch: Time(0) }
+        SentMemos { seen: meta.memos.seen.clone(), next_batch: Time(0), for_newcomers: None }
     }
 }
 
 impl Cluster {
+    pub(super) fn send_missing_memos(&mut self, worker: NodeId, held: &[Memo]) {
+        let missing = || Arc::from(self.meta.memos.missing_from(held));
+        let memos = match held {
+            [] => self.sent_memos.for_newcomers.get_or_insert_with(missing).clone(),
+            _ => missing(),
+        };
+        if !memos.is_empty() {
+            self.send(worker, FromLeader::Memos(memos));
+        }
+    }
+
     pub fn send_memos(&mut self, is_urgent: bool) {
         let (memos, sent) = (&self.meta.memos, &mut self.sent_memos);
         if sent.seen == memos.seen || (self.now < sent.next_batch && !is_urgent) {
             return;
         }
         let news = memos.since(&std::mem::replace(&mut sent.seen, memos.seen.clone()));
+        let news = Arc::<[Memo]>::from(news);
+        sent.for_newcomers = None;
         let crowd = self.workers.len().saturating_sub(WORKERS_TOLD_AT_ONCE);
         sent.next_batch = self.now + ROSTER_NEWS_PAUSE_PER_WORKER * crowd as u32;
         for worker in self.workers.ids().filter(|_| !news.is_empty()) {

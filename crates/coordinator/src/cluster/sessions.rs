@@ -213,10 +213,7 @@ impl Cluster {
             self.propose(Change::NoteOnRoster(name), None);
         }
         self.note_place(node, inventory);
-        let memos = self.meta.memos.missing_from(&inventory.memos);
-        if !memos.is_empty() {
-            self.send(node, FromLeader::Memos(memos));
-        }
+        self.send_missing_memos(node, &inventory.memos);
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
         }

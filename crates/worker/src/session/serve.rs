@@ -379,7 +379,7 @@ impl Node {
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
             FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
-            FromLeader::Memos(more) => self.memos.add(more),
+            FromLeader::Memos(more) => self.memos.add(more.to_vec()),
             FromLeader::Revoked(revoked) => _ = self.security.revoke(revoked),
             FromLeader::Recover(blobs) => _ = spawn_blocking(worker.store.recover(blobs)),
             FromLeader::Attach(file) => worker.arrivals.add(file),
