@@ -59,7 +59,9 @@ impl MapStage {
         let bytes = policy::split_size::fitted(&self.view(cx.job, cx.cluster), group, bytes);
         let file_bytes = |split: &Split| self.locality.file(split.file).bytes;
         let (split, position) = self.shares.take(group, worker, bytes, file_bytes);
-        if self.strata.pilot_bytes(&split).is_some() && bytes == split.bytes() {
+        let is_pilot = |split: &Split| self.strata.pilot_bytes(split).is_some();
+        let goes_on = || self.shares.next_piece(group).is_some_and(|rest| is_pilot(&rest.split));
+        if is_pilot(&split) && bytes == split.bytes() && !goes_on() {
             self.shares.postpone_next(group);
         }
         while let Some(lost) = self.input.cuts_lost(&split) {

@@ -62,6 +62,8 @@ pub(in crate::job) struct Strata {
 struct Pilots {
     first: u64,
     step: u64,
+    /// The step, or the length of the file if that is less.
+    period: u64,
 }
 
 impl Strata {
@@ -88,7 +90,11 @@ impl Strata {
             // places. The multiples of an irrational number leave no wide gap between them.
             let room = step.min(bytes).saturating_sub(MIN_SPLIT_BYTES) as f64;
             let first = ((index as f64 * SQRT_2).fract() * room) as u64;
-            strata.files.push((count > 0).then_some(Pilots { first, step }));
+            strata.files.push((count > 0).then_some(Pilots {
+                first,
+                step,
+                period: step.min(bytes),
+            }));
             strata.missing_pilots += count;
         }
         strata
@@ -105,20 +111,30 @@ impl Strata {
 
     /// The length of the stratum whose pilot begins where this split does, if there is one.
     fn sampled_by(&self, split: &Split) -> Option<u64> {
-        let Pilots { first, step } = (*self.files.get(split.file as usize)?)?;
+        let Pilots { first, step, .. } = (*self.files.get(split.file as usize)?)?;
         (split.range.start % step == first).then_some(step)
     }
 
     /// How much of a piece to map as a pilot, if it begins with one.
+    ///
+    /// A pilot that is too long for any split takes several. If it reaches the end of its file it goes on at
+    /// the start, so that all places are sampled alike.
     pub fn pilot_bytes(&self, piece: &Split) -> Option<u64> {
         let part = |bytes| (bytes as f64 * self.sampling.pilot_part).ceil() as u64;
+        let Pilots { first, step, period } = (*self.files.get(piece.file as usize)?)?;
+        if part(step) > MAX_SPLIT_BYTES && !self.sampling.is_weighted {
+            let offset = piece.range.start.checked_rem(period)?;
+            let mapped =
+                offset.checked_sub(first).unwrap_or_else(|| period.saturating_sub(first - offset));
+            return (mapped < part(step)).then(|| (part(step) - mapped).max(MIN_PILOT_BYTES));
+        }
         self.sampled_by(piece).map(|bytes| part(bytes).max(MIN_PILOT_BYTES))
     }
 
     /// Divides a range of a file wherever a pilot begins.
     pub fn divide(&self, file: u32, range: Range<u64>) -> Vec<Range<u64>> {
         let (mut rest, mut ranges) = (range, Vec::new());
-        if let Some(&Some(Pilots { first, step })) = self.files.get(file as usize) {
+        if let Some(&Some(Pilots { first, step, .. })) = self.files.get(file as usize) {
             let mut pilot = first + (rest.start + 1).saturating_sub(first).next_multiple_of(step);
             while pilot < rest.end {
                 ranges.push(rest.start..pilot);
@@ -163,6 +179,19 @@ mod tests {
     fn a_small_input_has_fewer_scattered_pilots_but_still_some() {
         let strata = Strata::new(&[MIN_SCATTERED_STRATUM_BYTES / 2; 20], 100, Sampling::SCATTERED);
         assert_eq!(strata.files.iter().flatten().count(), 10);
+    }
+
+    #[test]
+    fn pilots_of_many_splits_cover_every_part_of_the_files_alike() {
+        const GB: u64 = 1_000_000_000;
+        let sizes = [50 * GB, 16 * GB, 17 * GB].repeat(2000);
+        let strata = Strata::new(&sizes, 1000, Sampling::SCATTERED);
+        let sampled = [0, 1, 10, 50, 99].map(|percent| {
+            let rest =
+                |(file, &bytes): (u32, &u64)| Split { file, range: bytes / 100 * percent..bytes };
+            (0..).zip(&sizes).map(rest).filter(|piece| strata.pilot_bytes(piece).is_some()).count()
+        });
+        assert!(sampled.iter().all(|files| (450..600).contains(files)), "{sampled:?}");
     }
 
     #[test]
