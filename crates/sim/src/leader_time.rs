@@ -87,6 +87,14 @@ impl LeaderTime {
         self.occupy(now, took);
     }
 
+    /// A worker has freed a job's tables, in the heap that it shares with the leader here. glibc sorts freed
+    /// memory only when more is asked for, and the leader must not be charged for that.
+    pub fn settle_heap(&self) {
+        for kib in (65..69).filter(|_| self.cost.is_some()) {
+            drop(std::hint::black_box(Vec::<u8>::with_capacity(kib << 10)));
+        }
+    }
+
     /// Returns when the leader's thread will have done so much more.
     fn occupy(&mut self, now: Time, work: Duration) -> Time {
         (self.free, self.used) = (self.free.max(now) + work, self.used + work);
