@@ -105,6 +105,8 @@ pub const MAX_SEGMENTS_A_SECOND: f64 = 100e3;
 pub const WORKERS_TOLD_AT_ONCE: usize = 64;
 /// In a larger cluster such news is sent together, with this pause for each further worker.
 pub const ROSTER_NEWS_PAUSE_PER_WORKER: Duration = Duration::from_millis(1);
+/// One event starts stage maps for about so many sources, at about 5 µs each. The next review goes on with the rest.
+pub const SOURCES_PER_STEP: usize = 16_384;
 /// One tick ends at most so many silent sessions. In the largest clusters each takes up to a millisecond.
 pub const DEPARTURES_PER_TICK: usize = 128;
 /// A leader that has taken in no event for this long, not even a tick, has had a lapse.

@@ -40,6 +40,8 @@ pub(super) struct JobCore {
     pub crew: Crew,
     /// When to go over every task, because something out of the ordinary has happened.
     pub reconcile_at: Option<Time>,
+    /// How many sources have been given to stage maps during the present event.
+    pub sources_started: usize,
     pub waits: Waits,
     pub absentees: Absentees,
     pub faults: Faults,

@@ -185,6 +185,7 @@ fn running_job() -> JobCore {
         rank: Default::default(),
         crew: Default::default(),
         reconcile_at: None,
+        sources_started: 0,
         waits: Default::default(),
         absentees: Default::default(),
         faults: Default::default(),

@@ -26,7 +26,9 @@ impl Stage {
             let planned = &self.waves[plan.planned_wave(wave) as usize];
             for (id, segment) in self.sources_in(plan.planned_partition(partition)) {
                 state.add_source(id, self.sources.maker(id), &[segment], None);
-                state.set_lost(id, planned.is_lost(id));
+                if planned.is_lost(id) {
+                    state.set_lost(id, true);
+                }
                 self.sources.add_place(id, wave);
             }
             self.waves.push(state);
