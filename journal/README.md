@@ -30,6 +30,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A thousand workers, and what the leader can follow](a-thousand-workers.md)
 - [The leader under load](leader-under-load.md): charging its time in the simulator, lapses, and what it still cannot follow
 - [Gangs and strips](gangs.md): tasks that a worker shares among its threads, so that the leader follows machines
+- [The leader's long steps](long-steps.md): heartbeats during one, crowds that join at once, and the sample that cost 4,000 workers a seventh of their time
 - [Hot sites, and cuts inside a window](hot-sites.md)
 - [Mixed ports and uplinks](links.md): admitting transfers by weight, and planning by the links
 - [Convoys](convoys.md): a hand-over without the leader, and why it gained nothing at first
