@@ -74,3 +74,8 @@ These came a day later, with stand-ins, spare pileups and several disks. [The mo
 
 No run lost an output, gave a guest more than her share, or overfilled a link. The weighed peaks from the captures, rounded up, were the meter's.
 The record does not show how many splits had several threads, or that a withdrawn sample had spare pileups. It shows only that spare pileups were sent in the runs with slow disks, and that none of hers was left.
+
+## Frequencies, subsets and Parquet
+
+Nights now also call genotypes or count some of the samples, and look-ups ask for frequencies or for Parquet. The judge calls each genotype from samtools' counts by the manual's model.
+These take the place of other requests, so the load lasts as long as before. Seeds 200005, 200006 and 200008 to 200010 broke no promise.
