@@ -108,7 +108,8 @@ These ten, in this order, explain most of the design. They use today's names and
 - [A made-up cohort](synthetic-cohort.md), and [how the benchmarks measure](benchmark-method.md)
 - [Measuring and checking the second night](second-night.md), in the lab and at the customer's size
 - [Benchmarks in which the switch is the limit](congested-benchmarks.md), and where the engine stood on them
-- [The figures of earlier engines](earlier-figures.md), and [those up to `43c42085`](figures-up-to-43c42085.md)
+- [The figures of earlier engines](earlier-figures.md), [those up to `43c42085`](figures-up-to-43c42085.md), and [those after it](figures-after-43c42085.md)
+- [Alternating runs against `43c42085`](against-43c42085.md)
 - [A simulator that can be believed](simulator.md)
 - [A Spark worth racing](spark-rival.md)
 - [The cost of TLS](cost-of-tls.md)

@@ -60,7 +60,7 @@ It stays for depths of 128 and more, which have no table.
 
 ## On a quiet machine
 
-[Performance](../docs/reference/performance.md#look-ups) has the one run of `sluice-lab bench look-ups --seed 61207`.
+[The figures of that time](figures-after-43c42085.md#look-ups) have the one run of `sluice-lab bench look-ups --seed 61207`.
 Its first round misses both targets: 29 of 400 look-ups took over a second. None did in the two harder rounds that followed.
 Cheap questions were as late as dear ones, so they [waited for something](#third-copies-held-the-answers-up).
 A run with `--reuse none`, whose nights count everything, had 58 that late when we ended it. Its host was short of processors.
