@@ -52,3 +52,18 @@ restart now adds 7 to 8%.
 
 Seed 5824 of `first-night` committed a part with a stale broadcast. A kept run of another data set's equal file had stood for a lost split, which is sound, since equal bytes give equal records.
 But the simulator derived a file's keys from its number in the job, and that file had had another number. It now gives a kept run the keys that the present job's map would. The check and the seed are unchanged.
+A kept run's label followed the old number too, and now follows the present one.
+
+## A file that cannot be split
+
+Seeds 800074 and 800971 of `gangs` missed their deadlines. Each has a file that cannot be split, and threads whose speeds differ up to eightfold. They showed three faults.
+
+| fault | now |
+|---|---|
+| A rival that no third worker could replace was begun again after 245 s of its 280. | Workers report the progress of a whole file's map, and one that gets on is left alone. |
+| A rival was replaced after two minutes, though its worker's speed promised three. | One that gets on has twice what is promised. |
+| A map that was known to need five minutes was raced by an untimed worker, or one without a copy, only after two. | It is raced at once. |
+
+Seed 800971 passes with these. **Seed 800074 still fails,** at the deadline of 1,400 s for all seven jobs. Six of them are one user's, and run one after another. Four read the file from shared storage, where the one fast worker's mount is
+stale, so each needs 280 s on the best thread left. The other two need 62 s on the fast worker, which is restarted twice with its map output long after the other faults have ended. That is 1,368 s of mapping alone, and each
+job's stages take some ten seconds more. So we take that seed's workload to be impossible. The test is unchanged, and CI does not draw it.

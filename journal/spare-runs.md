@@ -70,3 +70,35 @@ The simulator has a variation with adopted files, kept runs, rolling restarts an
 A kept run stood for a lost split 258 times, where another wave had read the original.
 
 **Not done.** A spare run that is lost is not made again. They are spread so thinly that a second loss costs little, and what is then mapped again gets new copies. A new leader does not know which runs had yet to be sent.
+
+## Copying more, and earlier
+
+**Where the seconds go.** We traced `rack-loss` twice on real processes, on a machine so busy that only the proportions count. The leader saw each worker leave as it was killed. No wave was finished, so 2.0 GB was mapped
+again. That ended 9.9 and 11.4 s after the last loss, and the delivery came 2.1 and 3.3 s later. In the last third of the mapping only about a dozen heirs were at work. The wait for the lost workers is 0.4 s at most.
+
+**The floor.** The remaining workers read about 570 MB/s, so 2 GB would take them 3.5 s if it were spread evenly, which gives 1.13. But each file has one heir, and a port carries under a tenth of what a disk reads. So the bottleneck is the heir
+that is worst off, and only copies made beforehand help it. The switch is nearly idle for the first 20 s, and yet just 29 MB were copied: the first stage always had a few bytes queued, and any queued byte stopped the copies.
+
+These are twelve seeds of `simulate lab-rack-loss`, which now has the benchmark's uplinks. Undisturbed it takes 26.3 s.
+
+| | mean | worst | MB copied |
+|---|---|---|---|
+| as above | 32.2 s | 41.7 s | 28 |
+| A: an heir's rank counts what is yet to be mapped | 31.6 s | 40.6 s | 27 |
+| B: until the first wave closes, copies go beside the job's transfers, in three quarters of the slots | 30.5 s | 36.5 s | 56 |
+| **A and B** | 30.2 s | 35.3 s | 55 |
+| those, and an heir is served before it is over what is tolerated | 30.1 s | 33.9 s | 61 |
+| the same in half of the slots, and in all | 30.9, 29.9 s | 34.9, 34.8 s | 43, 78 |
+| the same in three quarters, at all times and whatever is queued | 31.5 s | 34.1 s | 76 |
+| A and B, and parts are copied as urgently as segments are sent | 30.0 s | 33.1 s | 55 |
+
+Copies that go on while the waves run delay those, so more input is needed again. The gains beyond A and B are too small for twelve seeds to tell from chance, and were left out.
+
+Over 24 seeds the ratio fell from 1.24 to 1.17 on average, and from 1.57 to 1.33 at worst. **A good third of the seeds still miss 1.2.** The undisturbed job takes 26.32 s against 26.30 s. The customer's night now copies 1.6 TB, where it
+copied 1.0.
+
+**One lost worker gains nothing.** `lab-congested-loss-late` gives 1.049 on average against 1.041, and 1.08 at worst either way. Only some 55 MB is mapped again, which is mostly below what is worth a copy. The maps end 1.1 s later, of which
+0.3 s is the wait for a broken connection, and the target allows 1.3 s. In a real run one heir mapped alone for the last second or more. A lost split must be mapped again whole, by its one heir. We tried nothing further there.
+
+At full size, with seed 1, the undisturbed night took 1,401 s. A lost worker added 10 s, a worker and then the leader 5 s, a lost rack 51 s, a cut rack 2 s and a rolling restart 84 s. The second night without one worker took 142 s.
+That build had other changes too, so these show only that the targets still hold.

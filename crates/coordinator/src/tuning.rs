@@ -58,6 +58,12 @@ pub const TOLERATED_PART_OF_JOB: f64 = 0.005;
 pub const TOLERATED_PART_OF_TIME_LEFT: f64 = 0.1;
 /// Less than this is never worth a copy, even when the job is over.
 pub const TOLERATED_S: f64 = 2.0;
+/// Spare runs take this part of the slots and of each link.
+pub const SPARE_SHARE: f64 = 0.5;
+/// Until a job's first wave closes they take this part, unless the switch would need longer than so many
+/// seconds for what the job has queued. Afterwards they would delay the waves, which make them needless.
+pub const EARLY_SPARE_SHARE: f64 = 0.75;
+pub const EARLY_SPARE_BACKLOG_S: f64 = 0.05;
 /// A transfer of spare runs takes about this long, which is all that other work can have to wait for it.
 pub const SPARE_BATCH_S: f64 = 0.3;
 /// None is begun this close to the end of the maps, after which every transfer is urgent.

@@ -22,6 +22,8 @@ pub enum Disturbance {
     WorkerAndLeaderLost(f64, Duration),
     /// Its whole rack is lost for good.
     RackLost(f64),
+    /// The same, and the leader is in that rack.
+    RackAndLeaderLost(f64),
     /// Its rack is cut off for 10 s, and loses nothing.
     RackCut(f64),
     /// The workers are restarted one after another.
@@ -77,6 +79,10 @@ impl World {
             Disturbance::RackLost(share) => {
                 let victim = self.victim_at(share);
                 self.rack_around(victim).into_iter().for_each(|worker| self.kill(worker));
+            }
+            Disturbance::RackAndLeaderLost(share) => {
+                self.disturb_night(Disturbance::RackLost(share));
+                self.depose(LeaderFault::Killed, ELECTION);
             }
             Disturbance::RackCut(share) => {
                 let victim = self.victim_at(share);

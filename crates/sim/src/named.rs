@@ -71,6 +71,7 @@ impl NightlyJob {
             "customer-worker-and-leader-lost" => {
                 disturbed(Disturbance::WorkerAndLeaderLost(0.9, ms(30_000)))
             }
+            "customer-rack-and-leader-lost" => disturbed(Disturbance::RackAndLeaderLost(0.95)),
             "customer-rack-lost" => disturbed(Disturbance::RackLost(0.95)),
             "customer-rack-cut" => disturbed(Disturbance::RackCut(0.95)),
             "customer-rolling-restart" => disturbed(Disturbance::RollingRestart(0.3)),
@@ -114,6 +115,7 @@ impl NightlyJob {
             },
             "lab-rack-loss" => NightlyJob {
                 racks: 5,
+                uplink_slots: Some(3),
                 disturbance: Some(Disturbance::RackLost(0.95)),
                 ..Self::named("lab-congested-loss-late")?
             },

@@ -59,7 +59,7 @@ pub(crate) mod replicas;
 mod roster;
 mod session_table;
 mod sessions;
-mod spare_runs;
+pub(crate) mod spare_runs;
 mod stand_ins;
 mod term;
 mod third_copies;

@@ -1,4 +1,4 @@
-//! Spare copies of kept runs, made in slots that nothing else wants.
+//! Spare copies of kept runs, made in slots that nothing urgent wants.
 //!
 //! Only the other holders of an adopted file can map it again, so a worker's loss would fall on very few.
 //! A spare run lies in another rack, and those of one file are spread over several workers. Each job
@@ -9,7 +9,8 @@
 
 use super::Cluster;
 use crate::tuning::{
-    IDLE_BEFORE_SPARE_RUNS, MAX_SPARE_HOLDERS, SPARE_BATCH_S, SPARE_REFUSAL_LASTS,
+    EARLY_SPARE_BACKLOG_S, EARLY_SPARE_SHARE, IDLE_BEFORE_SPARE_RUNS, MAX_SPARE_HOLDERS,
+    SPARE_BATCH_S, SPARE_REFUSAL_LASTS, SPARE_SHARE,
 };
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -32,24 +33,43 @@ pub(super) struct SpareRuns {
     last_busy: Time,
 }
 
+/// How much of the network spare runs may take.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pace {
+    /// They begin only while nothing waits, and much of the switch is idle.
+    WhenIdle,
+    /// They also go beside this flow's transfers, which are in no hurry, as long as those keep up.
+    Beside(Flow),
+}
+
+impl Pace {
+    /// Their part of the slots, and of each link.
+    fn share(self) -> f64 {
+        if self == Pace::WhenIdle { SPARE_SHARE } else { EARLY_SPARE_SHARE }
+    }
+}
+
 impl Cluster {
-    /// Whether nothing waits for the switch, and half of its slots would stay idle.
-    pub fn has_slot_for_spare_runs(&self) -> bool {
-        let half = self.topology().slots().div_ceil(2) as usize;
-        let (table, under_way) = (&self.table, self.spare_runs.under_way.len());
-        under_way < half
-            && table.counts().busy < half
-            && table.flows().all(|flow| flow == Flow::SpareRuns || table.waiting_bytes(flow) == 0)
+    pub fn has_slot_for_spare_runs(&self, pace: Pace) -> bool {
+        let (table, topology) = (&self.table, self.topology());
+        let most = (f64::from(topology.slots()) * pace.share()).ceil() as usize;
+        let backlog = (topology.switch().capacity() * EARLY_SPARE_BACKLOG_S) as u64;
+        let keeps_up = |flow| {
+            table.waiting_bytes(flow) <= if pace == Pace::Beside(flow) { backlog } else { 0 }
+        };
+        self.spare_runs.under_way.len() < most
+            && (pace != Pace::WhenIdle || table.counts().busy < most)
+            && table.flows().all(|flow| flow == Flow::SpareRuns || keeps_up(flow))
     }
 
     /// Has a worker send the last few of these runs, if it can now, and takes those off the list.
-    pub fn send_spare_runs(&mut self, from: NodeId, runs: &mut Vec<KeptRun>) {
+    pub fn send_spare_runs(&mut self, from: NodeId, runs: &mut Vec<KeptRun>, pace: Pace) {
         if self.spare_runs.under_way.contains_key(&from) || !self.is_fit_for_spare_runs(from) {
             return;
         }
         while runs.pop_if(|run| !self.kept.is_held_by(&run.file, from)).is_some() {}
         let Some(file) = runs.last().map(|run| run.file) else { return };
-        let Some(to) = self.choose_spare_holder(from, file) else { return };
+        let Some(to) = self.choose_spare_holder(from, file, pace) else { return };
         let rate = self.topology().rate(self.workers[from].port, self.workers[to].port);
         let (mut left_bytes, mut count) = (SPARE_BATCH_S * rate as f64, 0);
         while let Some(run) = runs.pop_if(|run| run.file == file && left_bytes >= 0.0) {
@@ -66,7 +86,7 @@ impl Cluster {
 
     /// A worker that is not lost together with the maker. A faster one is likelier, since it will have
     /// to read what it holds.
-    fn choose_spare_holder(&mut self, maker: NodeId, file: FileKey) -> Option<NodeId> {
+    fn choose_spare_holder(&mut self, maker: NodeId, file: FileKey, pace: Pace) -> Option<NodeId> {
         let (SpareRuns { under_way, refusing, .. }, workers) = (&self.spare_runs, &self.workers);
         let spread = self.topology().spread(std::iter::once(workers[maker].port));
         let is_suited = |id: &NodeId| {
@@ -81,7 +101,7 @@ impl Cluster {
         if suited.len() < MAX_SPARE_HOLDERS {
             suited = workers.ids().filter(is_suited).collect();
         }
-        // Spare runs begin on no link of which they have half already.
+        // Spare runs begin on no link of which they have their share already.
         let (topology, mut loads) = (self.topology(), BTreeMap::<_, u64>::new());
         for (from, (to, _)) in under_way {
             let [from, to] = [from, to].map(|end| workers[*end].port);
@@ -89,8 +109,11 @@ impl Cluster {
                 .route(from, to)
                 .for_each(|link| *loads.entry(link).or_default() += topology.rate(from, to));
         }
-        let has_room =
-            |link| loads.get(&link).is_none_or(|load| *load < topology.capacity(link) / 2);
+        let has_room = |link| {
+            loads
+                .get(&link)
+                .is_none_or(|load| (*load as f64) < topology.capacity(link) as f64 * pace.share())
+        };
         suited.retain(|id| topology.route(workers[maker].port, workers[*id].port).all(has_room));
         suited.choose_weighted(&mut self.rng, |id| workers[*id].speed()).ok().copied()
     }
@@ -112,15 +135,15 @@ impl Cluster {
             self.spare_runs.last_busy = self.now;
         }
         let is_idle = self.now - self.spare_runs.last_busy >= IDLE_BEFORE_SPARE_RUNS;
-        if !is_idle || !self.has_slot_for_spare_runs() {
+        if !is_idle || !self.has_slot_for_spare_runs(Pace::WhenIdle) {
             return;
         }
         let mut backlog = std::mem::take(&mut self.spare_runs.backlog);
         let mut senders = Vec::from_iter(&mut backlog);
         senders.sort_by_key(|(_, runs)| Reverse(runs.len()));
         for (from, runs) in senders {
-            if self.has_slot_for_spare_runs() {
-                self.send_spare_runs(*from, runs);
+            if self.has_slot_for_spare_runs(Pace::WhenIdle) {
+                self.send_spare_runs(*from, runs, Pace::WhenIdle);
             }
         }
         backlog.retain(|_, runs| !runs.is_empty());

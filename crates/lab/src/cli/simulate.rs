@@ -12,7 +12,7 @@ use std::time::UNIX_EPOCH;
 pub struct Simulate {
     /// customer, customer-first-night, customer-second-night, customer-10g, customer-fast,
     /// customer-undisturbed, customer-worker-lost, customer-worker-and-leader-lost, customer-rack-lost,
-    /// customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
+    /// customer-rack-and-leader-lost, customer-rack-cut, customer-rolling-restart, customer-lost-between-nights,
     /// customer-16, customer-64, biobank-night, biobank-night-uncached,
     /// biobank-rebuild (one rack's share of it), biobank-three-rounds (its start, at full size),
     /// thousand, thousand-16 or four-thousand; machines-64 or

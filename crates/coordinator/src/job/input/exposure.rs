@@ -8,6 +8,7 @@
 use super::MapStage;
 use super::locality::Holders;
 use crate::cluster::Cluster;
+use crate::cluster::spare_runs::Pace;
 use crate::job::context::{Context, JobCore};
 use crate::tuning::{
     NO_SPARE_RUNS_WITHIN_S, TOLERATED_PART_OF_JOB, TOLERATED_PART_OF_TIME_LEFT, TOLERATED_S,
@@ -17,7 +18,7 @@ use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Ranking goes over all pairs. This pause for each keeps it to a hundredth of the leader's time.
+/// Ranking goes over all pairs and locality groups. This pause for each keeps it to a hundredth of the leader's time.
 const PAUSE_PER_PAIR: Duration = Duration::from_micros(30);
 
 #[derive(Default)]
@@ -99,11 +100,14 @@ impl MapStage {
 
     /// Fills idle slots with the runs whose loss would delay the job most.
     pub fn send_spare_runs(&mut self, cx: &mut Context) {
+        let is_early =
+            cx.job.plan.as_ref().is_some_and(|plan| plan.waves > 1 && self.closed_waves(plan) == 0);
+        let pace = if is_early { Pace::Beside(cx.job.flow()) } else { Pace::WhenIdle };
         if self.exposure.pairs.is_empty()
             || cx.now() < self.exposure.rank_at
             || self.shares.schedule().left_s(cx.now()) < NO_SPARE_RUNS_WITHIN_S
             || cx.job.goal.step().is_some()
-            || !cx.cluster.has_slot_for_spare_runs()
+            || !cx.cluster.has_slot_for_spare_runs(pace)
         {
             return;
         }
@@ -112,7 +116,11 @@ impl MapStage {
             .max(view.map_span_s() * TOLERATED_PART_OF_JOB)
             .max(schedule.left_s(cx.now()) * TOLERATED_PART_OF_TIME_LEFT);
         let Exposure { pairs, finished_waves, rank_at } = &mut self.exposure;
-        *rank_at = cx.now() + PAUSE_PER_PAIR * pairs.len() as u32;
+        *rank_at = cx.now() + PAUSE_PER_PAIR * pairs.len().max(self.shares.groups().len()) as u32;
+        // The schedule has a guess even at a worker that has yet to start.
+        let speed = |heir: NodeId| {
+            schedule.mappers.get(heir.0 as usize).map_or(f64::MAX, |mapper| mapper.speed)
+        };
         // An heir gets at once what all workers of a rack leave it.
         let domain =
             |worker| cx.cluster.topology().failure_domain(cx.cluster.workers()[worker].port);
@@ -120,20 +128,26 @@ impl MapStage {
         for ((worker, heir), exposed) in
             pairs.iter().filter(|(_, exposed)| exposed.needed_bytes > 0)
         {
-            // The schedule has a guess even at a worker that has yet to start.
-            let speed =
-                schedule.mappers.get(heir.0 as usize).map_or(f64::MAX, |mapper| mapper.speed);
             *costs_s.entry((*heir, domain(*worker))).or_default() +=
-                exposed.needed_bytes as f64 / speed;
+                exposed.needed_bytes as f64 / speed(*heir);
         }
         costs_s.retain(|_, cost_s| *cost_s > tolerated_s);
+        // There will be no time to copy what is mapped last, so those go first that will be worst off by then.
+        for (index, group) in self.shares.groups().iter().enumerate() {
+            let Holders::Only(holders) = &group.holders else { continue };
+            let [one, other] = holders[..] else { continue };
+            for (worker, heir) in [(one, other), (other, one)] {
+                let to_come_s = self.shares.share(index, worker) / speed(heir);
+                costs_s.entry((heir, domain(worker))).and_modify(|cost_s| *cost_s += to_come_s);
+            }
+        }
         let mut costly =
             Vec::from_iter(pairs.iter_mut().filter_map(|((worker, heir), exposed)| {
                 Some((*costs_s.get(&(*heir, domain(*worker)))?, *worker, exposed))
             }));
         costly.sort_by(|one, other| other.0.total_cmp(&one.0));
         for (_, worker, exposed) in costly {
-            if !cx.cluster.has_slot_for_spare_runs() {
+            if !cx.cluster.has_slot_for_spare_runs(pace) {
                 break;
             }
             // What reaches the latest wave will be needed for longest.
@@ -143,7 +157,7 @@ impl MapStage {
                 continue;
             };
             let before = input_bytes(runs);
-            cx.cluster.send_spare_runs(worker, runs);
+            cx.cluster.send_spare_runs(worker, runs, pace);
             *bytes = bytes.saturating_sub(before - input_bytes(runs));
             exposed.count(*finished_waves);
         }
