@@ -44,6 +44,8 @@ The undisturbed night logs 12,250 map outputs, which take 54 MB in 58 entries. T
 build on a busy machine. The descriptions stay encoded in the metadata. All jobs' checkpoints together take about 128 MiB at most, of which the last 16 are for map outputs that no worker holds. What does not fit is mapped again.
 The larger log has not been measured on real processes.
 
+One small run on real processes had 12 workers, 411 MB and 55 s of mapping, on a busy machine. The leader was killed after 49 s, and a worker destroyed right after it. The answer was right, and was delivered after 66 s.
+
 A new leader also had the workers drop what a job with `--reuse none` had kept so far, since it took that for an earlier job's. It now asks them for the job's own runs. The others are retired when the job ends.
 
 ## The idle slots stay

@@ -67,3 +67,6 @@ Seeds 800074 and 800971 of `gangs` missed their deadlines. Each has a file that 
 Seed 800971 passes with these. **Seed 800074 still fails,** at the deadline of 1,400 s for all seven jobs. Six of them are one user's, and run one after another. Four read the file from shared storage, where the one fast worker's mount is
 stale, so each needs 280 s on the best thread left. The other two need 62 s on the fast worker, which is restarted twice with its map output long after the other faults have ended. That is 1,368 s of mapping alone, and each
 job's stages take some ten seconds more. So we take that seed's workload to be impossible. The test is unchanged, and CI does not draw it.
+
+**Two of a thousand new seeds miss their deadlines too,** so the fault is not gone. In 1100330 a slow holder has the file for 248 s before it is raced by a worker that needs 23 s, and the next job gives it
+to that holder again. In 1100326 its map runs for ten minutes and is never raced. Both are among the known issues.
