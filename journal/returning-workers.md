@@ -69,4 +69,4 @@ stale, so each needs 280 s on the best thread left. The other two need 62 s on t
 job's stages take some ten seconds more. So we take that seed's workload to be impossible. The test is unchanged, and CI does not draw it.
 
 **Two of a thousand new seeds miss their deadlines too,** so the fault is not gone. In 1100330 a slow holder has the file for 248 s before it is raced by a worker that needs 23 s, and the next job gives it
-to that holder again. In 1100326 its map runs for ten minutes and is never raced. Both are among the known issues.
+to that holder again. In 1100326 its map begins while the one fast worker is slowed, and keeps that pace. It is not raced in ten minutes. Both are among the known issues.
