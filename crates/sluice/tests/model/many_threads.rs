@@ -7,15 +7,17 @@ use crate::sandbox::Sandbox;
 use crate::{Expected, Tally, explore_on, options};
 use rand::{SeedableRng, rngs::StdRng};
 
-/// With five such files even the first splits have slices, whatever the workers' speed.
-const PADDING_BYTES: usize = 10 << 20;
+/// For each of a case's five files, by turns. The small ones have slices only once a worker has proved fast. The
+/// large ones always do: two workers' first splits are a 128th of the input, and their slices have at least 1 MiB.
+const PADDING_BYTES: [usize; 4] = [10 << 20, 10 << 20, 10 << 20, 72 << 20];
 /// What the workers log.
 const SHARING: [&str; 2] = ["a split is cut into slices", "a partition is cut into strips"];
 
 #[test]
 fn slices_and_strips_give_the_models_table() {
-    let tally = explore_on(cluster, 3, 1, check);
-    if tally.of("cases") >= 3 {
+    let cases = PADDING_BYTES.len() as u64;
+    let tally = explore_on(cluster, cases, 1, check);
+    if tally.of("cases") >= cases {
         SHARING.iter().for_each(|what| assert!(tally.of(what) > 0, "no case in which {what}"));
     }
 }
@@ -31,9 +33,10 @@ fn check(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let genome = Genome::wide(rng);
     sandbox.write("case/ref.fa", genome.fasta());
+    let padding_bytes = PADDING_BYTES[seed as usize % PADDING_BYTES.len()];
     let write = |lane| {
         let make_up = if lane < 3 { cohort::noisy_draft } else { cohort::draft };
-        let draft = make_up(&genome, &SAMPLES, rng).padded(PADDING_BYTES, rng);
+        let draft = make_up(&genome, &SAMPLES, rng).padded(padding_bytes, rng);
         draft.write(sandbox, "case/reads", &format!("lane{lane}.{}", draft.extension))
     };
     let files = Vec::from_iter((0..5).map(write));
