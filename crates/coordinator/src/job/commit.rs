@@ -68,15 +68,14 @@ impl VerifiedOutput {
     }
 }
 
-/// The parts from this one on, up to the first that is not on two machines, and never the last. They
-/// are not verified, and may yet be replaced.
+/// The parts from this one on, up to the first that is not made, and never the last. They are not
+/// verified, and may yet be replaced. Their second copies are not waited for, since those give way
+/// to the shuffle, and on a busy switch are made only at the end.
 pub(super) fn finished_parts(last: &Stage, cluster: &Cluster, from: u32) -> Vec<DataFile> {
-    let is_copied = |part: &Part| cluster.replicas().holders(part.blob).len() > 1;
     let mut partitions = last.plan().parts();
     partitions.pop();
-    let file = |(index, partition)| {
-        Some(file_of(cluster, index, last.current_part(cluster, partition).filter(is_copied)?))
-    };
+    let file =
+        |(index, partition)| Some(file_of(cluster, index, last.current_part(cluster, partition)?));
     partitions.into_iter().enumerate().skip(from as usize).map_while(file).collect()
 }
 
