@@ -31,6 +31,56 @@ The machine's cores waited 405 s in all for their host during the old build's fi
 Our limit of 130 s, which included making the data, cut off the first `slow-client`. The series ran out of time before the new build's third run of the last four benchmarks.
 Spark's eight runs of the same count took 36.6, 21.2, 18.7, 18.4, 18.8, 18.2, 18.8 and 19.3 s. Its best used 148 CPU seconds and shuffled 227 MB, where Sluice shuffled 8.4 MB.
 
+## The second series: `f5d1d7a1`
+
+`night` had failed with both builds ever since pileups were kept. Its 99 small jobs take turns at eleven cohorts, so the later ones reused the pileups of the earlier, and the lab refuses such a time.
+They now run with `--reuse none`. To save time, `night`, `exchange` and `failover` had 100 workers in place of 400.
+
+| | old, s | new, s | old, CPU s | new, CPU s | old leader, CPU s | new leader, CPU s |
+|---|---|---|---|---|---|---|
+| `night --workers 100` | 70.22, 70.37, 70.28 | 70.26, 70.50, 70.39 | 161, 174, 160 | 151, 169, 163 | 17.8, 17.8, 17.8 | 16.4, 19.0, 18.0 |
+| its large job alone | 50.80, 50.77, 50.65 | 50.82, 50.84, 50.87 | | | | |
+| 95% of its small jobs | 13.38, 13.24, 12.57 | 13.32, 13.58, 13.28 | | | | |
+| the same when each is alone | 0.90, 0.91, 0.92 | 0.93, 0.92, 0.92 | | | | |
+| `exchange --workers 100` | 43.83, 43.34, 43.70 | 43.55, 43.32, 43.63 | 39, 38, 37 | 35, 40, 41 | 6.31, 6.00, 5.85 | 4.51, 5.13, 5.37 |
+| the third `slow-client` | | 26.18 | | 170 | | 6.79 |
+| the third `failover`; until its slots are full | | 47.51; 3.60 | | 47 | | 5.94 |
+| the third `mixed-ports`; with equal ports | | 18.77; 17.15 | | 6.2 | | 0.65 |
+| the third `racks` | | 26.18 | | 179 | | 7.50 |
+
+[Performance](../docs/reference/performance.md#look-ups) has the three runs of `look-ups`. Their 99th percentile missed its target each time, though one earlier run with another seed had 0.47 s.
+It is high only in the first round of look-ups, and not in the last, which has twice the rate. We have not traced that.
+
+For the map we timed the main kinds of `kernel` and `cram` directly, without samtools beside them, and compared each VCF with the generator's.
+
+```sh
+sluice-lab cohort -o c --size 100MB --samples 4 --platform novaseq --seed 48271
+for f in c/*.bam; do samtools view -T c/reference.fa -O cram,version=3.0 -o $f.cram $f; done
+sluice-lab measure 1 -- sluice run variants --reference c/reference.fa -o out c/*.cram
+```
+
+| CPU seconds on one core, unless said | old | new |
+|---|---|---|
+| NovaSeq, BAM | 1.60, 1.06, 1.04 | 0.75, 0.75, 0.78 |
+| NovaSeq, CRAM 3.0 | 1.57, 1.56, 1.54 | 0.81, 0.64, 0.64 |
+| NovaSeq, CRAM 3.1 | 1.06, 1.03, 0.97 | 0.71, 0.61, 0.63 |
+| HiSeq X, binned, BAM | 0.77, 0.78, 0.78 | 0.61, 0.59, 0.58 |
+| HiSeq X, binned, CRAM 3.0 | 1.11, 1.15, 1.08 | 0.75, 0.74, 0.73 |
+| HiSeq X, binned, CRAM 3.1 | 1.31, 1.10, 1.07 | 0.62, 0.61, 0.63 |
+| unbinned, BAM | 0.68, 0.70, 0.72 | 0.59, 0.58, 0.55 |
+| unbinned, CRAM 3.0 | 0.85, 0.82, 0.79 | 0.65, 0.56, 0.56 |
+| unbinned, CRAM 3.1 | 0.69, 0.66, 0.67 | 0.51, 0.64, 0.52 |
+| HiFi, BAM | 1.02, 0.83, 0.85 | 0.74, 0.76, 0.77 |
+| HiFi, CRAM 3.0 | 1.16, 1.21, 1.23 | 0.82, 0.82, 0.91 |
+| HiFi, CRAM 3.1 | 0.88, 0.91, 1.03 | 0.56, 0.60, 0.58 |
+| nanopore, BAM | 1.01, 1.02, 1.08 | 0.86, 0.88, 0.86 |
+| nanopore, CRAM 3.0 | 1.17, 1.19, 1.25 | 0.90, 0.96, 0.93 |
+| nanopore, CRAM 3.1 | 1.08, 1.08, 1.25 | 0.87, 0.93, 0.88 |
+| 1 GB of BAM, 32 samples | 7.84, 7.43, 7.66 | 5.39, 5.87, 5.36 |
+| the same on 16 cores, in seconds | 0.67, 0.68, 0.75 | 0.51, 0.58, 0.54 |
+| its peak memory there, in MB | 49, 50, 51 | **82, 82, 81** |
+| 200 kB of BAM, in ms: the median of 30, and their range | 15.9; 13.6 to 19.7 | 15.8; 14.3 to 24.5 |
+
 ## What is over 5% slower
 
 ### One site with many alleles
@@ -45,4 +95,6 @@ Spark's eight runs of the same count took 36.6, 21.2, 18.7, 18.4, 18.8, 18.2, 18
 
 There the medians differ by 2%, and the new build was the slower in seven pairs of eight. Both send the same bytes in as many transfers.
 The last 3 to 4 s go to copying the few parts that hold the site, through four slots of 62.5 kB/s. The largest of those had 89 to 168 kB in the old build and 70 to 170 kB in the new, and it varies with the same seed.
-So a run's time varies by a second. These runs neither show a cause in the new build nor rule one out.
+So a run's time varies by a second.
+
+Another 24 pairs, with seeds 48276 to 48299, showed no loss. The old build's mean was 9.24 s (8.4 to 11.9), and the new one's 9.19 s (8.7 to 10.5). Their medians were 9.01 and 9.10 s.
