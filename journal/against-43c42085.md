@@ -81,7 +81,38 @@ sluice-lab measure 1 -- sluice run variants --reference c/reference.fa -o out c/
 | its peak memory there, in MB | 49, 50, 51 | **82, 82, 81** |
 | 200 kB of BAM, in ms: the median of 30, and their range | 15.9; 13.6 to 19.7 | 15.8; 14.3 to 24.5 |
 
+## The third series: `2e5edd43`
+
+Times are until the delivery. The cores waited 25 to 72 s in all for their host in each round.
+
+| | old, s | new, s | old, CPU s | new, CPU s | old leader, CPU s | new leader, CPU s |
+|---|---|---|---|---|---|---|
+| `congested` | 26.36, 26.29, 26.19 | 26.24, 26.23, 26.15 | 178, 171, 186 | **201, 197, 183** | 7.58, 7.59, 8.31 | 7.77, 7.68, 6.96 |
+| `congested-400` | 63.14, 62.91, 63.02 | 64.34, 62.69, 62.51 | 474, 447, 447 | 521, 424, 465 | 38.2, 38.6, 37.3 | 40.2, 32.1, 34.8 |
+| `first-night` | 57.42, 54.50, 54.32 | **57.50, 57.74, 54.24** | 272, 266, 263 | **360, 283, 250** | 18.6, 18.5, 17.0 | 21.0, 16.4, 14.5 |
+| `second-night --after delivery` | 2.80, 2.89, 2.73 | 3.02, 2.83, 2.91 | 35, 32, 33 | **42, 28, 36** | 1.93, 2.08, 1.89 | 2.29, 1.68, 1.81 |
+| the night before it | 27.26, 27.24, 27.15 | 27.71, 27.54, 27.58 | 190, 189, 178 | 224, 182, 188 | | |
+| `growing-cohort`: the night on 1,000 | 0.48, 0.53, 0.51 | 0.52, 0.50, 0.45 | 3.7, 4.3, 4.1 | 4.4, 4.0, 3.8 | | |
+| their first count | 1.20, 0.83, 0.80 | **1.54, 1.46, 1.55** | 11.3, 12.8, 11.5 | **13.8, 13.3, 14.5** | | |
+| their whole VCF | 0.08, 0.11, 0.09 | 0.11, 0.09, 0.09 | 0.16, 0.20, 0.19 | **0.72, 0.65, 0.59** | | |
+| the night on 30,000 | 11.58, 11.34, 11.22 | 0.75, 0.77, 0.75 | 151, 156, 145 | 4.1, 4.2, 4.2 | | |
+| their first count | 24.99, 27.90, 24.58 | **40.31, 39.60, 39.83** | 568, 599, 563 | 463, 425, 427 | | |
+| their whole VCF | 1.13, 0.84, 0.86 | **1.18, 1.14, 1.19** | 23.3, 14.6, 20.7 | 19.9, 19.9, 19.9 | | |
+
+| MB | old, through the switch | new | old, to and from the schedulers | new | old, the leader's peak memory | new |
+|---|---|---|---|---|---|---|
+| `congested` | 42, 42, 42 | 75, 76, 77 | 13, 13, 13 | 15, 15, 14 | 80, 79, 79 | 94, 93, 93 |
+| `congested-400` | 68, 68, 68 | 97, 96, 90 | 73, 83, 73 | 93, 72, 87 | 270, 268, 267 | 302, 292, 312 |
+| `first-night` | 41, 41, 41 | 40, 40, 40 | 30, 30, 30 | 35, 35, 35 | 74, 74, 74 | 95, 94, 94 |
+| `second-night` | 6.5, 6.3, 6.5 | 7.7, 7.3, 7.6 | 5.3, 5.0, 5.2 | 5.4, 4.7, 5.1 | 73, 71, 72 | 84, 82, 85 |
+
+`big-machines`, `rack-loss`, `congested-loss-late` and `second-night` with a full store were not run in turn.
+
 ## What is over 5% slower
+
+- **The first count of a growing cohort** takes 1.6 times as long on 30,000 samples, though it uses a quarter less CPU time. It sends 2.1 GB in place of 0.19, and four slots of 100 Mbit/s need about 40 s for that. The old build has no cohort store to fill.
+- **Fetching the whole VCF of those** takes 1.18 s in place of 0.86 s, with the same CPU time. We have not traced that.
+- **`first-night`** has a median that is 5.5% higher. Each build took either about 54 s or about 57.5 s, and the old one took 57.1 to 57.7 s [with another seed](figures-after-43c42085.md). Three runs cannot tell the builds apart, and we have not traced the two times.
 
 ### One site with many alleles
 
