@@ -17,7 +17,7 @@ use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use sluice_protocol::Term;
-use sluice_protocol::encoding::{Version, Versions, encode_versioned};
+use sluice_protocol::encoding::{Version, Versions, decode, encode_versioned};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, mem};
 use tokio::sync::mpsc::UnboundedSender;
@@ -135,13 +135,13 @@ impl<S: State> Applied<S> {
                 }
                 self.unfinished.extend_from_slice(&chunk.bytes);
                 if chunk.last {
-                    // An old batch is of no term in which this member leads, so nobody listens.
-                    let replay = |version, old: &[u8]| {
-                        self.state.replay(version, old).map(|()| Batch::new())
-                    };
                     let stored = mem::take(&mut self.unfinished);
-                    let (version, batch) =
-                        versions.decode_stored(&stored, replay).map_err(unreadable)?;
+                    let (version, body) = versions.split_stored(&stored).map_err(unreadable)?;
+                    if version < versions.oldest {
+                        // An old batch is of no term in which this member leads, so nobody listens.
+                        return self.state.replay(version, body).map_err(unreadable);
+                    }
+                    let batch: Batch<S::Change> = decode(version, body).map_err(unreadable)?;
                     self.log_version = self.log_version.max(version);
                     batch.into_iter().for_each(|change| self.change(log_id.leader_id.term, change));
                 }

@@ -47,10 +47,13 @@ pub struct Versions {
 
 impl Versions {
     /// Those that this build speaks, on every connection.
-    pub const SUPPORTED: Versions = Versions { oldest: 6, newest: 6 };
+    pub const SUPPORTED: Versions = Versions { oldest: 7, newest: 7 };
 
     /// The oldest version in which stored bytes can still be read, by a migration.
     pub const OLDEST_STORED: Version = 3;
+
+    /// The oldest version whose stored bytes the live types describe, with the help of [`since`].
+    pub const OLDEST_LIVE: Version = 6;
 
     /// The newest version that both sides speak. The error says which side to upgrade.
     pub fn negotiate(self, theirs: Versions) -> io::Result<Version> {
@@ -64,13 +67,20 @@ impl Versions {
         )))
     }
 
-    /// Decodes what [`encode_versioned`] wrote, and also returns its version. If that is no longer
-    /// spoken, the live types do not describe the bytes, and `migrate` reads them.
+    /// Decodes what [`encode_versioned`] wrote, and also returns its version. If the live types
+    /// do not describe the bytes, `migrate` reads them.
     pub fn decode_stored<T: DeserializeOwned>(
         self,
         bytes: &[u8],
         migrate: impl FnOnce(Version, &[u8]) -> io::Result<T>,
     ) -> io::Result<(Version, T)> {
+        let (version, body) = self.split_stored(bytes)?;
+        let is_live = version >= Versions::OLDEST_LIVE;
+        Ok((version, if is_live { decode(version, body) } else { migrate(version, body) }?))
+    }
+
+    /// The version of what [`encode_versioned`] wrote, if it can be read, and the bytes after it.
+    pub fn split_stored(self, bytes: &[u8]) -> io::Result<(Version, &[u8])> {
         let (&version, body) = bytes.split_first().ok_or_else(|| malformed("it is empty"))?;
         let readable = Versions { oldest: Versions::OLDEST_STORED, ..self };
         if !(readable.oldest..=readable.newest).contains(&version) {
@@ -80,9 +90,7 @@ impl Versions {
                  run {age} release of Sluice"
             )));
         }
-        let value =
-            if version < self.oldest { migrate(version, body) } else { decode(version, body) };
-        Ok((version, value?))
+        Ok((version, body))
     }
 }
 
@@ -323,11 +331,11 @@ mod tests {
 
     #[test]
     fn stored_bytes_of_another_version_are_refused_with_advice() {
-        let ours = Versions { oldest: 4, newest: 4 };
+        let ours = Versions { oldest: 7, newest: 7 };
         let stored = |version| encode_versioned(version, &7u64).unwrap();
         let read = |version| ours.decode_stored(&stored(version), |_, _| Ok(0u64));
-        assert_eq!([read(3).unwrap(), read(4).unwrap()], [(3, 0), (4, 7)]);
-        assert!(read(5).unwrap_err().to_string().contains("run a newer release"));
+        assert_eq!([5, 6, 7].map(|version| read(version).unwrap()), [(5, 0), (6, 7), (7, 7)]);
+        assert!(read(8).unwrap_err().to_string().contains("run a newer release"));
         assert!(read(2).unwrap_err().to_string().contains("run an older release"));
     }
 }

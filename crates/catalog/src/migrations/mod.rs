@@ -1,6 +1,6 @@
-//! Reads what versions 3 to 5 stored: logs, snapshots, backups and workers' files.
+//! Reads what versions 3 to 6 stored: logs, snapshots, backups and workers' files.
 //!
-//! Old bytes are decoded into *frozen* types, which never change, and [`Migrate`] turns each of those
+//! The live types describe version 6. Older bytes are decoded into *frozen* types, which never change, and [`Migrate`] turns each of those
 //! into its live counterpart. So the live types need not remember their past. A type that has not
 //! changed since is not copied: the frozen ones name the live one. The test `golden` pins all that
 //! old bytes pass through, and fails if such a type changes. Freeze it here first.
@@ -31,7 +31,7 @@ pub mod frozen {
 use crate::MetaState;
 use serde::de::DeserializeOwned;
 use sluice_protocol::Memo;
-use sluice_protocol::encoding::{Version, decode};
+use sluice_protocol::encoding::{Version, Versions, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -49,7 +49,11 @@ pub fn snapshot(version: Version, bytes: &[u8]) -> io::Result<(MetaState, Vec<u8
 
 /// Applies one batch of a log, by the rules of its version.
 pub fn replay(meta: &mut MetaState, version: Version, bytes: &[u8]) -> io::Result<()> {
-    let batch = read::<Vec<changes::Change>>(version, bytes)?;
+    let batch = if version < Versions::OLDEST_LIVE {
+        read::<Vec<changes::Change>>(version, bytes)?
+    } else {
+        decode(version, bytes)?
+    };
     meta.replay(version, &batch);
     Ok(())
 }

@@ -52,20 +52,27 @@ fn bytes_of(line: &str) -> Vec<u8> {
     (0..hex.len()).step_by(2).map(byte).collect()
 }
 
-const FREEZE: &str = "old bytes pass through a type that has changed; freeze its old form in \
+const FREEZE: &str = "old bytes pass through a type that has changed; mark what is new with `since`, or freeze its old form in \
                       crates/catalog/src/migrations";
 
 /// Such a version is never written, so variants may be added after those that it had.
 #[test]
 fn what_was_stored_in_a_version_that_is_no_longer_spoken_still_means_the_same() {
     for version in Versions::OLDEST_STORED..Versions::SUPPORTED.oldest {
-        let now = stored_lines::<frozen::Change, frozen::MetaState>(version);
+        let is_live = version >= Versions::OLDEST_LIVE;
+        let now = match is_live {
+            true => stored_lines::<Change, MetaState>(version),
+            false => stored_lines::<frozen::Change, frozen::MetaState>(version),
+        };
         for line in released(&format!("{version}.txt")).lines() {
             let mut meta = MetaState::default();
             let read = match line.split_once(' ').unwrap().0 {
                 "LogBatch" => {
                     |meta: &mut _, version, bytes: &[u8]| migrations::replay(meta, version, bytes)
                 }
+                "Snapshot" if is_live => |_: &mut _, version, bytes: &[u8]| {
+                    decode::<encoded::Snapshot<MetaState>>(version, bytes).map(drop)
+                },
                 "Snapshot" => |_: &mut _, version, bytes: &[u8]| {
                     migrations::snapshot(version, bytes).map(drop)
                 },
