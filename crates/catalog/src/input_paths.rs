@@ -3,17 +3,22 @@
 use crate::file_index::folder_of;
 use crate::{Entry, MetaState, output_name};
 use rustc_hash::FxHashSet;
-use sluice_protocol::{DataFile, FileKind, FileStamp, Input, JobId, Location, PlainFile, Resource};
+use sluice_protocol::{
+    AdoptOptions, DataFile, FileKind, FileStamp, Input, JobId, Location, PlainFile, Resource,
+};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Component, Path, PathBuf};
 
 /// How much an output keeps of its input's paths, besides those that its client knew as delivered.
 const REMEMBERED_BYTES: usize = 4 << 10;
 const REPLY_BYTES: usize = 512 << 10;
 
 impl MetaState {
-    /// The answer to [`Request::InputPaths`](sluice_protocol::Request::InputPaths).
-    pub fn input_paths(
-        &self,
+    /// The answer to [`Request::InputPaths`](sluice_protocol::Request::InputPaths). The leader is
+    /// `adopting` these folders as data sets of these names, of which the catalog knows nothing yet.
+    pub fn input_paths<'a>(
+        &'a self,
+        adopting: impl Iterator<Item = (&'a str, &'a str, &'a AdoptOptions)>,
         job: Option<JobId>,
         destination: &str,
         doomed: &[FileStamp],
@@ -59,11 +64,40 @@ impl MetaState {
                 }
             }
         }
+        let growing = self.datasets.iter().filter_map(|(name, entry)| {
+            let adoption = entry.adoption.as_ref().filter(|_| entry.is_growing())?;
+            Some((name.as_str(), adoption.folder.as_str(), &adoption.options))
+        });
+        for (name, folder, options) in adopting.chain(growing) {
+            let is_of_kind = |kind: &FileKind| doomed.iter().any(|file| kind.matches(&file.name));
+            if options.kind.as_ref().map_or(!doomed.is_empty(), is_of_kind) {
+                is_read |= self.may_reach(folder, options, destination.as_ref());
+                // Only the client can follow links, and its notes show where they have led.
+                sure.extend(may_see(&Resource::in_catalog(name)).then(|| format!("data:{name}")));
+            }
+        }
         sure.extend(others.iter().find(|it| is_within(it)).map(|it| it.to_string()));
         sure.extend(some_of(others.into_iter(), REPLY_BYTES));
         // Of what she may not see, she learns only that it has a file in the place that she named.
         sure.extend(is_read.then(|| destination.to_owned()));
         sure
+    }
+
+    /// Whether an adoption of `folder` may take files in the `destination`, by their paths alone.
+    fn may_reach(&self, folder: &str, options: &AdoptOptions, destination: &Path) -> bool {
+        let steps = Path::new(folder).components();
+        let folder = PathBuf::from_iter(steps.filter(|step| *step != Component::CurDir));
+        let roots = self.workers.storage.values().flat_map(|storage| &storage.roots);
+        let roots = roots.map(String::as_str).chain(folder.is_absolute().then_some("/"));
+        let mut tops = BTreeSet::from_iter(roots.map(|root| Path::new(root).join(&folder)));
+        // A worker that has never joined may have any root.
+        let may_be_it = |above: &&Path| folder.file_name().is_some() && above.ends_with(&folder);
+        tops.extend(destination.ancestors().filter(may_be_it).map(PathBuf::from));
+        tops.iter().any(|top| match destination.strip_prefix(top) {
+            Ok(below) if options.only.is_empty() => !options.is_flat || below == Path::new(""),
+            Ok(below) => options.only.iter().any(|name| Path::new(name).starts_with(below)),
+            Err(_) => top.starts_with(destination),
+        })
     }
 }
 

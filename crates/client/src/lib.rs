@@ -37,7 +37,7 @@ pub use input::{check_as_listed, inputs, inputs_of_kind};
 pub use labels::{Census, Holder, LabelledAs, Unlisted, Withdrawal};
 pub use local_file::LocalFile;
 pub use output::destination::{Deliver, Destination, StagingFolder};
-pub use output::folder::adoption_notes::{AdoptionNotes, check_notes_can_be_left};
+pub use output::folder::adoption_notes::{AdoptionNotes, NewNotes};
 pub use output::folder::marks::delivered_among;
 pub use output::look_up::Inquiry;
 pub use output::s3::early_upload::EarlyUpload;

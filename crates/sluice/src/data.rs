@@ -250,18 +250,14 @@ impl FileArgs {
 
 impl AdoptArgs {
     fn options(self, folder: &str, files: FileArgs, registry: &Registry) -> Result<AdoptOptions> {
-        let options = AdoptOptions {
+        Ok(AdoptOptions {
             only: names(folder, files.paths()?),
             roll_call: roll_call(self.without, self.shared),
             kind: self.job.map(|job| registry.file_kind(&job)).transpose()?,
             is_flat: self.flat,
             trust_copies: self.trust_copies,
             is_lazy: false,
-        };
-        if !self.allow_unguarded {
-            sluice_client::check_notes_can_be_left(folder, &options)?;
-        }
-        Ok(options)
+        })
     }
 }
 
@@ -311,19 +307,21 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
             }
         }
         Command::Adopt { name, folder, files, checks, lazy, token } => {
+            let unguarded = checks.allow_unguarded;
             let options =
                 AdoptOptions { is_lazy: lazy, ..checks.options(&folder, files, registry)? };
-            adopt(&mut client, &name, &folder, options, None, token).await
+            adopt(&mut client, &name, &folder, options, unguarded, None, token).await
         }
         Command::Add {
             name, files, adopt: Some(folder), replace, remove, checks, token, ..
         } => {
-            let edit = Some(Edit { remove, replace });
+            let (edit, unguarded) = (Some(Edit { remove, replace }), checks.allow_unguarded);
             adopt(
                 &mut client,
                 &name,
                 &folder,
                 checks.options(&folder, files, registry)?,
+                unguarded,
                 edit,
                 token,
             )
@@ -422,14 +420,23 @@ async fn adopt(
     name: &str,
     folder: &str,
     options: AdoptOptions,
+    allows_unguarded: bool,
     edit: Option<Edit>,
     token: Option<String>,
 ) -> Outcome {
     let (token, is_edit) = (token.unwrap_or_else(own_token), edit.is_some());
-    if let Err(error) = client.adopt(name, folder, options.clone(), edit, &token).await {
+    let notes = match client.note_ahead(name, folder, &options, allows_unguarded).await {
+        Ok(notes) => notes,
+        Err(error) => return Outcome::of_request(error.into(), &token),
+    };
+    let answer = client.adopt(name, folder, options.clone(), edit, &token).await;
+    if answer.is_ok() {
+        client.note_adoption(name, folder, &options).await;
+    }
+    client.settle_notes(notes, &answer).await;
+    if let Err(error) = answer {
         return Outcome::of_request(error.into(), &token);
     }
-    client.note_adoption(name, folder, &options).await;
     client.note_once_listed(name, folder, &options).await;
     if is_edit {
         samples::warn_of_left_out(client, name, BTreeSet::clone(&options.only)).await;

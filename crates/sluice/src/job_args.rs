@@ -111,7 +111,7 @@ pub struct JobArgs {
     // caller knows that two commands are one. Give it in a script that retries. See
     // journal/identity-of-data.md.
     #[arg(long, help_heading = "Scheduling")]
-    token: Option<String>,
+    pub token: Option<String>,
 }
 
 impl JobArgs {

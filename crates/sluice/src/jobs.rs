@@ -28,7 +28,7 @@ pub async fn run(
         interrupts.or(client.spare_inputs(None, destination)).await?;
     }
     let OpenedJob { spec, format, .. } = submission.spec(&client.user, registry)?;
-    let command = command_for(&adoption)?;
+    let command = command_for(&adoption);
     let below_a_root = adoption.clone().filter(|it| !it.folder.starts_with('/'));
     let of_whole = destination.as_ref().filter(|destination| destination.deliver == Deliver::All);
     of_whole.map(|destination| destination.check_shards([&*format])).transpose()?;
@@ -64,11 +64,8 @@ pub async fn run(
     }
 }
 
-fn command_for(adoption: &Option<NewAdoption>) -> Result<Command> {
-    if let Some(NewAdoption { folder, options, .. }) = adoption {
-        sluice_client::check_notes_can_be_left(folder, options)?;
-    }
-    Ok(Command::new(adoption.clone().map(Proviso::Adopting)))
+fn command_for(adoption: &Option<NewAdoption>) -> Command {
+    Command::new(adoption.clone().map(Proviso::Adopting))
 }
 
 /// Submits a job, and notes its adoption.
@@ -78,11 +75,13 @@ async fn submit_and_note(
     spec: &JobSpec,
     adoption: Option<NewAdoption>,
 ) -> sluice_client::Result<JobStatus> {
-    let status = client.submit_as(command, spec).await?;
-    if let Some(NewAdoption { name, folder, options }) = &adoption {
-        client.note_adoption(name, folder, options).await;
-    }
-    Ok(status)
+    let Some(NewAdoption { name, folder, options }) = &adoption else {
+        return client.submit_as(command, spec).await;
+    };
+    let notes = client.note_ahead(name, folder, options, false).await?;
+    let answer = client.submit_as(command, spec).await;
+    client.settle_notes(notes, &answer).await;
+    answer
 }
 
 /// Cancels an interrupted run. If its submission was never answered, repeating it is how to learn
@@ -189,7 +188,7 @@ pub async fn submit(
 ) -> Result<Outcome> {
     let (mut client, adoption) = (global.client()?, submission.adoption()?);
     let OpenedJob { spec, sources, .. } = submission.spec(&client.user, registry)?;
-    let command = command_for(&adoption)?;
+    let command = command_for(&adoption);
     let submitted = submit_and_note(&mut client, &command, &spec, adoption.clone());
     Ok(match interrupts.or(submitted).await {
         Ok(status) => {

@@ -30,7 +30,10 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         bail!("data sets lie on a cluster: give --cluster or set SLUICE_CLUSTER");
     }
     destination.spare_adopted(None)?;
-    let staging = destination.stage()?;
+    let mut staging = destination.stage()?;
+    if let Some(token) = &submission.args.token {
+        staging.identify(&(token, &submission.program, &submission.inputs));
+    }
     let subfolders = submission.args.subfolders_or(sluice_protocol::Subfolders::Read);
     let (urls, paths): (Vec<_>, Vec<_>) = copy_objects(
         &submission.args.inputs,

@@ -9,7 +9,7 @@ use crate::output::files::Files;
 use crate::output::takeover::{DeliveryLog, Entry, Intent, hash_of};
 use crate::{Client, Deliver, Destination, StagingFolder};
 use sluice_mapreduce::{Registry, write_indexes};
-use sluice_protocol::{ContentHash, Dataset, Program};
+use sluice_protocol::{ContentHash, Dataset, Program, Resource};
 use std::path::Path;
 
 /// Its parts are written in order, in one round or several.
@@ -75,14 +75,24 @@ impl Delivery {
 
     /// Writes the parts that are left, adds the indexes and publishes.
     pub async fn finish(mut self, client: &mut Client) -> Result<()> {
-        self.write(client, 0).await?;
-        let Delivery { output, formats, log, mut staging, .. } = self;
-        staging.hold(log);
-        let add_indexes = move |folder: &Path| {
-            let mut formats = formats.into_iter();
-            formats.try_for_each(|files| write_indexes(&*files.format, files.written, folder))
+        let name = self.output.dataset.name.clone();
+        let job = match Resource::in_catalog(&name) {
+            Resource::Job(job) => Some(job),
+            _ => None,
         };
-        client.publish(&output.dataset.name, staging, add_indexes).await
+        self.staging.identify(&(client.cluster, name, intent_of(&self.output, self.settings)));
+        loop {
+            self.write(client, 0).await?;
+            let formats = Vec::from_iter(self.formats.iter_mut().map(Files::take));
+            let add_indexes = move |folder: &Path| {
+                let mut formats = formats.into_iter();
+                formats.try_for_each(|files| write_indexes(&*files.format, files.written, folder))
+            };
+            let paths = self.staging.fill(add_indexes).await?;
+            if self.staging.try_to_publish(paths, &mut Some((client, job))).await? {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -15,10 +15,10 @@
 use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::folder::marks::{self, not_ours};
-use crate::output::folder::previous::Replaced;
+use crate::output::folder::previous::{Label, Replaced};
 use crate::output::read_back::{Piece, crc_if_intact};
 use crate::output::s3::{S3Output, object_size};
-use crate::output::takeover::{DeliveryLog, Intent};
+use crate::output::takeover::{DeliveryLog, Intent, hash_of};
 use crate::{Client, LocalFile, output::folder::adoption_notes};
 use rayon::prelude::*;
 use sluice_mapreduce::{Host, OutputFormat, remove_tree};
@@ -35,6 +35,9 @@ use std::time::Duration;
 
 /// Once its output is published, a command waits so long to hear whether an older one is input.
 const ASK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How often an output is uploaded to a store that discards the uploads.
+const MAX_UPLOADS: u32 = 3;
 
 /// The name of the folder that will be published, while it is staged.
 const OUTPUT: &str = "output";
@@ -212,7 +215,8 @@ impl Destination {
         self.check_holds_none_of(&self.inputs[known..])
     }
 
-    /// Refuses if the folder holds one of these files or folders, under whatever name.
+    /// Refuses if the folder holds one of these files or folders, under whatever name. `data:NAME`
+    /// stands for the notes of that adoption.
     pub(crate) fn check_holds_none_of(&self, inputs: &[impl AsRef<Path>]) -> Result<()> {
         let inode = |found: &fs::Metadata| (found.dev(), found.ino());
         let contents = self.old_contents()?;
@@ -242,7 +246,14 @@ impl Destination {
                     real.ancestors().take(2).any(is_doomed) || has_doomed_stamp(&real)
                 }),
             };
-            if is_held {
+            let is_noted = |dataset: &str| {
+                let mut notes =
+                    contents.iter().filter_map(|(found, path)| adoption_notes::read(path, found));
+                notes.any(|(_, name)| name == dataset)
+            };
+            if is_held
+                || input.to_str().and_then(|text| text.strip_prefix("data:")).is_some_and(is_noted)
+            {
                 return Err(self.holds_input(input));
             }
         }
@@ -352,7 +363,8 @@ impl Destination {
             opened: BTreeMap::new(),
             expected: BTreeMap::new(),
             s3,
-            log: None,
+            label: Label::new(hash_of(&crate::new_token())),
+            uploads: 0,
         };
         for folder in [staging.folder(), staging.scratch(), staging.host().folder] {
             fs::create_dir_all(&folder).map_err(at(&folder))?;
@@ -388,11 +400,18 @@ pub struct StagingFolder {
     /// What each file that was made for the workers must consist of.
     expected: BTreeMap<String, Vec<Piece>>,
     s3: Option<S3Output>,
-    /// Its lock keeps others from taking the folder over while it is being published.
-    log: Option<DeliveryLog>,
+    label: Label,
+    /// How often it has been uploaded to S3.
+    uploads: u32,
 }
 
 impl StagingFolder {
+    /// Says what all tries of this delivery have in common, and no other delivery has. A try that finds
+    /// an earlier one's output in the folder is then no further overwrite.
+    pub fn identify(&mut self, delivery: &impl serde::Serialize) {
+        self.label = Label::new(hash_of(delivery));
+    }
+
     /// The folder that will be published.
     pub fn folder(&self) -> PathBuf {
         self.secret.join(OUTPUT)
@@ -427,11 +446,6 @@ impl StagingFolder {
         let _ = fs::rename(secret.join(OUTPUT), self.inherited());
         let _ = remove_tree(&secret).and_then(|()| fs::remove_dir(secret.with_file_name("")));
         Ok(log)
-    }
-
-    /// Keeps the log locked for as long as this folder exists.
-    pub(crate) fn hold(&mut self, log: DeliveryLog) {
-        self.log = Some(log);
     }
 
     /// Whether the store has listed these chunks, with these ETags, in an upload that was taken over.
@@ -517,10 +531,21 @@ impl StagingFolder {
         fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
         mut cluster: Option<(&mut Client, Option<JobId>)>,
     ) -> Result<()> {
+        let paths = self.fill(fill).await?;
+        while !self.try_to_publish(paths.clone(), &mut cluster).await? {}
+        Ok(())
+    }
+
+    /// Lets `fill` finish the folder, and checks it.
+    pub(crate) async fn fill(
+        &mut self,
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+    ) -> Result<Vec<PathBuf>> {
+        let label = self.label.text();
         let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
         let (expected, is_local) = (std::mem::take(&mut self.expected), self.s3.is_none());
         let (destination, clock) = (self.destination.clone(), self.secret.join("clock"));
-        let filled = blocking(move || {
+        blocking(move || {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
             }
@@ -533,7 +558,7 @@ impl StagingFolder {
             fill(&folder)?;
             let mut paths = walk(&folder).map_err(at(&folder))?;
             if is_local {
-                paths.extend(marks::mark(&folder, &paths, &crcs).map_err(at(&folder))?);
+                paths.extend(marks::mark(&folder, &paths, &crcs, &label).map_err(at(&folder))?);
                 let old = &destination.path;
                 crate::output::folder::permissions::inherit(old, &folder, &paths)
                     .map_err(at(old))?;
@@ -542,21 +567,36 @@ impl StagingFolder {
                 destination.check_old_folder()?;
             }
             Ok(paths)
-        });
-        let paths = filled.await?;
+        })
+        .await
+    }
+
+    /// Returns false if S3 has discarded an upload. All files must then be written again.
+    pub(crate) async fn try_to_publish(
+        &mut self,
+        paths: Vec<PathBuf>,
+        cluster: &mut Option<(&mut Client, Option<JobId>)>,
+    ) -> Result<bool> {
         // What it replaces may have become input on the way.
         if let Some(mut s3) = self.s3.take() {
             let indexes = self.upload(&mut s3, paths).await?;
-            check_is_unused(&self.destination, &mut cluster).await?;
-            return s3.publish(&indexes);
+            check_is_unused(&self.destination, cluster).await?;
+            self.uploads += 1;
+            match s3.publish(&indexes) {
+                Err(_) if s3.is_spoiled() && self.uploads < MAX_UPLOADS => {
+                    self.s3 = Some(s3.begin_again()?)
+                }
+                published => published?,
+            }
+            return Ok(self.s3.is_none());
         }
-        check_is_unused(&self.destination, &mut cluster).await?;
-        let Some(replaced) = self.rename()? else { return Ok(()) };
+        check_is_unused(&self.destination, cluster).await?;
+        let Some(replaced) = self.rename()? else { return Ok(true) };
 
         let mut uses = Vec::new();
         for path in replaced.older.iter().cloned() {
             let older = Destination { path, ..self.destination.clone() };
-            let asked = tokio::time::timeout(ASK_TIMEOUT, check_is_unused(&older, &mut cluster));
+            let asked = tokio::time::timeout(ASK_TIMEOUT, check_is_unused(&older, cluster));
             let silence = || Error::Local("the cluster does not say whether it is input".into());
             let checked = asked.await.unwrap_or_else(|_| Err(silence()));
             let checked = checked.and_then(|()| older.check_holds_none_of(&older.inputs));
@@ -565,7 +605,7 @@ impl StagingFolder {
         for warning in blocking(move || Ok(replaced.clear_up(uses))).await? {
             crate::warn(&warning);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Adds the files that were made on this machine to those on S3, and names the indexes among them.
@@ -590,6 +630,19 @@ impl StagingFolder {
         Ok(indexes)
     }
 
+    /// Takes the place of the folder that is there, unless that is this very output.
+    fn replace(&self) -> io::Result<Option<Replaced>> {
+        let (new, path) = (&self.folder(), &self.destination.path);
+        let Some(first_try) = self.label.of_first_try(path)? else {
+            return Replaced::exchange(new, path, &self.label).map(Some);
+        };
+        if matches!(marks::has_same_files(path, new), Ok(true)) {
+            return Ok(Replaced::unfinished(path, &first_try));
+        }
+        // What the first try has replaced is among the older folders.
+        Ok(Some(Replaced::exchange(new, path, &self.label)?.only_tries_of(&self.label)))
+    }
+
     /// Moves the output into place for good.
     fn rename(&self) -> Result<Option<Replaced>> {
         let Destination { path, overwrite, .. } = &self.destination;
@@ -599,7 +652,7 @@ impl StagingFolder {
         };
         let replaced = match fs::rename(self.folder(), path) {
             Err(error) if is_full(&error) && !overwrite => return Err(self.destination.occupied()),
-            Err(error) if is_full(&error) => Replaced::exchange(&self.folder(), path).map(Some),
+            Err(error) if is_full(&error) => self.replace(),
             renamed => renamed.map(|()| None),
         };
         let replaced = replaced.map_err(at(path))?;
@@ -635,8 +688,6 @@ impl Drop for StagingFolder {
         // not know.
         let hidden = self.root.with_extension("gone");
         let doomed = if fs::rename(&self.root, &hidden).is_ok() { &hidden } else { &self.root };
-        // NFS removes no folder that has an open file.
-        self.log = None;
         let _ = remove_tree(doomed).or_else(|_| remove_tree(doomed));
     }
 }
@@ -796,7 +847,13 @@ mod tests {
         let first = Destination::new(&path, true).await.unwrap().stage().unwrap();
         fs::create_dir(&path).and_then(|()| fs::write(path.join("notes"), "")).unwrap();
         fs::write(first.folder().join("first"), "").unwrap();
-        marks::mark(&first.folder(), &[first.folder().join("first")], &BTreeMap::new()).unwrap();
+        marks::mark(
+            &first.folder(),
+            &[first.folder().join("first")],
+            &BTreeMap::new(),
+            &first.label.text(),
+        )
+        .unwrap();
         let replaced = first.rename().unwrap().unwrap();
         overwrite(&path, &["second"]).await;
         replaced.clear_up(Vec::new());

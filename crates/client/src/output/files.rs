@@ -50,6 +50,11 @@ impl Files {
         Files { format, written, shard_bytes, renderings, targets, plans }
     }
 
+    /// Returns all that has been written, and begins anew.
+    pub fn take(&mut self) -> Files {
+        std::mem::replace(self, Files::new(self.format.clone(), self.shard_bytes))
+    }
+
     /// Writes the parts that have not been written. About `more_parts` will follow them.
     pub async fn write(
         &mut self,

@@ -84,6 +84,11 @@ impl Adoption {
         }
     }
 
+    /// The data set, and the folder from which it takes which files.
+    pub fn scope(&self) -> (&str, &str, &AdoptOptions) {
+        (&self.dataset.name, &self.folder, &self.options)
+    }
+
     /// Whether it may yet add files of this worker's.
     pub fn has_asked(&self, worker: NodeId) -> bool {
         self.awaited.contains_key(&worker) || self.answered.contains(&worker)

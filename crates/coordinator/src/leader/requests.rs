@@ -300,7 +300,11 @@ impl Leader {
             Request::Revoked => Reply::Revoked(meta.revoked()),
             Request::InputPaths((job, destination, doomed)) => {
                 let may_see = |it: &Resource| caller.may(meta, Action::List, it);
-                Reply::Paths(meta.input_paths(job, &destination, &doomed, may_see))
+                let adopting = self.operations.values().filter_map(|operation| match operation {
+                    Operation::Adoption(adoption) => Some(adoption.scope()),
+                    _ => None,
+                });
+                Reply::Paths(meta.input_paths(adopting, job, &destination, &doomed, may_see))
             }
             Request::Sharings => Reply::Sharings(caller.sharings(meta)),
             Request::Audit { last } => {

@@ -31,6 +31,7 @@ mod misreported;
 mod nights;
 mod old_disks;
 mod output_folder;
+mod overwrites;
 mod own_copies;
 mod places;
 mod privacy;

@@ -389,12 +389,12 @@ fn overwrite_spares_an_output_that_became_input_while_the_next_was_on_its_way() 
 }
 
 /// Overwrites `out` with the count of one word, and returns what that says.
-fn overwrite_with(sandbox: &Sandbox, word: &str) -> String {
+pub fn overwrite_with(sandbox: &Sandbox, word: &str) -> String {
     sandbox.shell(&format!("echo {word} >text; sluice run wordcount -o out --overwrite text 2>&1"))
 }
 
 /// Each line of each visible file in `out` and in the folders beside it, without their random digits.
-fn outputs(sandbox: &Sandbox) -> String {
+pub fn outputs(sandbox: &Sandbox) -> String {
     let lines = "grep -r '' out* --exclude='.*' | sed -E 's/-[0-9a-f]{10}/-X/; s/\\t1$//'";
     sandbox.shell(&format!("{lines} | LC_ALL=C sort"))
 }
@@ -548,11 +548,10 @@ fn a_late_write_to_an_old_output_outlasts_every_overwrite() {
         r#"
 import ctypes, mmap, os, subprocess, sys
 way = sys.argv[1]
-# The command can neither see the writer nor take a lease on a colleague's file.
-alone = ""
-if os.geteuid() == 0 and subprocess.run("unshare --pid --fork --mount-proc true", shell=True).returncode == 0:
-    os.chown("out/part-00000.tsv", 65534, 65534)
-    alone = "unshare --pid --fork --mount-proc setpriv --bounding-set -lease "
+# The command cannot see the writer.
+alone = "unshare --pid --fork --mount-proc "
+if subprocess.run(alone + "true", shell=True).returncode:
+    alone = ""
 file = os.open("out/part-00000.tsv", os.O_RDONLY if way == "read" else os.O_RDWR)
 if way == "map":
     map_file = ctypes.CDLL(None).mmap
@@ -560,16 +559,16 @@ if way == "map":
     page = map_file(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
     os.close(file)
 run = lambda: subprocess.run(alone + "sluice run wordcount -o out --overwrite new 2>&1", shell=True, check=True)
-run()
+for _ in range(int(sys.argv[2])): run()
 if way == "map": ctypes.memmove(page, b"own", 3)
 if way == "write": os.write(file, b"own")
 run()
 run()
 "#,
     );
-    for way in ["write", "map", "read"] {
+    for (way, overwrites) in [("write", 1), ("map", 1), ("read", 1), ("write", 2), ("map", 2)] {
         sandbox.shell("rm -rf out*; sluice run wordcount -o out old");
-        let said = sandbox.shell(&format!("python3 edit.py {way}"));
+        let said = sandbox.shell(&format!("python3 edit.py {way} {overwrites}"));
         let kept = if way == "read" { "" } else { "out.kept-X/part-00000.tsv:own\n" };
         let others = "out.previous/part-00000.tsv:new\nout/part-00000.tsv:new\n";
         assert_eq!(outputs(&sandbox), format!("{kept}{others}"), "{way}");

@@ -531,51 +531,58 @@ fn one_busy_answer_does_not_make_a_store_pass_for_one_that_lets_nothing_expire()
 }
 
 #[test]
-fn a_success_that_arrives_while_a_failed_delivery_clears_up_does_not_appear() {
-    if !has_tool(&format!("{WEED} version")) {
-        return;
-    }
+fn a_failed_delivery_keeps_its_objects_gets_no_late_success_and_is_completed_by_its_repeat() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
     sandbox.shell("echo word >text");
-    let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.ports[6]);
-    sandbox.set("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
-    // A gateway answers the request for `_SUCCESS` with an error, and passes it on when the part goes.
-    let (held, (passed, was_passed)) = (Arc::new(Mutex::new(Vec::new())), mpsc::channel());
-    let pump = move |mut client: TcpStream| {
-        let mut server = TcpStream::connect(("127.0.0.1", port))?;
-        let mut back = (server.try_clone()?, client.try_clone()?);
-        thread::spawn(move || std::io::copy(&mut back.0, &mut back.1));
-        let mut buffer = [0; 1 << 16];
-        while let count @ 1.. = client.read(&mut buffer)? {
-            let mut request = buffer[..count].to_vec();
-            if request.starts_with(b"POST /lab/out/_SUCCESS?uploadId") {
-                while !request.ends_with(b"</CompleteMultipartUpload>") {
-                    client.read_exact(&mut buffer[..1])?;
-                    request.push(buffer[0]);
-                }
-                *held.lock().unwrap() = request;
-                client.write_all(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")?;
-                continue;
-            }
-            if request.starts_with(b"DELETE /lab/out/part-00000.tsv?X-Amz") {
-                let mut late = TcpStream::connect(("127.0.0.1", port))?;
-                late.write_all(&held.lock().unwrap())?;
-                let _ = passed.send(late.read_exact(&mut buffer[..1]));
-            }
-            server.write_all(&request)?;
+    let (hold, held) = mpsc::channel();
+    gateway(&mut sandbox, &server, move |request, pass_on| {
+        if !request.starts_with("POST /lab/out/_SUCCESS?uploadId") {
+            return pass_on();
         }
-        std::io::Result::Ok(())
-    };
-    thread::spawn(move || {
-        for (client, pump) in listener.incoming().flatten().zip(std::iter::repeat(pump)) {
-            thread::spawn(move || pump(client));
-        }
+        hold.send(request.to_owned()).unwrap();
+        bare_answer("403 Forbidden")
     });
-    sandbox.fails("run wordcount text -o s3://lab/out", "_SUCCESS");
-    was_passed.try_recv().unwrap().unwrap();
-    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
-    assert_eq!(keys(&sandbox, "out"), [""; 0]);
+    let run = "run wordcount text -o s3://lab/out";
+    sandbox.fails(run, "_SUCCESS");
+    ask(server.ports[6], &held.try_recv().unwrap());
+    sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
+    assert_eq!(visible_keys(&sandbox, "out"), ["out/part-00000.tsv"]);
+    sandbox.fails("run wordcount s3://lab/out -o next", "has not ended");
+    sandbox.ok(run);
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+    sandbox.fails(run, "is not empty");
+}
+
+fn visible_keys(sandbox: &Sandbox, prefix: &str) -> Vec<String> {
+    keys(sandbox, prefix).into_iter().filter(|key| !key.contains("/.sluice-")).collect()
+}
+
+#[test]
+fn a_failed_overwrite_deletes_neither_the_old_objects_nor_its_own() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; printf '%0100d' 0 >records");
+    let scenes = [
+        ("a", "POST /lab/a/part-00000.bin?uploadId", ["a/_SUCCESS", "a/part-00000.tsv"]),
+        ("b", "PUT /lab/b/_SUCCESS", ["b/part-00000.bin", "b/part-00000.tsv"]),
+    ];
+    for (prefix, refused, left) in scenes {
+        sandbox.ok(&format!("run wordcount old -o s3://lab/{prefix}"));
+        let has_refused = AtomicBool::new(false);
+        gateway(&mut sandbox, &server, move |request, pass_on| {
+            match request.starts_with(refused) && !has_refused.swap(true, SeqCst) {
+                true => bare_answer("403 Forbidden"),
+                false => pass_on(),
+            }
+        });
+        let run = format!("run sort records --overwrite -o s3://lab/{prefix}");
+        sandbox.fails(&run, "S3 refused");
+        assert_eq!(visible_keys(&sandbox, prefix), left);
+        sandbox.ok(&run);
+        let whole = ["_SUCCESS", "part-00000.bin"].map(|name| format!("{prefix}/{name}"));
+        assert_eq!(keys(&sandbox, prefix), whole);
+    }
 }
 
 #[test]
@@ -954,24 +961,22 @@ fn overwrite_works_on_a_store_where_a_deletion_spoils_the_uploads_of_that_name()
     assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it has to be repeated"]
 fn a_delivery_outlasts_the_deletion_of_an_old_object_during_its_upload() {
     let mut sandbox = Sandbox::new();
     let _server = store_where_a_deletion_spoils_uploads(&mut sandbox);
     sandbox.shell("echo old >old; echo new >new");
-    sandbox.ok("run wordcount old -o s3://lab/out");
-    // Another command's claim holds the delivery back once its uploads have begun.
-    s3(&sandbox, "s3 /out/_PUBLISHING -T old");
-    let run = "run wordcount new --overwrite -o s3://lab/out";
-    let mut held = sandbox.start(run);
-    until_a_chunk_is_uploaded(&sandbox, "part-00000.tsv");
-    s3(&sandbox, "s3 /out/part-00000.tsv -X DELETE; s3 /out/_PUBLISHING -X DELETE");
-    let answer = held.ends();
-    sandbox.ok(run);
-    assert_eq!(s3(&sandbox, "s3 /out/_SUCCESS >&2; s3 /out/part-00000.tsv"), "new\t1\n");
-    assert!(answer["error"].is_null(), "it has to be repeated: {answer}");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    for place in ["--cluster=", ""] {
+        sandbox.ok("--cluster= run wordcount old --overwrite -o s3://lab/out");
+        // Another command's claim holds the delivery back once its uploads have begun.
+        s3(&sandbox, "s3 /out/_PUBLISHING -T old");
+        let held = sandbox.start(&format!("run wordcount new {place} --overwrite -o s3://lab/out"));
+        until_a_chunk_is_uploaded(&sandbox, "part-00000.tsv");
+        s3(&sandbox, "s3 /out/part-00000.tsv -X DELETE; s3 /out/_PUBLISHING -X DELETE");
+        held.ends_with(0);
+        assert_eq!(s3(&sandbox, "s3 /out/_SUCCESS >&2; s3 /out/part-00000.tsv"), "new\t1\n");
+    }
 }
 
 #[test]

@@ -9,17 +9,21 @@
 //! when it was published. No program can set that time back, so a file that still lies in the range is
 //! unchanged. One that has left it may only have been touched, as workflow managers do, and its bytes
 //! decide if it is small.
+//!
+//! The folder has a *label*, by which a [repeat](super::previous) knows the output of its first try.
 
-use crate::output::destination::files_among;
+use crate::output::destination::{files_among, is_absent};
 use crate::output::folder::adoption_notes;
 use crate::output::folder::previous::RECEIPT;
+use crate::output::folder::writers::Writers;
+use crate::output::s3::success_of;
 use rayon::prelude::*;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr, setxattr};
 use rustix::io::Errno;
 use sluice_mapreduce::remove_tree;
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
 use sluice_storage::{Object, crc_of, crc_of_joined, is_s3};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::RangeInclusive;
@@ -30,7 +34,8 @@ use std::time::{Duration, Instant};
 
 /// Holds the mark of a file, or the seal of the output's folder.
 const ATTRIBUTE: &str = "user.sluice";
-/// Lists the marks that no attribute could take, and then the seal.
+const LABEL_ATTRIBUTE: &str = "user.sluice.delivery";
+/// Lists the marks and the label that no attribute could take, and then the seal.
 const LIST: &str = ".delivered-by-sluice";
 /// The length of a mark's first half, and of a second half that is a hash.
 const HALF: usize = 32;
@@ -47,6 +52,7 @@ pub(crate) fn mark(
     folder: &Path,
     paths: &[PathBuf],
     crcs: &BTreeMap<PathBuf, u64>,
+    label: &str,
 ) -> io::Result<Option<PathBuf>> {
     let mark = |path: &PathBuf| {
         let file = File::open(path)?;
@@ -62,10 +68,51 @@ pub(crate) fn mark(
         Ok(if is_set { String::new() } else { mark + "\n" })
     };
     let files = files_among(paths)?.into_par_iter();
-    let list = files.map(mark).collect::<io::Result<String>>()?;
+    let mut list = files.map(mark).collect::<io::Result<String>>()?;
+    if setxattr(folder, LABEL_ATTRIBUTE, label.as_bytes(), XattrFlags::empty()).is_err() {
+        list += &format!("{label}\n");
+    }
     // A data set may have a file of that name. It is then delivered without marks.
     let path = folder.join(LIST);
     (!list.is_empty() && !path.exists()).then(|| fs::write(&path, list).map(|()| path)).transpose()
+}
+
+/// The rest of the label of the output in `folder`, if that begins with `start`.
+pub(crate) fn label_after(folder: &Path, start: &str) -> io::Result<Option<String>> {
+    let mut buffer = [0; 2 * HALF];
+    let lines = match getxattr(folder, LABEL_ATTRIBUTE, &mut buffer) {
+        Ok(bytes) => Ok(buffer[..bytes].to_vec()),
+        Err(Errno::NODATA | Errno::NOTSUP | Errno::RANGE) => fs::read(folder.join(LIST)),
+        Err(error) => Err(error.into()),
+    };
+    let lines = match lines {
+        Err(error) if is_absent(&error) => return Ok(None),
+        lines => lines?,
+    };
+    Ok(String::from_utf8_lossy(&lines)
+        .lines()
+        .find_map(|line| Some(line.strip_prefix(start)?.into())))
+}
+
+/// Whether a folder holds the files of the `staged` output, unchanged, as far as their marks tell, and
+/// nobody is about to change them.
+pub(crate) fn has_same_files(folder: &Path, staged: &Path) -> io::Result<bool> {
+    let (old, new) = (Contents::of(folder)?, Contents::of(staged)?);
+    if old.files != new.files {
+        return Ok(false);
+    }
+    let writers = Writers::default();
+    for (name, verdict) in old.judge(folder, true)? {
+        let (old_file, new_file) = (File::open(folder.join(name))?, File::open(staged.join(name))?);
+        if verdict != Verdict::Unchanged
+            || writers.have(&folder.join(name))?
+            || first_half(name, &old_file)? != first_half(name, &new_file)?
+            || old.recorded_hash(name, &old_file)? != new.recorded_hash(name, &new_file)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Seals an output, if it is large, to whose files nothing more will be done. `clock` is a new name on
@@ -149,18 +196,25 @@ pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<Strin
         true => Some(path.to_owned()),
         false => path.canonicalize().ok().filter(|path| path.is_file()),
     };
-    let mut folders = HashSet::new();
-    let real = paths.into_iter().filter_map(|path| real(path.as_ref()));
-    let firsts = Vec::from_iter(real.filter(|path| folders.insert(path.with_file_name(""))));
-    let may_be_marked = |path: &String| match is_s3(path) {
-        true => Object::parse(path).and_then(|object| object.has_any_mark()).unwrap_or(true),
-        false => {
-            getxattr(path, ATTRIBUTE, &mut [0; 2 * HALF]).is_ok()
-                || Path::new(path).ancestors().any(|folder| folder.join(LIST).exists())
+    let mut folders = BTreeMap::<_, Vec<_>>::new();
+    for path in paths.into_iter().filter_map(|path| real(path.as_ref())) {
+        let files = folders.entry(path.with_file_name("")).or_default();
+        files.extend(path.into_os_string().into_string());
+    }
+    let one_marked = |(folder, files): (PathBuf, Vec<String>)| {
+        let first = files.first()?;
+        if is_s3(first) {
+            // Each look takes a request, so `_SUCCESS` answers for the objects after the first.
+            let has_mark = Object::parse(first).and_then(|object| object.has_any_mark());
+            let has_success = || success_of(&folder.to_string_lossy()).is_some();
+            return (has_mark.unwrap_or(true) || has_success()).then(|| first.clone());
         }
+        let has_list = folder.ancestors().any(|above| above.join(LIST).exists());
+        files
+            .into_iter()
+            .find(|file| has_list || getxattr(file, ATTRIBUTE, &mut [0; 2 * HALF]).is_ok())
     };
-    let firsts = firsts.into_par_iter().filter_map(|path| path.into_os_string().into_string().ok());
-    firsts.filter(may_be_marked).collect()
+    folders.into_par_iter().filter_map(one_marked).collect()
 }
 
 /// What lies below a folder, by the names within it.

@@ -4,3 +4,4 @@ pub(crate) mod adoption_notes;
 pub(crate) mod marks;
 pub(crate) mod permissions;
 pub(crate) mod previous;
+mod writers;

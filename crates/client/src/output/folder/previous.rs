@@ -6,13 +6,18 @@
 //!
 //! - the receipt is of this `DIR`, and lists the file with its present `ctime`;
 //! - the file is [as it was delivered](super::marks);
+//! - no program has it [open for writing](super::writers);
 //! - and no data set or job names anything in the folder.
 //!
 //! Every step is a rename between visible names beside `DIR`, so a crash hides nothing. It can leave a
 //! folder named `DIR.previous-*`, which the next overwrite treats like `DIR.previous`.
+//!
+//! A *repeat* is a delivery that finds its own [`Label`] on `DIR`. It is no further overwrite. It only
+//! does what its first try has left undone.
 
 use crate::output::destination::is_absent;
 use crate::output::folder::marks::{self, Contents, changed_ns};
+use crate::output::folder::writers::Writers;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sluice_protocol::ContentHash;
@@ -30,6 +35,32 @@ const RANDOM_DIGITS: usize = 10;
 /// A warning names so many of the files that are kept.
 const MAX_NAMED: usize = 20;
 
+/// What an output's folder says of the delivery that made it.
+#[derive(Clone)]
+pub(crate) struct Label {
+    /// It is the same for all tries of one delivery.
+    identity: String,
+    /// The end of the name under which this try puts the old folder aside.
+    random: String,
+}
+
+impl Label {
+    pub fn new(identity: ContentHash) -> Label {
+        Label { identity: identity.to_string()[..32].into(), random: random_digits() }
+    }
+
+    pub fn text(&self) -> String {
+        self.identity.clone() + &self.random
+    }
+
+    /// The label of the output at `path`, if an earlier try of the same delivery has made that.
+    pub fn of_first_try(&self, path: &Path) -> io::Result<Option<Label>> {
+        let random = marks::label_after(path, &self.identity)?;
+        let random = random.filter(|digits| is_random(digits.as_bytes()));
+        Ok(random.map(|random| Label { random, ..self.clone() }))
+    }
+}
+
 /// An overwrite whose output is published, and which has yet to clear up.
 pub(crate) struct Replaced {
     /// The output's folder.
@@ -41,16 +72,37 @@ pub(crate) struct Replaced {
 }
 
 impl Replaced {
-    /// Puts the folder `new` in the place of the one at `path`.
-    pub fn exchange(new: &Path, path: &Path) -> io::Result<Replaced> {
+    fn new(path: &Path, label: &Label) -> Replaced {
+        let old = path.with_added_extension(format!("previous-{}", label.random));
         // In a folder that cannot be listed, the usual name can still be tried.
-        let mut older = Vec::from_iter(fs::read_dir(path.with_file_name("")).into_iter().flatten());
-        older.retain(|entry| entry.as_ref().is_ok_and(|entry| is_spare_name(path, &entry.path())));
-        let older = older.into_iter().flatten().map(|entry| entry.path());
+        let beside = fs::read_dir(path.with_file_name("")).into_iter().flatten().flatten();
+        let spare = beside.map(|entry| entry.path()).filter(|name| is_spare_name(path, name));
         let previous = Some(previous(path)).filter(|name| name.symlink_metadata().is_ok());
-        let older = Vec::from_iter(previous.into_iter().chain(older));
+        let older = previous.into_iter().chain(spare).filter(|name| *name != old).collect();
+        Replaced { path: path.into(), old, older }
+    }
 
-        let old = fresh_name(path, "previous");
+    /// What is left to clear up for a repeat that keeps the output of the try with this label.
+    pub fn unfinished(path: &Path, label: &Label) -> Option<Replaced> {
+        let replaced = Replaced::new(path, label);
+        if !replaced.old.is_dir() {
+            return Some(replaced.only_tries_of(label)).filter(|rest| !rest.older.is_empty());
+        }
+        if !replaced.old.join(RECEIPT).exists() {
+            let _ = write_receipt(path, &replaced.old);
+        }
+        Some(replaced)
+    }
+
+    /// Leaves those older folders alone that are of other deliveries than this one.
+    pub fn only_tries_of(mut self, label: &Label) -> Replaced {
+        self.older.retain(|folder| matches!(label.of_first_try(folder), Ok(Some(_))));
+        self
+    }
+
+    /// Puts the folder `new` in the place of the one at `path`.
+    pub fn exchange(new: &Path, path: &Path, label: &Label) -> io::Result<Replaced> {
+        let Replaced { old, older, .. } = Replaced::new(path, label);
         fs::rename(new, &old)?;
         if let Err(error) = renameat_with(CWD, &old, CWD, path, RenameFlags::EXCHANGE) {
             fs::rename(&old, new)?;
@@ -81,12 +133,13 @@ impl Replaced {
         for (folder, used) in self.older.iter().zip(uses) {
             // Under a new name, nobody takes a folder that is half deleted for a whole output.
             let aside = fresh_name(&self.path, "previous");
-            let moved = match (read_receipt(&self.path, folder), used) {
-                (Ok(_), Some(why)) => Err(io::Error::other(why)),
-                (listed, _) => {
-                    listed.and_then(|listed| fs::rename(folder, &aside).map(|()| listed))
-                }
-            };
+            let moved =
+                match (read_receipt(&self.path, folder), used.or_else(|| hidden_writers(folder))) {
+                    (Ok(_), Some(why)) => Err(io::Error::other(why)),
+                    (listed, _) => {
+                        listed.and_then(|listed| fs::rename(folder, &aside).map(|()| listed))
+                    }
+                };
             match moved {
                 Ok(listed) => doomed.push((aside, listed)),
                 // Another overwrite has cleared it away.
@@ -99,14 +152,20 @@ impl Replaced {
             warnings.push(format!("{path}.previous is taken, so the old {path} is now {old}"));
         }
         for (folder, listed) in doomed {
-            let is_listed =
-                |name: &Path, found: &fs::Metadata| listed.contains(&line_of_file(name, found));
-            let removed = marks::remove_unchanged(&folder, is_listed);
+            let writers = Writers::default();
+            let may_go = |name: &Path, found: &fs::Metadata| {
+                listed.contains(&line_of_file(name, found))
+                    && matches!(writers.have(&folder.join(name)), Ok(false))
+            };
+            let removed = marks::remove_unchanged(&folder, may_go);
             if !folder.exists() {
                 continue;
             }
             let why = match removed {
-                Ok(()) => "may have been changed or added since it was delivered".into(),
+                Ok(()) => {
+                    "is open for writing, or may have been changed or added since it was delivered"
+                        .into()
+                }
                 Err(error) => format!("could not be deleted ({error})"),
             };
             let kept = fresh_name(&self.path, "kept");
@@ -126,14 +185,35 @@ fn previous(path: &Path) -> PathBuf {
 }
 
 fn fresh_name(path: &Path, word: &str) -> PathBuf {
-    path.with_added_extension(format!("{word}-{:.RANDOM_DIGITS$}", crate::new_token()))
+    path.with_added_extension(format!("{word}-{}", random_digits()))
+}
+
+fn random_digits() -> String {
+    crate::new_token()[..RANDOM_DIGITS].into()
+}
+
+fn is_random(digits: &[u8]) -> bool {
+    digits.len() == RANDOM_DIGITS && digits.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Why this user cannot tell whether a file in the folder is open for writing, if she cannot.
+fn hidden_writers(folder: &Path) -> Option<String> {
+    let (files, writers) = (Contents::of(folder).ok()?.files, Writers::default());
+    let is_hidden = |name: &&PathBuf| {
+        let asked = writers.have(&folder.join(name));
+        asked.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    };
+    let name = files.iter().find(is_hidden)?.display();
+    Some(format!(
+        "only an overwrite by the owner of {name} can tell whether that is open for writing"
+    ))
 }
 
 /// Whether an overwrite of `path` may have given this name to a folder, in place of the usual one.
 fn is_spare_name(path: &Path, name: &Path) -> bool {
     let start = path.with_added_extension("previous-");
     let end = name.as_os_str().as_bytes().strip_prefix(start.as_os_str().as_bytes());
-    end.is_some_and(|end| end.len() == RANDOM_DIGITS && end.iter().all(u8::is_ascii_hexdigit))
+    end.is_some_and(is_random)
 }
 
 /// Stands for the folder at `path`, under every mount of its file system.

@@ -4,6 +4,9 @@
 //! then takes the prefix's [`Claim`], completes the uploads, and that of `_SUCCESS` last. Each object
 //! is whole if it exists, and the output is whole if `_SUCCESS` exists.
 //!
+//! A delivery that fails deletes nothing for it. Old objects that no new one replaces go only once all
+//! new ones are there, and if none has changed, the old output gets its `_SUCCESS` back.
+//!
 //! A command may be paused at any point, and lose its claim. So each delivery records its uploads in
 //! its scratch folder, and whoever takes the claim discards those of all others: they can then write
 //! nothing. A command deletes only the very objects that it listed while it held the claim, by their
@@ -29,7 +32,7 @@ use crate::output::folder::marks::not_ours;
 use crate::output::s3::claim::Claim;
 use rayon::prelude::*;
 use sluice_mapreduce::folder::is_hidden;
-use sluice_protocol::{ContentHash, MultipartUpload, STAGING_PREFIX, Secret};
+use sluice_protocol::{ContentHash, Failure, MultipartUpload, STAGING_PREFIX, Secret};
 use sluice_storage::{Object, ObjectInfo, etag_of_chunks};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -49,6 +52,8 @@ const PLAN_PREFIX: &str = "beginning-";
 const TRIAL: &str = "trial";
 /// The objects that hold vouchers.
 const VOUCHERS_PREFIX: &str = "vouchers-";
+/// Those of a delivery that had no output to replace. What it leaves when it fails is none either.
+const FIRST_VOUCHERS_PREFIX: &str = "vouchers-first-";
 /// How often a prefix is listed before an object is taken to have no voucher.
 const MAX_LOOKS: usize = 4;
 /// A prefix with more objects than this is no earlier output, and is not overwritten.
@@ -71,6 +76,7 @@ pub(crate) struct S3Output {
     keeps_vouchers: bool,
     /// The URLs of the plans under which an unanswered request may have begun an upload.
     open_plans: Vec<String>,
+    is_spoiled: AtomicBool,
 }
 
 struct Upload {
@@ -88,6 +94,9 @@ struct Contents {
     rivals: BTreeMap<String, Vec<String>>,
     /// All that were found, also for objects that have yet to appear.
     vouchers: BTreeSet<String>,
+    /// What `_SUCCESS` says after its first line.
+    success: Option<String>,
+    is_claimed: bool,
 }
 
 /// The record of some uploads: the id of each, by the file's name.
@@ -110,12 +119,31 @@ impl S3Output {
             has_begun,
             keeps_vouchers,
             open_plans,
+            is_spoiled: false.into(),
         };
         if output.prefix.is_bucket() {
             return Err(output.refuse("is a whole bucket; name a prefix inside it"));
         }
-        output.is_occupied = !output.contents(overwrite)?.files.is_empty();
+        let contents = output.contents(overwrite)?;
+        output.is_occupied = !contents.files.is_empty();
+        if output.is_occupied && contents.is_claimed && !overwrite {
+            return Err(output.occupied());
+        }
         Ok(output)
+    }
+
+    /// Whether publishing has failed because the store has discarded an upload, as Amazon does if its
+    /// name is deleted meanwhile.
+    pub fn is_spoiled(&self) -> bool {
+        self.is_spoiled.load(SeqCst)
+    }
+
+    /// Discards the uploads, for the same files to be written again.
+    pub fn begin_again(self) -> Result<S3Output> {
+        let S3Output { overwrite, allows_unguarded, .. } = self;
+        let url = self.prefix.url();
+        drop(self);
+        S3Output::new(&url, overwrite, allows_unguarded)
     }
 
     /// Checks that the user may write there, and leaves nothing.
@@ -288,47 +316,90 @@ impl S3Output {
                 self.check_store()?;
             }
         }
-        // The others are replaced by uploads, which a successor can stop more surely than a deletion.
-        let (replaced, doomed): (BTreeMap<_, _>, _) =
-            old.files.into_iter().partition(|(name, _)| self.has(name));
-        let has_extras = doomed.keys().any(|name| name != SUCCESS);
-        self.remove(claim, doomed)?;
-        if has_extras {
-            // One that was edited meanwhile is still there, and would pass for a part of the output.
-            self.contents(self.overwrite)?;
+        if let Some(success) = old.files.remove(SUCCESS) {
+            self.check_turn(claim)?;
+            Object::delete_unchanged(&success)?;
         }
+        let Err(error) = self.put_in_place(claim, first, &old.files) else {
+            self.keeps_vouchers = false;
+            return Ok(());
+        };
+        self.check_turn(claim).inspect_err(|_| self.is_spoiled.store(false, SeqCst))?;
+        // Otherwise an unanswered request could still make an object appear.
+        let restored = self.abort_uploads().and_then(|()| self.restore(claim, old));
+        self.keeps_vouchers = !matches!(restored, Ok(true));
+        Err(error)
+    }
+
+    /// Turns a prefix that has these `old` objects, and no `_SUCCESS`, into the whole output.
+    fn put_in_place(
+        &mut self,
+        claim: &Claim,
+        first: &BTreeSet<String>,
+        old: &BTreeMap<String, ObjectInfo>,
+    ) -> Result<()> {
         // Not earlier: Amazon refuses a conditional completion if the name was deleted during the upload.
         let (_, success) = self.begin_any(vec![SUCCESS.into()])?.remove(0);
         if !self.open_plans.is_empty() {
             self.abort_unrecorded(claim, &BTreeMap::new())?;
         }
+        let lines = self.complete(claim, first, old)?;
+        let extras = old.iter().filter(|(name, _)| !self.has(name));
+        self.conclude(claim, success, &lines, extras.map(|(_, extra)| extra.clone()).collect())
+    }
 
-        let completed = self.complete(claim, first, &replaced, success);
-        if completed.is_ok() {
-            self.keeps_vouchers = false;
-            return completed;
+    /// Puts the `old` `_SUCCESS` back if all objects are as they were. Returns whether the prefix is
+    /// then whole or empty.
+    fn restore(&mut self, claim: &Claim, old: Contents) -> Result<bool> {
+        let etags = |files: BTreeMap<String, ObjectInfo>| {
+            files.into_iter().map(|(name, object)| (name, object.etag))
+        };
+        let was_empty = old.files.is_empty();
+        if !etags(self.contents(true)?.files).eq(etags(old.files)) {
+            return Ok(false);
+        }
+        let Some(lines) = old.success else { return Ok(was_empty) };
+        let (_, success) = self.begin_any(vec![SUCCESS.into()])?.remove(0);
+        self.conclude(claim, success, &lines, Vec::new()).map(|()| true)
+    }
+
+    /// Deletes the `extras`, and makes `_SUCCESS` appear, with these `lines` after a random one.
+    fn conclude(
+        &self,
+        claim: &Claim,
+        success: MultipartUpload,
+        lines: &str,
+        extras: Vec<ObjectInfo>,
+    ) -> Result<()> {
+        let text = format!("{}\n{lines}", crate::new_token());
+        let chunks = sluice_storage::upload(text.as_bytes(), text.len() as u64, success)?.chunks;
+        if !extras.is_empty() {
+            deletion::delete(&self.scratch, extras, || self.check_turn(claim))?;
+            // One that was edited meanwhile is still there, and would pass for a part of the output.
+            self.contents(true)?;
         }
         self.check_turn(claim)?;
-        // Otherwise an unanswered request could still make `_SUCCESS` appear.
-        let left = self.abort_uploads().and_then(|()| self.contents(true));
-        self.keeps_vouchers = left.and_then(|left| self.remove(claim, left.files)).is_err();
-        completed
+        let success = &self.uploads[SUCCESS];
+        match self.complete_one(success, &chunks.into_iter().collect(), None) {
+            // If the answer was lost, its text tells whose it is, whatever ETag the store has given it.
+            Err(_) if read_text(&success.object.url()).is_ok_and(|found| found == text) => Ok(()),
+            completed => completed.map(drop),
+        }
     }
 
     fn write_vouchers(&self, vouchers: impl IntoIterator<Item = String>) -> Result<()> {
-        let object = self.scratch.join(&format!("{VOUCHERS_PREFIX}{}", crate::new_token()))?;
+        let prefix = if self.overwrite { VOUCHERS_PREFIX } else { FIRST_VOUCHERS_PREFIX };
+        let object = self.scratch.join(&format!("{prefix}{}", crate::new_token()))?;
         Ok(object.write(Vec::from_iter(vouchers).join("\n").into())?)
     }
 
-    /// Makes the objects appear in place of the `old` ones, and then `_SUCCESS`, whose first line is
-    /// random.
+    /// Makes the objects appear in place of the `old` ones. Returns their lines for `_SUCCESS`.
     fn complete(
         &self,
         claim: &Claim,
         first: &BTreeSet<String>,
         old: &BTreeMap<String, ObjectInfo>,
-        success: MultipartUpload,
-    ) -> Result<()> {
+    ) -> Result<String> {
         let has_tags = self.scratch.join(INTACT)?.tag().is_some();
         let complete = |(name, upload): (&String, &Upload)| {
             let etag = Some(self.complete_one(upload, &upload.etags, old.get(name))?);
@@ -343,21 +414,14 @@ impl S3Output {
             }
             Ok(voucher + "\n")
         };
-        let mut text = crate::new_token() + "\n";
+        let mut text = String::new();
         for is_first in [true, false] {
             self.check_turn(claim)?;
             let is_due = |name: &String| name != SUCCESS && first.contains(name) == is_first;
             let due = self.uploads.par_iter().filter(|(name, _)| is_due(name));
             text += &due.map(complete).collect::<Result<String>>()?;
         }
-        let chunks = sluice_storage::upload(text.as_bytes(), text.len() as u64, success)?.chunks;
-        self.check_turn(claim)?;
-        let success = &self.uploads[SUCCESS];
-        match self.complete_one(success, &chunks.into_iter().collect(), None) {
-            // If the answer was lost, its text tells whose it is, whatever ETag the store has given it.
-            Err(_) if read_text(&success.object.url()).is_ok_and(|found| found == text) => Ok(()),
-            completed => completed.map(drop),
-        }
+        Ok(text)
     }
 
     /// Makes one object appear, unless someone has written under its name. Returns its ETag.
@@ -376,7 +440,12 @@ impl S3Output {
                 Some(etag) if old.is_none_or(|old| old.etag.as_ref() != Some(&etag)) => {
                     Err(self.refuse(&not_ours(object.url())))
                 }
-                _ => Err(failure.into()),
+                found => {
+                    let is_deleted = found.is_none() && old.is_some();
+                    let is_spoiled = is_deleted || matches!(failure, Failure::Retryable(_));
+                    self.is_spoiled.fetch_or(is_spoiled, SeqCst);
+                    Err(failure.into())
+                }
             }
         })
     }
@@ -434,15 +503,6 @@ impl S3Output {
         }
         Err(self
             .refuse("was taken by another command meanwhile; deliver again, or to another prefix"))
-    }
-
-    /// Deletes objects that were listed under this claim, `_SUCCESS` first.
-    fn remove(&self, claim: &Claim, mut files: BTreeMap<String, ObjectInfo>) -> Result<()> {
-        if let Some(success) = files.remove(SUCCESS) {
-            self.check_turn(claim)?;
-            Object::delete_unchanged(&success)?;
-        }
-        deletion::delete(&self.scratch, files.into_values().collect(), || self.check_turn(claim))
     }
 
     /// Ends the delivery that has this scratch folder, whether its command is dead or not.
@@ -514,6 +574,7 @@ impl S3Output {
         {
             let Some(name) = object.url.strip_prefix(&base) else { continue };
             let top = name.split('/').next().unwrap_or(name);
+            contents.is_claimed |= name == CLAIM;
             if !is_scratch(top) && name != CLAIM {
                 contents.files.insert(name.into(), object.clone());
             } else if name != top && !object.url.starts_with(&self.scratch.url()) {
@@ -524,8 +585,16 @@ impl S3Output {
             }
         }
         if !contents.files.is_empty() && !overwrite {
-            return Err(self
-                .refuse("is not empty; choose another prefix, or pass --overwrite to replace it"));
+            let first = format!("/{FIRST_VOUCHERS_PREFIX}");
+            let texts = with_vouchers.iter().filter(|url| url[base.len()..].contains(&first));
+            let texts = texts.map(|url| read_text(url)).collect::<Result<Vec<_>>>()?;
+            let left = BTreeSet::from_iter(texts.iter().flat_map(|text| text.lines()));
+            let is_left = |(name, object): (&String, &ObjectInfo)| {
+                left.contains(&*voucher(name, object.etag.clone()))
+            };
+            if !contents.files.iter().all(is_left) {
+                return Err(self.occupied());
+            }
         }
         contents.files.par_iter().try_for_each(|(name, object)| {
             match self.prefix.join(name)?.lacks_mark(&mark(name))? {
@@ -545,8 +614,13 @@ impl S3Output {
             }
             contents.vouchers.extend(text.lines().skip(1).map(String::from));
             contents.vouchers.insert(voucher(SUCCESS, success.etag.clone()));
+            contents.success = text.split_once('\n').map(|(_, lines)| lines.into());
         }
         Ok(contents)
+    }
+
+    fn occupied(&self) -> Error {
+        self.refuse("is not empty; choose another prefix, or pass --overwrite to replace it")
     }
 
     fn refuse(&self, why: &str) -> Error {
