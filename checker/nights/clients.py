@@ -29,6 +29,7 @@ class Cohort:
         self.sheet: dict[str, str] = {}
         self.ever_had: set[str] = set()
         self.withdrawn: set[str] = set()
+        self.has_had_sheet = False
         self.nights: list[Night] = []
         self.removed: set[int] = set()
         self.shared: set[int] = set()
@@ -124,9 +125,11 @@ class Cohort:
             else:
                 self.run_and_be_killed(random, night, flags)
 
-    def plain_night(self, tells_changes: bool) -> None:
+    def plain_night(self, tells_changes: bool) -> Night:
+        night = Night(self.name, self.owner, "usual", {}, tells_changes, None, self.lab.now())
         with self.lab.acting_as(self.owner):
-            self.run(Night(self.name, self.owner, "usual", {}, tells_changes, None, self.lab.now()), [])
+            self.run(night, [])
+        return night
 
     def words(self, night: Night) -> list:
         folder, token = self.lab.folder / "input", self.lab.unique("night")
@@ -135,6 +138,7 @@ class Cohort:
         if night.subset:
             words += ["--samples", ",".join(night.subset)]
         if night.sheet:
+            self.has_had_sheet = True
             sheet = folder / f"{token}.tsv"
             groups = [(file, sample) for file, lanes in self.files.items() for sample in lanes]
             lines = [f"{file}\tg{sample}\t{night.sheet.get(file, sample)}\n" for file, sample in groups]

@@ -58,14 +58,24 @@ class MorningCohort(Cohort):
         lab, start = self.lab, self.lab.now()
         # A failure is a violation. The repeat keeps it from spoiling the rest of the record.
         for _ in range(3):
-            with lab.acting_as(self.owner):
-                call = lab.insist("data", verb, self.name, sample)
+            call = self.by_the_headers("data", verb, self.name, sample)
             lab.note(Edit(str(call), True, call.status, call.get("error")))
             if call.status == 0:
                 break
         self.files = {file: lanes for file, lanes in self.files.items() if lanes.keys() - withdrawn}
         self.withdrawn = withdrawn
         lab.note(Holding(self.name, start, call.end, self.counted()))
+        return call
+
+    def by_the_headers(self, *words: str) -> Call:
+        """After a night with a sheet, a withdrawal may ask whose the files are. A night without one tells it."""
+        flags: list[str] = []
+        for _ in range(3):
+            with self.lab.acting_as(self.owner):
+                call = self.lab.insist(*words, *flags)
+            if not (self.has_had_sheet and "--names-of" in call.get("error", "")):
+                break
+            flags = [f"--names-of={self.plain_night(tells_changes=False).job}"]
         return call
 
     def withdraw(self, sample: str) -> None:

@@ -6,7 +6,8 @@
 use crate::access::Caller;
 use crate::bases::FileKeys;
 use crate::cohort::{Store, StoreId};
-use crate::{Entry, MetaState, Origin, dataset_names, output_name};
+use crate::topics::Counted;
+use crate::{Entry, JobRecord, MetaState, Origin, dataset_names, output_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{
     Action, ContentHash, CountedAs, DataFile, Descendant, Descendants, FilePage, Input, JobId,
@@ -156,6 +157,16 @@ impl MetaState {
         let ended = entry.withdrawals.ended.iter();
         let absences =
             Vec::from_iter(ended.filter_map(|(hash, jobs)| Some((*by_hash.get(hash)?, jobs))));
+        let readmitted = entry.withdrawals.ended.iter();
+        let readmitted = Vec::from_iter(
+            readmitted.filter(|(label, _)| !entry.withdrawals.current.contains_key(label)),
+        );
+        let is_trusted = |record: &JobRecord| {
+            let is_callers =
+                |counted: &Counted| counted.id == id && record.spec.user == caller.user;
+            record.spoken_for().any(|other| *other == id)
+                || record.counted.as_ref().is_some_and(is_callers)
+        };
         let (mut jobs, mut untraced) = (Vec::new(), 0);
         for (&job, record) in &self.jobs {
             let sources = match self.datasets.get(&output_name(job)) {
@@ -190,17 +201,18 @@ impl MetaState {
                 kind: record.spec.program.kind.clone(),
                 is_committed: record.end.is_some(),
                 is_readable,
+                is_lost: false,
                 is_subset: record.spec.program.labels.is_subset,
-                stands_for_dataset: record
-                    .counted
-                    .as_ref()
-                    .is_some_and(|counted| counted.is_named_by_it),
+                names: record.spec.program.labels.names,
+                is_trusted: is_trusted(record) || record.spec.user == entry.owner,
+                omits_readmitted: readmitted.iter().any(|(_, jobs)| jobs.contains(&job)),
+                stands_for_dataset: record.stands_for_dataset(),
                 is_of_dataset,
                 has_files_of,
                 comes_after,
             });
         }
         let withdrawn = entry.withdrawals.current.keys().copied().collect();
-        Descendants { owner: entry.owner.clone(), withdrawn, jobs, untraced }
+        Descendants { latest_sheet: self.latest_sheet(is_trusted), withdrawn, jobs, untraced }
     }
 }

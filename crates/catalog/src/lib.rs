@@ -29,6 +29,7 @@ mod missed_copies;
 mod profiles;
 mod receipts;
 mod rereads;
+mod sheets;
 mod stand_ins;
 mod topics;
 pub mod withdrawals;
@@ -139,6 +140,9 @@ pub struct JobRecord {
     pub end: Option<(JobState, Option<String>, JobReport)>,
     /// See [`MetaState::was_delivered`].
     pub is_delivered: bool,
+    /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
+    #[serde(with = "encoding::since::OptionalField::<7>")]
+    pub speaks_for: BTreeSet<String>,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -874,6 +878,7 @@ impl MetaState {
             checkpoint: Default::default(),
             end: None,
             is_delivered: false,
+            speaks_for: self.spoken_for_by(spec),
         };
         self.jobs.insert(JobId(self.last_job), record);
         if self.jobs.len() > REMEMBERED_JOBS {
@@ -886,7 +891,8 @@ impl MetaState {
         // A log from before there were receipts made no difference between users.
         let tells_users = !self.replays(5) || self.receipts.are_kept();
         let mut by_user = BTreeMap::new();
-        for (job, record) in &self.jobs {
+        let needed = BTreeSet::from_iter(self.naming_jobs().filter(|_| !self.replays(6)));
+        for (job, record) in self.jobs.iter().filter(|(job, _)| !needed.contains(job)) {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
                 let user = tells_users.then_some(&record.spec.user);
                 by_user.entry(user).or_insert((0, *job)).0 += 1;

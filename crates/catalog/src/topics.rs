@@ -19,9 +19,9 @@ use std::sync::Arc;
 /// The data set that is a job's only input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Counted {
-    name: String,
+    pub(crate) name: String,
     /// Its [`Entry::id`].
-    id: String,
+    pub(crate) id: String,
     /// Whether that name may stand for the job's output.
     pub(crate) is_named_by_it: bool,
 }

@@ -75,6 +75,11 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         false
     }
 
+    /// Stands for the sample sheet, if the prepared options give records other labels than their files do.
+    fn sheet(&self) -> Option<ContentHash> {
+        None
+    }
+
     /// Runs before [`JobFactory::open`]. A job that has a [`JobFactory::LABELS_FORMAT`] must see to it that
     /// its maps give nothing of the withdrawn labels, and that it [accepts](crate::Reusable::accepts) no run
     /// which has them.

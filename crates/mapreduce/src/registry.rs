@@ -7,7 +7,7 @@ use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
 use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
-use sluice_protocol::REFUSED_REVISION;
+use sluice_protocol::{NamedBy, REFUSED_REVISION};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -56,8 +56,10 @@ impl Registry {
                 factory.prepare()?;
                 factory.inspect_inputs(files)?;
                 let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
-                let labels =
-                    LabelRules { is_subset: factory.is_subset(), ..LabelRules::default() }.into();
+                let is_subset = factory.is_subset();
+                let names =
+                    factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
+                let labels = LabelRules { is_subset, names, ..LabelRules::default() }.into();
                 Ok(Program { revision: R::REVISION, labels, ..Program::new(R::NAME, options) })
             },
             inspect: R::inspect,

@@ -6,6 +6,7 @@
 //!
 //! The catalog keeps only the [`name_hash`] of a withdrawn label.
 
+use crate::encoding::since;
 use crate::{ContentHash, JobId, MemberId, name_hash};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,7 +66,7 @@ pub fn refuse_truncated<'a>(files: impl Iterator<Item = &'a str>) -> Result<(), 
 /// Which labels a job counts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LabelRules {
-    /// Whether its options choose only some. The leader fills the other fields in, whatever the client sent.
+    /// Whether its options choose only some. The leader fills the next three fields in, whatever the client sent.
     pub is_subset: bool,
     /// Whether it runs on a cohort store. Its maps then serve all jobs, and must ignore that choice.
     pub is_on_store: bool,
@@ -74,6 +75,21 @@ pub struct LabelRules {
     /// The [`FileLabels::withdrawn`] of each marked file, by the hash of its name. A job that cannot find
     /// them there, because its options name that file's records otherwise, must fail.
     pub marked_files: BTreeMap<u64, BTreeMap<u64, Marked>>,
+    /// Where its labels come from.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub names: NamedBy,
+}
+
+/// Where a job's labels come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NamedBy {
+    /// An earlier release has not recorded it.
+    #[default]
+    Unrecorded,
+    /// From its files alone.
+    Files,
+    /// From a sample sheet with this hash, which overrules the files.
+    Sheet(u64),
 }
 
 /// Why a file is marked with a withdrawn label.
@@ -93,7 +109,7 @@ impl LabelRules {
 
     /// Only what a client may say.
     pub fn as_submitted(&self) -> LabelRules {
-        LabelRules { is_subset: self.is_subset, ..LabelRules::default() }
+        LabelRules { is_subset: self.is_subset, names: self.names, ..LabelRules::default() }
     }
 }
 
@@ -160,8 +176,8 @@ pub enum CountedAs {
 /// What the catalog knows of where a data set's records may have gone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Descendants {
-    /// The data set's owner.
-    pub owner: String,
+    /// The last [trusted](Descendant::is_trusted) job that has overruled the files' own labels, or may have.
+    pub latest_sheet: Option<LatestSheet>,
     /// The hashes of its withdrawn labels.
     pub withdrawn: BTreeSet<u64>,
     /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data
@@ -169,6 +185,17 @@ pub struct Descendants {
     pub jobs: Vec<Descendant>,
     /// How many further outputs, of other users, have no record of their input.
     pub untraced: u32,
+}
+
+/// A committed job with a sample sheet. Its output may be gone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LatestSheet {
+    /// The job.
+    pub job: JobId,
+    /// Its sheet.
+    pub names: NamedBy,
+    /// The last job after it that has counted the whole data set without any sheet.
+    pub later_without: Option<JobId>,
 }
 
 /// One output or unfinished job.
@@ -184,8 +211,16 @@ pub struct Descendant {
     pub is_committed: bool,
     /// Whether the caller may read that.
     pub is_readable: bool,
+    /// Whether some of that is on no worker that is up.
+    pub is_lost: bool,
     /// See [`LabelRules::is_subset`].
     pub is_subset: bool,
+    /// Where its labels come from.
+    pub names: NamedBy,
+    /// Whether it is the caller's, the data set's owner's or an operator's, so that its labels count.
+    pub is_trusted: bool,
+    /// Whether it has left out somebody who has been readmitted since.
+    pub omits_readmitted: bool,
     /// Whether it is its data set's owner's or an operator's, and has counted all of that.
     pub stands_for_dataset: bool,
     /// Whether it has read the data set, directly or by way of other outputs. Earlier releases did not

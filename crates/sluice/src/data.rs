@@ -142,6 +142,11 @@ pub enum Command {
         // have everybody else's results too. See journal/samples-not-files.md.
         #[arg(long)]
         outputs: bool,
+        /// Go by this job's output alone for whose each file is, where the jobs disagree
+        // Settles a refusal, and gains nothing. It is off since a wrong sheet would then delete
+        // somebody else's file. See journal/whose-a-file-is.md.
+        #[arg(long, value_name = "JOB", value_parser = crate::args::job_id)]
+        names_of: Option<sluice_protocol::JobId>,
     },
     /// Count withdrawn samples again. Their dropped files must be added anew
     #[command(
@@ -361,9 +366,9 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 format!("data:{name} is in {folder}"),
             )
         }
-        Command::Withdraw { name, samples, outputs } => {
-            samples::withdraw(&mut client, &name, samples.into_iter().collect(), outputs, registry)
-                .await?
+        Command::Withdraw { name, samples, outputs, names_of } => {
+            let samples = samples.into_iter().collect();
+            samples::withdraw(&mut client, &name, samples, outputs, names_of, registry).await?
         }
         Command::Readmit { name, samples } => samples::readmit(&mut client, name, samples).await?,
         Command::Ls { name: Some(name), samples: true } => {

@@ -17,7 +17,7 @@ pub async fn list(
     let census = client.census(name, registry).await?;
     warn_of(
         &census.unknown_files,
-        "the samples of these files are not known until a job has counted them",
+        "the samples of these files are not known until a job has counted them, or the jobs disagree on them",
     );
     for Unlisted { job, why } in &census.unlisted_outputs {
         say(format_args!("warning: job-{job} may hold any of the samples: {}", on_one_line(why)));
@@ -53,9 +53,11 @@ pub async fn withdraw(
     name: &str,
     samples: BTreeSet<String>,
     removes_outputs: bool,
+    names_of: Option<JobId>,
     registry: &Registry,
 ) -> Result<Outcome> {
-    let (mut done, mut left) = (client.withdraw(name, &samples, registry).await?, Vec::new());
+    let (mut done, mut left) =
+        (client.withdraw(name, &samples, names_of, registry).await?, Vec::new());
     for holder in done.outputs.iter_mut().filter(|_| removes_outputs) {
         let output = format!("job-{}", holder.job);
         if holder.running {
@@ -68,11 +70,13 @@ pub async fn withdraw(
                 }
                 Err(error) => left.push(format!("{output} ({error})")),
             }
+        } else if holder.lost {
+            left.push(format!("{output} (it cannot be read; wait for its workers or remove it)"));
         }
     }
     warn_of(
         &done.unknown_files,
-        "these files stay, since their samples are not known; have a job count them, and repeat this command",
+        "these files stay, since their samples are not known or the jobs disagree on them; have a job count them, and repeat this command",
     );
     warn_of(
         &done.ungrouped_files,

@@ -43,8 +43,8 @@ pub struct Unlisted {
 impl Client {
     /// Lists the labels of a data set.
     pub async fn census(&mut self, name: &str, registry: &Registry) -> Result<Census> {
-        let (descendants, naming) = self.naming(name, &BTreeSet::new(), registry).await?;
-        let (unknown_files, mut unlisted_outputs) = (naming.unknown, Vec::new());
+        let (descendants, naming) = self.naming(name, &BTreeSet::new(), None, registry).await?;
+        let (unknown_files, mut unlisted_outputs) = (naming.doubtful_files(), Vec::new());
         let mut all = HashMap::<String, LabelledAs>::new();
         for file in naming.files {
             for label in file.labels {

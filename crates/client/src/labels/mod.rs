@@ -7,6 +7,7 @@ mod census;
 mod naming;
 mod undeclared;
 mod withdrawal;
+mod witnesses;
 
 pub use census::{Census, LabelledAs, Unlisted};
 pub use withdrawal::{Holder, Withdrawal};
@@ -32,6 +33,8 @@ impl Client {
             return Ok(Err("it is still running".into()));
         } else if !of.is_readable {
             return Ok(Err("it is not shared with you".into()));
+        } else if of.is_lost {
+            return Ok(Err("it cannot be read now, since no worker that is up has it".into()));
         }
         Ok(match self.labels_of(of.job, &of.kind, registry).await {
             Ok(None) => Err(format!("the output of `{}` names no samples", of.kind)),

@@ -1,18 +1,19 @@
 //! Whose each file of a data set is.
 //!
-//! A job's options may name a file's records otherwise than the file does. So a file has the labels that
-//! the newest output of the whole data set gave it, and otherwise those that it declares. Those prove nothing
-//! if that output has renamed other files.
+//! A sample sheet may name a file's records otherwise than the file does. So a file has the labels that the
+//! [leading](super::witnesses) output gave it, and otherwise those that it declares. Those prove nothing once the
+//! data set has been counted with a sheet. A file is *disputed* if another job has given it to somebody else.
 
+use super::witnesses::Witnesses;
 use crate::Client;
 use crate::error::{Error, Result};
 use crate::session::requests::expect_reply;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
-    ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, Reply, Request,
-    name_hash,
+    ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, NamedBy, Reply,
+    Request, name_hash,
 };
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 /// All files of a data set.
@@ -23,8 +24,16 @@ pub(super) struct Naming {
     /// Whether that job is known to have passed over no part of its files.
     pub has_read_all: bool,
     pub files: Vec<NamedFile>,
-    /// The names of those that may be anybody's.
-    pub unknown: Vec<String>,
+    /// The job whose sample sheet would name them, if no output can tell what that says.
+    pub missed_sheet: Option<JobId>,
+}
+
+impl Naming {
+    /// The names of the files that are not shown to be anybody's.
+    pub fn doubtful_files(&self) -> Vec<String> {
+        let doubtful = self.files.iter().filter(|file| !file.is_shown());
+        doubtful.map(|file| file.name.clone()).collect()
+    }
 }
 
 pub(super) struct NamedFile {
@@ -36,25 +45,63 @@ pub(super) struct NamedFile {
     pub is_counted: bool,
     /// Whether that job's options have put other labels in the place of its own.
     pub is_renamed: bool,
+    /// Whether it may be anybody's.
+    pub is_unknown: bool,
+    /// The labels that it lacks, and that other jobs have given it, each with such a job.
+    pub disputes: BTreeMap<String, JobId>,
 }
 
 impl NamedFile {
     fn new(
         ListedFile { name, declared, counted }: ListedFile,
-        output: Option<&OutputLabels>,
+        output: Option<&Testimony<'_>>,
         withdrawn: &BTreeSet<u64>,
     ) -> NamedFile {
         let given = match (counted, output) {
             (Some(CountedAs::Labels(labels)), _) => Some(labels),
-            (Some(CountedAs::Member(member)), Some(OutputLabels::ByMember(all))) => {
+            (Some(CountedAs::Member(member)), Some((_, OutputLabels::ByMember(all)))) => {
                 all.get(&member).cloned()
             }
             _ => None,
         };
-        let is_counted = given.is_some();
-        let labels = given.filter(|labels| !labels.is_empty()).unwrap_or_else(|| declared.clone());
-        let file = NamedFile { name, declared, labels, is_counted, is_renamed: false };
+        let with_sheet = output.filter(|(job, _)| matches!(job.names, NamedBy::Sheet(_)));
+        let is_out = |label: &String| withdrawn.contains(&name_hash(label));
+        let (is_counted, labels) = match (given, with_sheet) {
+            (None, _) => (false, declared.clone()),
+            (Some(labels), _) if !labels.is_empty() => (true, labels),
+            (Some(none), Some((job, _))) if !declared.iter().all(is_out) => {
+                match job.stands_for_dataset && !withdrawn.is_empty() {
+                    // The sheet has given all of it to somebody who is withdrawn.
+                    true => (true, none),
+                    false => (false, declared.clone()),
+                }
+            }
+            (Some(_), _) => (true, declared.clone()),
+        };
+        let (is_renamed, is_unknown, disputes) = Default::default();
+        let file =
+            NamedFile { name, declared, labels, is_counted, is_renamed, is_unknown, disputes };
         NamedFile { is_renamed: file.has_other_labels(withdrawn), ..file }
+    }
+
+    /// Whether its labels are known, and nothing speaks against them.
+    pub fn is_shown(&self) -> bool {
+        !self.is_unknown && self.disputes.is_empty()
+    }
+
+    /// Compares its labels with those that another job has given it.
+    fn hear(&mut self, job: JobId, theirs: &[String], withdrawn: &BTreeSet<u64>) {
+        if self.labels == theirs {
+            return;
+        }
+        let [ours, theirs] = [&self.labels[..], theirs].map(BTreeSet::from_iter);
+        // Filters decide whether a job sees undeclared records. A withdrawal looks for those itself.
+        let undeclared = ours.is_subset(&theirs).then(|| self.stem());
+        for &label in theirs.difference(&ours) {
+            if !withdrawn.contains(&name_hash(label)) && Some(label) != undeclared.as_ref() {
+                self.disputes.entry(label.clone()).or_insert(job);
+            }
+        }
     }
 
     /// A withdrawal takes labels away, and undeclared records add the file's name. Neither renames.
@@ -80,54 +127,110 @@ impl NamedFile {
     }
 }
 
-/// The files that this output has not read, and whose own labels are missing or cannot be trusted.
-fn unknown_files(files: &[NamedFile], output: Option<&OutputLabels>) -> Vec<String> {
-    let renames = files.iter().any(|file| file.is_renamed);
+/// A job, and the labels of its output.
+type Testimony<'a> = (&'a Descendant, OutputLabels);
+
+/// Finds the files that this output has not read, and whose own labels are missing or cannot be trusted.
+fn find_unknown(files: &mut [NamedFile], output: Option<&OutputLabels>, has_sheet: bool) {
+    let renames = has_sheet || files.iter().any(|file| file.is_renamed);
     // Some outputs have no record of their files. A label that no file declares may then stand for any that they lack.
     let unrecorded = output.filter(|_| !files.iter().any(|file| file.is_counted));
     let given = HashSet::<_>::from_iter(unrecorded.into_iter().flat_map(OutputLabels::names));
     let has_strangers = !given.is_subset(&files.iter().flat_map(|file| &file.declared).collect());
-    let is_unknown = |file: &&NamedFile| {
+    for file in files {
         let is_lacking = !file.declared.iter().any(|label| given.contains(label));
-        file.is_nameless() || !file.is_counted && (renames || has_strangers && is_lacking)
-    };
-    files.iter().filter(is_unknown).map(|file| file.name.clone()).collect()
+        file.is_unknown =
+            file.is_nameless() || !file.is_counted && (renames || has_strangers && is_lacking);
+    }
 }
 
 impl Client {
     /// Traces a data set and some labels, and names its files. It begins again if the output that has their
-    /// names is removed meanwhile.
+    /// names is removed meanwhile. If a job is `chosen`, no other is heard.
     pub(super) async fn naming(
         &mut self,
         name: &str,
         labels: &BTreeSet<String>,
+        chosen: Option<JobId>,
         registry: &Registry,
     ) -> Result<(Descendants, Naming)> {
         let mut before = self.descendants(name, labels).await?;
         loop {
-            let naming = match self.naming_among(name, &before, registry).await {
+            let naming = match self.naming_among(name, &before, chosen, registry).await {
                 Err(error @ Error::Unreachable(_)) => return Err(error),
                 naming => naming,
             };
             let after = self.descendants(name, labels).await?;
             let is_gone = |job| after.jobs.binary_search_by_key(&job, |left| left.job).is_err();
             match naming {
-                Ok(naming) if !naming.job.is_some_and(is_gone) => return Ok((after, naming)),
+                Ok(Some(naming)) if !naming.job.is_some_and(is_gone) => return Ok((after, naming)),
                 Err(error) if !before.jobs.iter().any(|had| is_gone(had.job)) => return Err(error),
                 _ => before = after,
             }
         }
     }
 
+    /// Gives nothing if the data set is edited meanwhile.
     async fn naming_among(
         &mut self,
         name: &str,
         descendants: &Descendants,
+        chosen: Option<JobId>,
         registry: &Registry,
-    ) -> Result<Naming> {
-        let (job, output) = self.newest_names(descendants, registry).await?.unzip();
-        let (mut files, mut state) = (Vec::new(), None);
-        let state = loop {
+    ) -> Result<Option<Naming>> {
+        let (witnesses, withdrawn) =
+            (Witnesses::new(descendants, chosen, &self.user), &descendants.withdrawn);
+        let output = self.first_with_names(witnesses.fit_to_lead(), registry).await?;
+        let (leading, labels) = output.as_ref().map(|(job, labels)| (*job, labels)).unzip();
+        if let (Some(job), None) = (chosen, leading) {
+            return Err(Error::Local(format!(
+                "job-{job} cannot tell whose the files are; give --names-of an output of \
+                 data:{name} that you can read, and that names all of its present samples"
+            )));
+        }
+        let (state, mut files) = self.named_files(name, output.as_ref(), withdrawn).await?;
+        let missed_sheet = witnesses.sheet.filter(|_| leading.is_none()).map(|sheet| sheet.job);
+        let has_sheet = leading.is_some_and(|job| matches!(job.names, NamedBy::Sheet(_)));
+        find_unknown(&mut files, labels, has_sheet || missed_sheet.is_some());
+
+        if let Some(job) = witnesses.sheet.and_then(|sheet| sheet.later_without) {
+            files.iter_mut().for_each(|file| file.hear(job, &file.declared.clone(), withdrawn));
+        }
+        for (other, is_overruled) in leading.map_or(Vec::new(), |job| witnesses.beside(job)) {
+            let Some(output) = self.first_with_names(vec![other], registry).await? else {
+                continue;
+            };
+            let (their_state, theirs) = self.named_files(name, Some(&output), withdrawn).await?;
+            if their_state != state {
+                return Ok(None);
+            }
+            for (file, theirs) in files.iter_mut().zip(theirs) {
+                let is_by_header = theirs.labels.iter().all(|label| {
+                    theirs.declared.contains(label) || !theirs.is_renamed && *label == theirs.stem()
+                });
+                if theirs.is_counted && !(is_overruled && is_by_header) {
+                    file.hear(other.job, &theirs.labels, withdrawn);
+                }
+            }
+        }
+        Ok(Some(Naming {
+            state,
+            job: leading.map(|job| job.job),
+            has_read_all: leading.is_some_and(|job| job.stands_for_dataset),
+            files,
+            missed_sheet,
+        }))
+    }
+
+    /// The state of a data set, and its files with the labels that this output has given them.
+    async fn named_files(
+        &mut self,
+        name: &str,
+        output: Option<&Testimony<'_>>,
+        withdrawn: &BTreeSet<u64>,
+    ) -> Result<(ContentHash, Vec<NamedFile>)> {
+        let (job, mut files, mut state) = (output.map(|(job, _)| job.job), Vec::new(), None);
+        loop {
             let request = Request::FilePage { name: name.into(), job, from: files.len() as u32 };
             let page: FilePage =
                 expect_reply!(self.ask(request).await?, Reply::FilePage(page) => page)?;
@@ -135,55 +238,28 @@ impl Client {
                 (files, state) = Default::default();
                 continue;
             }
-            files.extend(page.files);
-            if files.len() >= page.total as usize {
-                break page.state;
-            }
-        };
-        let files = Vec::from_iter(
             files
-                .into_iter()
-                .map(|file| NamedFile::new(file, output.as_ref(), &descendants.withdrawn)),
-        );
-        let mut jobs = descendants.jobs.iter();
-        let has_read_all = jobs.any(|whole| Some(whole.job) == job && whole.stands_for_dataset);
-        Ok(Naming {
-            state,
-            job,
-            has_read_all,
-            unknown: unknown_files(&files, output.as_ref()),
-            files,
-        })
+                .extend(page.files.into_iter().map(|file| NamedFile::new(file, output, withdrawn)));
+            if files.len() >= page.total as usize {
+                return Ok((page.state, files));
+            }
+        }
     }
 
-    /// Whether this job's names count.
-    fn trusts(&self, job: &Descendant, among: &Descendants) -> bool {
-        job.stands_for_dataset || job.user == among.owner || job.user == self.user
-    }
-
-    /// The owner's, an operator's or the caller's newest output that names all labels. It fails if that
-    /// cannot be read, since other names may mean other people.
-    async fn newest_names(
+    /// The first of these outputs that names its labels. It fails if one cannot be read, since other names may
+    /// mean other people.
+    async fn first_with_names<'a>(
         &mut self,
-        descendants: &Descendants,
+        outputs: Vec<&'a Descendant>,
         registry: &Registry,
-    ) -> Result<Option<(JobId, OutputLabels)>> {
-        let is_whole = |job: &&Descendant| {
-            job.is_of_dataset == Some(true)
-                && job.is_committed
-                && job.is_readable
-                && !job.is_subset
-                && self.trusts(job, descendants)
-        };
-        for Descendant { job, kind, .. } in
-            Vec::from_iter(descendants.jobs.iter().rev().filter(is_whole))
-        {
+    ) -> Result<Option<Testimony<'a>>> {
+        for output @ Descendant { job, kind, .. } in outputs {
             match self.labels_of(*job, kind, registry).await {
                 Ok(None | Some(OutputLabels::Merged)) => {}
-                Ok(Some(labels)) => return Ok(Some((*job, labels))),
+                Ok(Some(labels)) => return Ok(Some((output, labels))),
                 Err(Error::Local(why)) => {
                     return Err(Error::Local(format!(
-                        "job-{job} has the samples' latest names, and cannot be read: {why}; wait for its \
+                        "job-{job} has the samples' names, and cannot be read: {why}; wait for its \
                          workers, or remove it with `sluice data rm job-{job}`"
                     )));
                 }

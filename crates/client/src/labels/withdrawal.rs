@@ -1,6 +1,7 @@
 //! Withdraws labels from a data set, and finds the outputs that still have them.
 //!
-//! A file is dropped only if all of its records are known to be withdrawn. Those that its header gives to no
+//! A file is touched only if it is [shown](NamedFile::is_shown) whose it is, and nobody is withdrawn while one that may be
+//! hers is not. It is dropped only if all of its records are known to be withdrawn. Those that its header gives to no
 //! label go by the file's name, and only reading it shows whether there are any.
 //!
 //! An output *holds* her if it was made from the data set and names her, or if it has counted all of a file
@@ -13,9 +14,7 @@ use crate::error::{Error, Result};
 use crate::{Client, own_token};
 use serde::Serialize;
 use sluice_mapreduce::Registry;
-use sluice_protocol::{
-    Consent, Descendant, Descendants, JobId, Location, Refusal, Request, name_hash,
-};
+use sluice_protocol::{Consent, Descendant, Descendants, JobId, Refusal, Request, name_hash};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// What a withdrawal has done, and has found.
@@ -50,6 +49,8 @@ pub struct Holder {
     pub doubt: Option<String>,
     /// Whether the job has yet to end.
     pub running: bool,
+    /// Whether its output is on no worker that is up.
+    pub lost: bool,
     /// Whether its output has been removed since.
     pub removed: bool,
 }
@@ -125,6 +126,7 @@ impl Sighting {
             samples,
             doubt,
             running,
+            lost: job.is_lost,
             removed: false,
         })
     }
@@ -152,11 +154,11 @@ impl Leaving<'_> {
     /// Whether records that go by a file's name would have it marked, or would save it from being dropped.
     fn turns_on_undeclared(&self, file: &NamedFile, naming: &Naming) -> bool {
         let stem = file.stem();
-        if file.labels.contains(&stem) || file.declared == [stem.as_str()] {
+        if !file.is_shown() || file.labels.contains(&stem) || file.declared == [stem.as_str()] {
             false
         } else if self.labels.contains(&stem) {
             let is_settled = file.is_counted && naming.has_read_all;
-            !is_settled && !file.is_renamed && !naming.unknown.contains(&file.name)
+            !is_settled && !file.is_renamed
         } else {
             self.empties(file) && !self.is_out(&stem)
         }
@@ -167,9 +169,10 @@ impl Naming {
     /// The request that withdraws these labels, and what it does to the files.
     fn plan(&self, leaving: &Leaving<'_>) -> (Consent, Withdrawal) {
         let labels = leaving.labels;
-        let mut done = Withdrawal { unknown_files: self.unknown.clone(), ..Withdrawal::default() };
+        let mut done = Withdrawal { unknown_files: self.doubtful_files(), ..Withdrawal::default() };
         let mut files = BTreeMap::from_iter(labels.iter().map(|label| (label.clone(), Vec::new())));
-        for file @ NamedFile { name, declared, labels: own, .. } in &self.files {
+        let shown = self.files.iter().filter(|file| file.is_shown());
+        for file @ NamedFile { name, declared, labels: own, .. } in shown {
             let hers = Vec::from_iter(own.iter().filter(|label| labels.contains(*label)));
             if hers.is_empty() {
                 done.renamed_files.extend(
@@ -184,8 +187,6 @@ impl Naming {
                 false => done.kept_files.insert(name.clone()),
             };
         }
-        done.unknown_files
-            .retain(|file| !done.dropped_files.contains(file) && !done.kept_files.contains(file));
         (
             Consent::Withdraw {
                 state: self.state,
@@ -197,7 +198,7 @@ impl Naming {
     }
 
     /// A file of hers that was overlooked would stay, with its pileups, and be counted under any other name.
-    /// What a file declares will do only for those who go by the names that their files declare.
+    /// A header that names somebody else will do only for those who go by the names that their files declare.
     fn check_files_are_known(&self, dataset: &str, labels: &BTreeSet<&String>) -> Result<()> {
         let (mut declared, mut is_renamed) = (BTreeSet::new(), false);
         for file in &self.files {
@@ -206,21 +207,41 @@ impl Naming {
                 declared.insert(label);
             }
         }
-        let unknown = match is_renamed || declared != *labels {
-            true => Vec::from_iter(&self.unknown),
-            false => {
-                self.files.iter().filter(|file| file.is_nameless()).map(|file| &file.name).collect()
+        let names_her = |file: &NamedFile| {
+            file.labels.iter().chain(file.disputes.keys()).any(|label| labels.contains(label))
+        };
+        let may_be_hers = |file: &&NamedFile| {
+            file.is_unknown
+                && (is_renamed || declared != *labels || file.is_nameless() || names_her(file))
+        };
+        let files = match &Vec::from_iter(self.files.iter().filter(may_be_hers))[..] {
+            [] => {
+                let mut hers = self.files.iter().filter(|file| names_her(file));
+                return hers.find_map(|file| self.dispute_over(file)).map_or(Ok(()), Err);
             }
+            [file] => file.name.clone(),
+            [file, others @ ..] => format!("{} and {} more", file.name, others.len()),
         };
-        let files = match &unknown[..] {
-            [] => return Ok(()),
-            [file] => file.to_string(),
-            [file, others @ ..] => format!("{file} and {} more", others.len()),
-        };
+        let why = self.missed_sheet.map_or(String::new(), |job| {
+            format!(
+                ": job {job} may have renamed them by a sample sheet, and you can read no output \
+                 that has its names for all samples"
+            )
+        });
         Err(Error::Local(format!(
-            "nobody was withdrawn, since it is not known whose reads are in {files}; first count all of \
-             data:{dataset}, with its sample sheet if it has one, without --count-mates-once, and with \
-             --deliver changes if it is large"
+            "nobody was withdrawn, since it is not known whose reads are in {files}{why}; first count \
+             all of data:{dataset}, with its sample sheet if it has one, without --count-mates-once, \
+             and with --deliver changes if it is large; if it no longer has a sheet, then give that \
+             job as --names-of"
+        )))
+    }
+
+    fn dispute_over(&self, NamedFile { name, labels, disputes, .. }: &NamedFile) -> Option<Error> {
+        let ((other, other_job), job) = disputes.first_key_value().zip(self.job)?;
+        let labels = if labels.is_empty() { "nobody".into() } else { labels.join(", ") };
+        Some(Error::Local(format!(
+            "nobody was withdrawn, since the jobs disagree on whose reads are in {name}: job-{job} \
+             has {labels}, and job-{other_job} has {other}; give the one that is right as --names-of"
         )))
     }
 
@@ -254,13 +275,15 @@ fn unread(dataset: &str, file: &str, error: Error) -> Error {
 
 impl Client {
     /// Withdraws labels from a data set, all or none. It may be repeated, to list their outputs again.
+    /// With `names_of`, that job's output alone says whose the files are.
     pub async fn withdraw(
         &mut self,
         name: &str,
         labels: &BTreeSet<String>,
+        names_of: Option<JobId>,
         registry: &Registry,
     ) -> Result<Withdrawal> {
-        let (before, mut naming) = self.naming(name, labels, registry).await?;
+        let (before, mut naming) = self.naming(name, labels, names_of, registry).await?;
         let is_new = |label: &String| !before.withdrawn.contains(&name_hash(label));
         if labels.iter().any(is_new) {
             naming.check_files_are_known(
@@ -315,11 +338,6 @@ impl Client {
         for stored in &dataset.files {
             let Some(&place) = places.get(&stored.name) else { continue };
             let file = &mut naming.files[place];
-            // A count misses only what its filters drop. That will do for a file that stays on its disk.
-            let is_deleted = matches!(stored.location, Location::Blocks(_));
-            if file.is_counted && naming.has_read_all && !is_deleted {
-                continue;
-            }
             let found = self.has_undeclared(&dataset, stored, registry).await;
             if found.map_err(|error| unread(name, &file.name, error))? {
                 saved.extend((!leaving.is_out(&file.stem())).then(|| file.name.clone()));

@@ -4,9 +4,11 @@ use super::Leader;
 use super::requests::to_edit;
 use crate::cluster::RequestId;
 use crate::cluster::kept::Keeping;
+use sluice_catalog::access::Caller;
 use sluice_catalog::bases::FileKeys;
-use sluice_catalog::{Change, Entry};
-use sluice_protocol::{Consent, DataFile, Edit, Refusal, Reread};
+use sluice_catalog::{Change, Entry, output_name};
+use sluice_protocol::{Consent, DataFile, Descendants, Edit, Refusal, Reread};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Gives the keys by which ordinary outputs know files of this data set.
@@ -20,6 +22,22 @@ pub(super) fn file_keys(entry: &Entry) -> impl Fn(&[&DataFile]) -> FileKeys {
 }
 
 impl Leader {
+    /// Traces a data set and some of its labels, and says which outputs it is no use to wait for.
+    pub(super) fn descendants(
+        &self,
+        entry: &Entry,
+        labels: &BTreeSet<String>,
+        caller: &Caller,
+    ) -> Descendants {
+        let (meta, survey) = (self.cluster.meta(), &mut Default::default());
+        let mut all = meta.descendants(entry, labels, caller, file_keys(entry));
+        for job in all.jobs.iter_mut().filter(|job| job.is_readable && self.cluster.is_settled()) {
+            let output = meta.datasets.get(&output_name(job.job));
+            job.is_lost = output.is_some_and(|output| self.summary(output, survey).copies == 0);
+        }
+        all
+    }
+
     /// The edit, unless the same request has made it already.
     pub(super) fn consent_change(
         &self,

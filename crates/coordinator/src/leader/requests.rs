@@ -225,7 +225,7 @@ impl Leader {
             }
             Request::Descendants { name, labels } => {
                 let entry = meta.editable(&name)?;
-                Reply::Descendants(meta.descendants(entry, &labels, caller, file_keys(entry)))
+                Reply::Descendants(self.descendants(entry, &labels, caller))
             }
             Request::Undeclared { name, file } => {
                 let search = crate::data::UndeclaredSearch::new(meta, &name, file)?;
@@ -558,7 +558,7 @@ impl Leader {
         })
     }
 
-    fn summary(
+    pub(super) fn summary(
         &self,
         entry @ Entry { dataset, owner, .. }: &Entry,
         survey: &mut StoreSurvey,

@@ -51,3 +51,4 @@ mod stand_ins;
 mod store_homes;
 mod thinned_lists;
 mod verdicts;
+mod whose_files;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use sluice::local_cluster::Signal;
 
 /// Writes a file in which each of these samples has a read group, and an allele of her own.
-fn write_file(sandbox: &Sandbox, stem: &str, samples: &[&str]) {
+pub fn write_file(sandbox: &Sandbox, stem: &str, samples: &[&str]) {
     let groups = String::from_iter(
         (0..).zip(samples).map(|(id, sample)| format!("@RG\tID:{id}\tSM:{sample}\n")),
     );
@@ -16,7 +16,7 @@ fn write_file(sandbox: &Sandbox, stem: &str, samples: &[&str]) {
     write_reads(sandbox, &format!("cohort/{stem}.sam"), &groups, &Vec::from_iter(reads));
 }
 
-fn three_files() -> Sandbox {
+pub fn three_files() -> Sandbox {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     write_file(&sandbox, "one", &["S1"]);
     write_file(&sandbox, "two", &["S2"]);
@@ -24,7 +24,7 @@ fn three_files() -> Sandbox {
     sandbox
 }
 
-fn columns(sandbox: &Sandbox, job: &Value) -> String {
+pub fn columns(sandbox: &Sandbox, job: &Value) -> String {
     sandbox
         .shell(&format!("sluice fetch {} | grep CHROM | cut -f 10- | xargs", job["job"]))
         .trim()

@@ -373,6 +373,10 @@ impl JobFactory for Variants {
         !self.choice.takes_all()
     }
 
+    fn sheet(&self) -> Option<ContentHash> {
+        self.prepared.0.sheet.as_ref().map(hash)
+    }
+
     fn heed(&mut self, rules: Arc<LabelRules>) {
         self.choice.rules = rules;
     }

@@ -1,0 +1,70 @@
+//! Which jobs have said whose a data set's files are.
+//!
+//! A job's sample sheet overrules the files' headers, and only its output has the names that it gave. The job's
+//! record outlasts that output. So a withdrawal knows that the headers prove nothing, also when no output is left.
+
+use crate::cohort::may_write;
+use crate::{JobRecord, MetaState, dataset_names};
+use sluice_protocol::{JobId, JobSpec, JobState, LatestSheet, NamedBy};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl JobRecord {
+    pub(crate) fn is_committed(&self) -> bool {
+        matches!(self.end, Some((JobState::Committed, ..)))
+    }
+
+    /// Whether it is its data set's owner's or an operator's, and has counted all of that.
+    pub(crate) fn stands_for_dataset(&self) -> bool {
+        self.counted.as_ref().is_some_and(|counted| counted.is_named_by_it)
+    }
+
+    /// The ids of the data sets that it has read for their owner, or for an operator.
+    pub(crate) fn spoken_for(&self) -> impl Iterator<Item = &String> {
+        let counted = self.counted.iter().filter(|counted| counted.is_named_by_it);
+        self.speaks_for.iter().chain(counted.map(|counted| &counted.id))
+    }
+
+    /// Whether its names are to be reckoned with, even without its output.
+    fn has_named_files(&self) -> bool {
+        let has_sheet = matches!(self.spec.program.labels.names, NamedBy::Sheet(_));
+        self.is_committed() && (has_sheet || self.stands_for_dataset())
+    }
+}
+
+impl MetaState {
+    /// The [`JobRecord::speaks_for`] of a job that is accepted now.
+    pub(crate) fn spoken_for_by(&self, spec: &JobSpec) -> BTreeSet<String> {
+        let entries = dataset_names(&spec.inputs).filter_map(|name| self.datasets.get(name));
+        let own = entries.filter(|entry| !self.replays(6) && may_write(spec, &entry.owner));
+        own.map(|entry| entry.id()).collect()
+    }
+
+    /// The last of some jobs that had a sample sheet, or may have had one.
+    pub(crate) fn latest_sheet(
+        &self,
+        is_trusted: impl Fn(&JobRecord) -> bool,
+    ) -> Option<LatestSheet> {
+        let mut later_without = None;
+        let named = self.jobs.iter().rev();
+        for (&job, record) in named.filter(|(_, job)| job.has_named_files() && is_trusted(job)) {
+            match record.spec.program.labels.names {
+                NamedBy::Files => later_without = later_without.or(Some(job)),
+                NamedBy::Unrecorded if later_without.is_some() => break,
+                names => return Some(LatestSheet { job, names, later_without }),
+            }
+        }
+        None
+    }
+
+    /// The jobs that [`MetaState::latest_sheet`] goes by, for all data sets. They must not be forgotten.
+    pub(crate) fn naming_jobs(&self) -> impl Iterator<Item = JobId> {
+        let ids = BTreeSet::from_iter(self.datasets.values().map(|entry| entry.id()));
+        let mut latest = BTreeMap::new();
+        for (job, record) in self.jobs.iter().filter(|(_, record)| record.has_named_files()) {
+            let is_by_headers = record.spec.program.labels.names == NamedBy::Files;
+            let present = record.spoken_for().filter(|id| ids.contains(*id));
+            latest.extend(present.map(|id| ((id, is_by_headers), *job)));
+        }
+        latest.into_values()
+    }
+}

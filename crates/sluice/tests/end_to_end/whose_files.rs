@@ -1,0 +1,123 @@
+//! A withdrawal deletes only what is shown to be hers.
+
+use crate::kept::write_reads;
+use crate::samples::{columns, three_files, write_file};
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use serde_json::{Value, json};
+use sluice::local_cluster::Signal;
+
+/// The sheet says that the tubes of S1 and S2 were swapped. Returns the command that counts them without it.
+fn swapped() -> (Sandbox, String) {
+    let sandbox = three_files();
+    write_file(&sandbox, "four", &["S4"]);
+    sandbox.write("sheet", "sample,file\nS2,one.sam\nS1,two.sam\nS4,four.sam\n");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.ok(&format!("{ADA} data put cohort cohort/one.sam cohort/two.sam cohort/four.sam"));
+    (sandbox, format!("run {VARIANTS} data:cohort"))
+}
+
+const ADA: &str = "--credential cluster/credentials/client-ada.pem";
+
+fn dropped(sandbox: &Sandbox, words: &str) -> Value {
+    sandbox.ok(&format!("data withdraw cohort {words}"))["dropped_files"].take()
+}
+
+#[test]
+fn a_sheet_is_remembered_when_its_outputs_are_gone() {
+    let (sandbox, run) = swapped();
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    assert_eq!(dropped(&sandbox, "S4 --outputs"), json!(["four.sam"]));
+    sandbox.fails("data withdraw cohort S1", "job 1 may have renamed them");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    assert_eq!(dropped(&sandbox, "S1 --outputs"), json!(["two.sam"]));
+    assert_eq!(dropped(&sandbox, "S1"), json!([]), "the repeat has gone by the headers");
+}
+
+#[test]
+fn jobs_that_disagree_on_her_files_stop_a_withdrawal_until_one_is_chosen() {
+    for trial in ["", "--regions c:1-99", "--sample-sheet stale"] {
+        let (sandbox, run) = swapped();
+        sandbox.write("stale", "sample,file\nS1,one.sam\nS2,two.sam\nS4,four.sam\n");
+        sandbox.ok(&format!("{run} --sample-sheet sheet"));
+        sandbox.ok(&format!("{run} {trial}"));
+        sandbox.fails("data withdraw cohort S1", "the jobs disagree");
+        let listed = sandbox.ok("data ls cohort --samples");
+        assert_eq!(listed["unknown_files"], json!(["one.sam", "two.sam"]));
+        assert_eq!(dropped(&sandbox, "S4"), json!(["four.sam"]));
+        assert_eq!(dropped(&sandbox, "S1 --names-of 1"), json!(["two.sam"]));
+        assert_eq!(dropped(&sandbox, "S1"), json!([]));
+    }
+}
+
+#[test]
+fn a_new_sheet_overrules_the_headers_once_it_has_counted_the_whole_genome() {
+    let (sandbox, run) = swapped();
+    sandbox.ok(&run);
+    sandbox.ok(&format!("{run} --sample-sheet sheet --regions c:1-9000"));
+    sandbox.fails("data withdraw cohort S1", "the jobs disagree");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    assert_eq!(dropped(&sandbox, "S1"), json!(["two.sam"]));
+}
+
+#[test]
+fn a_sheet_counts_whoever_has_given_it_and_however_mates_were_counted() {
+    let (sandbox, run) = swapped();
+    sandbox.ok(&format!("{run} --sample-sheet sheet --count-mates-once"));
+    sandbox.fails("data withdraw cohort S1", "not known whose reads");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    sandbox.fails(&format!("{ADA} data withdraw cohort S1"), "job 2 may have renamed them");
+    sandbox.ok("share job-2 ada");
+    assert_eq!(dropped(&sandbox, &format!("S1 {ADA}")), json!(["two.sam"]));
+}
+
+#[test]
+fn the_header_of_a_new_file_proves_nothing_where_there_is_a_sheet() {
+    let (sandbox, run) = swapped();
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    write_file(&sandbox, "late", &["S4"]);
+    sandbox.ok("data add cohort cohort/late.sam");
+    sandbox.fails("data withdraw cohort S4", "whose reads are in late.sam;");
+}
+
+#[test]
+fn a_readmitted_sample_has_her_part_of_a_file_that_only_the_sheet_splits() {
+    let sandbox = three_files();
+    let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "\tRG:Z:1")];
+    write_reads(&sandbox, "pair.sam", "@RG\tID:0\tSM:X\n@RG\tID:1\tSM:X\n", &reads);
+    sandbox
+        .write("sheet", "sample,file,read_group\nS1,one.sam,\nBea,pair.sam,0\nCleo,pair.sam,1\n");
+    sandbox.ok("data put cohort cohort/one.sam");
+    sandbox.ok("data add cohort pair.sam");
+    let run = format!("run {VARIANTS} --sample-sheet sheet data:cohort");
+    sandbox.ok(&run);
+    sandbox.ok("data withdraw cohort Bea");
+    sandbox.ok(&run);
+    sandbox.ok("data readmit cohort Bea");
+    assert_eq!(sandbox.ok("data withdraw cohort Cleo")["kept_files"], json!(["pair.sam"]));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "Bea S1");
+}
+
+#[test]
+fn an_adopted_file_stays_for_reads_without_a_group_that_the_filters_have_skipped() {
+    let sandbox = three_files();
+    let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "")];
+    write_reads(&sandbox, "cohort/loose.sam", "@RG\tID:0\tSM:S1\n", &reads);
+    sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
+    sandbox.ok(&format!("run {VARIANTS} --min-mapq 61 data:cohort"));
+    assert_eq!(dropped(&sandbox, "S1"), json!(["one.sam"]));
+}
+
+#[test]
+fn a_withdrawal_does_not_wait_for_an_output_that_no_worker_has() {
+    let sandbox = three_files();
+    write_file(&sandbox, "S4", &["S4"]);
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok(&format!("run {VARIANTS} data:cohort"));
+    sandbox.signal("worker", Signal::KILL);
+    until("its copies are missed", || {
+        let listed = sandbox.ok("data ls");
+        listed["datasets"].as_array().unwrap().iter().all(|dataset| dataset["copies"] == 0)
+    });
+    let answer = sandbox.ok("data withdraw cohort S4 --outputs");
+    assert_eq!(answer["outputs"][0]["removed"], true);
+}
