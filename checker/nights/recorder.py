@@ -224,8 +224,9 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     hers: set[str] = set()
     for one in with_mornings(cohorts):
         for sample in one.last_to_withdraw(random):
-            # Those of a file that stays are made anew, without her pileups.
-            hers |= {Path(trace.split()[0]).name for trace in traces(lab, {sample}, set(), set())}
+            # Those of a file that stays are made anew, without her pileups. One from an earlier absence of hers has
+            # only her read group, and may be used again.
+            hers |= {Path(trace.split()[0]).name for trace in traces(lab, {sample}, set(), {sample})}
             one.withdraw(sample)
     for cohort in cohorts:
         # The first of these may name somebody as withdrawn.
