@@ -134,6 +134,9 @@ pub enum Question {
     /// Whether this copy of the file with this name has records that its header gives to no label. All of it
     /// is read.
     Undeclared(String, AdoptedCopy),
+    /// Whether other content lies where this copy was. It is read only if it has its old length and has been
+    /// touched, and then only once.
+    Rewritten(AdoptedCopy),
 }
 
 /// The answer to a [`Question`].
@@ -149,6 +152,8 @@ pub enum Finding {
     Soundness(CopyState),
     /// The copy has such records, or has none.
     Undeclared(bool),
+    /// Other content lies there, or else the same or none.
+    Rewritten(bool),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
 }

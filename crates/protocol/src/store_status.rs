@@ -92,7 +92,7 @@ pub struct StoreStatus {
     pub erasure_waits_for: Option<ErasureWait>,
     /// How many blobs the workers have set aside, if it has ever erased a file. Nothing says what those hold.
     pub set_aside_blobs: u64,
-    /// The workers that are down, if it has ever erased a file. They delete their copies when they return.
+    /// The workers that are down or lack a disk, if it has ever erased a file. Those copies are deleted when they return.
     pub workers_to_catch_up: Vec<String>,
     /// How many batches it has.
     pub batches: u64,

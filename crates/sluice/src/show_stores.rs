@@ -59,7 +59,9 @@ fn pending(store: &StoreStatus) -> impl Iterator<Item = String> {
         store.summary_to_erase.then(|| "a summary to erase".into()),
         store.erasure_waits_for.map(|what| format!("an erasure waits for {what}")),
         some(store.set_aside_blobs, "blob", "set aside, which only `sluice admin purge` erases"),
-        (!down.is_empty()).then(|| format!("erasures cannot reach {} while down", some_of(down))),
+        (!down.is_empty()).then(|| {
+            format!("erasures cannot reach {} while down or without a disk", some_of(down))
+        }),
         store.is_merge_due.then(|| "batches to merge".into()),
         some(store.moving_ranges.into(), "range", "to copy or move"),
         store.no_room.clone(),

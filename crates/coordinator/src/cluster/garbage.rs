@@ -21,6 +21,7 @@
 
 use super::Cluster;
 use super::replicas::{Forgotten, Owner};
+use crate::tuning::DISK_TIMEOUT;
 use rustc_hash::FxHashMap;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
 use sluice_slots::{Flow, NodeId};
@@ -36,6 +37,8 @@ pub(super) struct Trash {
     copies: BTreeMap<BlobId, BTreeMap<NodeId, Trashed>>,
     /// The workers that have strayed, each with the blobs that were removed on their way to it.
     strayed: FxHashMap<NodeId, BTreeSet<BlobId>>,
+    /// When each worker last listed its trash. That replaces all that was believed of it before.
+    listed: FxHashMap<NodeId, Time>,
     /// When the copies that must be gone by now were last forgotten.
     pruned: Time,
 }
@@ -50,13 +53,13 @@ pub(super) struct Removals {
 struct Trashed {
     /// It has been there since then at least.
     since: Time,
-    /// Whether the worker has been asked for it. One that does not answer has no sound copy.
-    is_asked_for: bool,
+    /// When the worker was asked for it. One that does not answer has no sound copy.
+    asked: Option<Time>,
 }
 
 impl Trash {
     fn note(&mut self, blob: BlobId, worker: NodeId, since: Time) {
-        let trashed = Trashed { since, is_asked_for: false };
+        let trashed = Trashed { since, asked: None };
         self.copies.entry(blob).or_default().insert(worker, trashed);
     }
 }
@@ -78,6 +81,7 @@ impl Cluster {
             true => self.trash.strayed.remove(&worker),
             false => self.trash.strayed.insert(worker, BTreeSet::new()),
         };
+        self.trash.listed.insert(worker, self.now);
         for &blob in &inventory.trash {
             self.trash.note(blob, worker, self.now);
             if self.meta.was_removed(blob) || self.meta.is_withdrawn_scratch(blob) {
@@ -100,6 +104,18 @@ impl Cluster {
 
     pub(super) fn may_be_in_trash(&self, blob: BlobId) -> bool {
         self.trash.copies.contains_key(&blob)
+    }
+
+    /// The workers from whose trash a blob may still come back.
+    pub(super) fn trashes_with(&self, blob: BlobId) -> impl Iterator<Item = NodeId> {
+        let copies = self.trash.copies.get(&blob).into_iter().flatten();
+        let hopeful = copies.filter(|(worker, Trashed { since, asked })| {
+            self.trash.listed.get(worker) <= Some(since)
+                && asked.is_none_or(|asked| {
+                    !self.workers[**worker].up || self.now - asked < DISK_TIMEOUT
+                })
+        });
+        hopeful.map(|(worker, _)| *worker)
     }
 
     pub(super) fn removals(&self) -> Removals {
@@ -133,8 +149,9 @@ impl Cluster {
             for (&worker, trashed) in self.trash.copies.get_mut(&blob).into_iter().flatten() {
                 if self.workers[worker].up
                     && !self.replicas.is_held_by(blob, worker)
-                    && !std::mem::replace(&mut trashed.is_asked_for, true)
+                    && trashed.asked.is_none()
                 {
+                    trashed.asked = Some(self.now);
                     orders.entry(worker).or_default().push((blob, hash));
                 }
             }

@@ -3,9 +3,11 @@
 //! A job can be concluded as committed only with a [`VerifiedOutput`], and only [`verify`] can make
 //! one.
 
-use super::context::JobCore;
+use super::context::{Context, JobCore};
 use super::input::MapStage;
+use super::policy::sites;
 use super::stage::Stage;
+use super::waits::Need;
 use crate::cluster::Cluster;
 use sluice_protocol::{BasePart, Block, DataFile, Location, Part, Partition};
 
@@ -51,6 +53,25 @@ pub(super) fn verify(
         Some(part) => Verdict::WrongTotals(*part),
         None => Verdict::Verified(VerifiedOutput(parts)),
     }
+}
+
+/// Whether the batches from which a night's output is read have their copies too, however old they are. The
+/// night waits for as long as their repair goes on.
+pub(super) fn await_batches(cx: &mut Context) -> bool {
+    let (goal, cluster) = (&cx.job.goal, &*cx.cluster);
+    let store =
+        goal.night().and(goal.step()).and_then(|step| cluster.meta().stores.get(&step.store));
+    let Some((store, version)) = store.zip(goal.version()) else { return true };
+    let members = version.labels().members;
+    let Some(short) = cluster.short_of_copies(store, &members).next() else { return true };
+    let reason = "waiting for a further copy of the cohort store's batches";
+    if !sites::is_available(cluster, &cx.job.program, &short) {
+        cx.do_without_stored(reason);
+    } else if cluster.is_shipping(store) {
+        cx.job.waits.end(Need::Range);
+    }
+    cx.wait_for(Need::Range, reason.into());
+    false
 }
 
 impl VerifiedOutput {

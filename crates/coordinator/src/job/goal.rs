@@ -102,12 +102,13 @@ impl Goal {
         match &step.work {
             Work::Append(_) => Vec::new(),
             Work::Merge { members, .. } => step.blobs_of(meta, members, range),
+            Work::Version(version) if range == LEDGER => {
+                let batches = step.blobs_of(meta, &version.all_members(), range);
+                [&batches, version.order.baseline_blobs()].concat()
+            }
             Work::Version(version) => {
-                let mut blobs = step.blobs_of(meta, &version.all_members(), range);
-                match range {
-                    LEDGER => blobs.extend(version.order.baseline_blobs()),
-                    _ => blobs.extend(version.earlier_summary(range)),
-                }
+                let mut blobs = step.blobs_of(meta, &version.summed_members(), range);
+                blobs.extend(version.earlier_summary(range));
                 blobs
             }
         }
@@ -168,6 +169,10 @@ impl Goal {
             Work::Version(version) => {
                 let Findings { touched, fresh, .. } = version.findings()?;
                 let Subset { members, except } = version.labels();
+                let touched = &Subset {
+                    members: touched.members.intersection(&version.summed_members()),
+                    except: touched.except.clone(),
+                };
                 let order = SummaryOrder {
                     members,
                     except,
@@ -247,14 +252,19 @@ impl NewSummaries {
     }
 
     /// All that the version has, once it is reviewed.
-    fn labels(&self) -> Subset {
+    pub fn labels(&self) -> Subset {
         let chosen = self.findings().and_then(|findings| findings.chosen.clone());
         chosen.unwrap_or_else(|| self.order.members.clone().into())
     }
 
+    /// The members whose records may enter its sums or leave them. Of the baseline's it needs only the ledger.
+    fn summed_members(&self) -> Members {
+        self.order.members.union(&self.order.earlier)
+    }
+
     /// Every member that any of its tasks may read.
     pub fn all_members(&self) -> Members {
-        let all = self.order.members.union(&self.order.earlier);
+        let all = self.summed_members();
         match &self.order.baseline {
             Some(Baseline::Version(_, members, _)) => all.union(members),
             _ => all,

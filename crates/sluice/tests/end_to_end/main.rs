@@ -49,6 +49,7 @@ mod sandbox;
 mod sites;
 mod stand_ins;
 mod store_homes;
+mod store_losses;
 mod thinned_lists;
 mod verdicts;
 mod whose_files;

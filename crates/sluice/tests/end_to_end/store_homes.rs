@@ -8,34 +8,34 @@ use sluice_protocol::{DatasetSummary, StoreStatus};
 use std::fs;
 
 /// A committed night, and the VCF that one machine makes of its files.
-struct Night {
+pub struct Night {
     job: u64,
     vcf: Vec<u8>,
 }
 
-fn write_sample(sandbox: &Sandbox, name: &str) {
+pub fn write_sample(sandbox: &Sandbox, name: &str) {
     let own = 100 * name.bytes().map(u32::from).sum::<u32>() % 9900;
     let reads = [(50, "C", "\tRG:Z:g"), (own + 51, "G", "\tRG:Z:g")];
     write_reads(sandbox, &format!("cohort/{name}.sam"), &format!("@RG\tID:g\tSM:{name}\n"), &reads);
 }
 
-fn found(sandbox: &Sandbox, samples: &[&str]) {
+pub fn found(sandbox: &Sandbox, samples: &[&str]) {
     samples.iter().for_each(|name| write_sample(sandbox, name));
     sandbox.ok("data put cohort cohort/*.sam");
 }
 
-fn add(sandbox: &Sandbox, name: &str) {
+pub fn add(sandbox: &Sandbox, name: &str) {
     write_sample(sandbox, name);
     sandbox.ok(&format!("data add cohort cohort/{name}.sam"));
 }
 
-fn withdraw(sandbox: &Sandbox, name: &str) {
+pub fn withdraw(sandbox: &Sandbox, name: &str) {
     fs::remove_file(sandbox.path(&format!("cohort/{name}.sam"))).unwrap();
     sandbox.ok(&format!("data drop cohort {name}.sam"));
 }
 
 #[track_caller]
-fn night(sandbox: &Sandbox) -> Night {
+pub fn night(sandbox: &Sandbox) -> Night {
     let run = format!("run {VARIANTS} --overwrite");
     let job =
         sandbox.ok(&format!("{run} --deliver changes -o changes data:cohort"))["job"].as_u64();
@@ -45,22 +45,22 @@ fn night(sandbox: &Sandbox) -> Night {
 
 impl Night {
     #[track_caller]
-    fn reads_back(&self, sandbox: &Sandbox) {
+    pub fn reads_back(&self, sandbox: &Sandbox) {
         sandbox.ok(&format!("fetch {} -o fetched --overwrite", self.job));
         assert!(sandbox.vcf("fetched") == self.vcf, "job {} differs", self.job);
     }
 
-    fn remove(self, sandbox: &Sandbox) {
+    pub fn remove(self, sandbox: &Sandbox) {
         sandbox.ok(&format!("data rm job-{}", self.job));
     }
 }
 
-fn store(sandbox: &Sandbox) -> StoreStatus {
+pub fn store(sandbox: &Sandbox) -> StoreStatus {
     serde_json::from_value(sandbox.ok("data ls cohort")["stores"][0].take()).unwrap()
 }
 
 #[track_caller]
-fn until_at_rest(sandbox: &Sandbox, copies: u32) {
+pub fn until_at_rest(sandbox: &Sandbox, copies: u32) {
     until("the store is at rest", || {
         let store = store(sandbox);
         (store.copies, store.moving_ranges, store.files_to_erase, store.summary_to_erase)
@@ -69,7 +69,7 @@ fn until_at_rest(sandbox: &Sandbox, copies: u32) {
 }
 
 /// The workers' files that have this text.
-fn files_with(sandbox: &Sandbox, workers: &str, text: &str) -> String {
+pub fn files_with(sandbox: &Sandbox, workers: &str, text: &str) -> String {
     sandbox.shell(&format!("grep -rlsa {text} cluster/worker-{workers}/ || true"))
 }
 

@@ -6,7 +6,7 @@ use crate::input::{look, undeclared, unproved};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    ContentHash, Examination, FileId, Finding, Question, Sighting, Stamp, ToLeader,
+    AdoptedCopy, ContentHash, Examination, FileId, Finding, Question, Sighting, Stamp, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
@@ -73,6 +73,9 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
             }
+            Question::Rewritten(copy) => {
+                is_rewritten(worker, &copy, &report_if_due).map(Finding::Rewritten)
+            }
             Question::Undeclared(name, copy) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
                 undeclared::search(worker, &name, &copy, &beat).map(Finding::Undeclared)
@@ -90,4 +93,20 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
     let (file, metadata) = open_regular(host, path.as_ref())?;
     let (stamp, id) = (Stamp::of(&metadata), FileId::of(Some(worker.machine), &metadata));
     Ok(Sighting { bytes: metadata.len(), stamp, id, local_disk: local_disk(&file) })
+}
+
+fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, beat: &dyn Fn()) -> Result<bool> {
+    let path = copy.listed.path.as_ref();
+    let host = worker.host.confined_to(&Some(vec![copy.listed.path.clone()]));
+    let Ok((file, metadata)) = open_regular(&host, path) else { return Ok(false) };
+    let stamp = Stamp::of(&metadata);
+    if metadata.len() != copy.bytes || copy.listed.stamp.stands(stamp) {
+        return Ok(metadata.len() != copy.bytes);
+    }
+    match worker.hashes.hash_while(&|| true, &file, path, &|_| beat()) {
+        Ok((_, hash)) => Ok(Some(hash) != copy.hash),
+        // It is being written.
+        Err(_) if file.metadata().is_ok_and(|now| !stamp.stands(Stamp::of(&now))) => Ok(true),
+        Err(failure) => Err(failure),
+    }
 }

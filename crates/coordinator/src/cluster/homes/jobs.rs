@@ -8,10 +8,11 @@ use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use rustc_hash::FxHashMap;
 use sluice_catalog::Change;
-use sluice_catalog::cohort::{MemberKey, Source, StoreChange, StoreId};
+use sluice_catalog::cohort::{Batch, BatchId, MemberKey, Source, StoreChange, StoreId};
 use sluice_protocol::{BlobId, MemberId, Members, Partition};
 use sluice_slots::Flow;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// A run has ids for so many tries at each range.
 const IDS_PER_RANGE: u64 = 16;
@@ -22,6 +23,8 @@ pub(super) struct StoreJob {
     sources: Vec<Source>,
     unused_ids: Range<u64>,
     ranges: FxHashMap<BlobId, Partition>,
+    /// The batches whose place its blobs are to take.
+    replaced: Vec<Arc<Batch>>,
 }
 
 impl Cluster {
@@ -41,6 +44,21 @@ impl Cluster {
         members
     }
 
+    /// Notes that a flow makes one batch of these members, in place of some others.
+    pub fn begin_merge(&mut self, flow: Flow, store: StoreId, members: &Members, old: &[BatchId]) {
+        self.begin_store_job(flow, store, members, Vec::new());
+        let batches = self.meta.stores[&store].batches().iter();
+        let replaced = batches.filter(|batch| old.contains(&batch.id())).cloned().collect();
+        self.homes.jobs.entry(flow).and_modify(|job| job.replaced = replaced);
+    }
+
+    /// The blobs whose place this part of a merge is to take.
+    pub(super) fn blobs_replaced_by(&self, part: BlobId) -> impl Iterator<Item = BlobId> {
+        let jobs = self.homes.jobs.values();
+        let found = jobs.filter_map(move |job| Some((job, *job.ranges.get(&part)? as usize)));
+        found.flat_map(|(job, range)| job.replaced.iter().map(move |old| old.blobs[range].blob))
+    }
+
     /// Notes that a flow makes blobs for a store, from the records of these members and from other `sources`.
     pub fn begin_store_job(
         &mut self,
@@ -50,9 +68,10 @@ impl Cluster {
         sources: Vec<Source>,
     ) {
         let (members, ranges) = (members.clone(), FxHashMap::default());
-        self.homes
-            .jobs
-            .insert(flow, StoreJob { store, members, sources, unused_ids: 0..0, ranges });
+        self.homes.jobs.insert(
+            flow,
+            StoreJob { store, members, sources, unused_ids: 0..0, ranges, replaced: Vec::new() },
+        );
         self.reserve_part_ids(flow);
     }
 

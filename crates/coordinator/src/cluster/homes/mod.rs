@@ -15,12 +15,14 @@
 //! | `choice` | which workers are a range's homes, and when it moves |
 //! | `review` | what a range needs next |
 //! | `shipments` | which blobs cross the switch, and when |
+//! | `protection` | which batches are short of copies, or cannot be read |
 //! | `room` | whether the stores may grow, and how many copies they keep |
 //! | `status` | what users are told |
 
 mod choice;
 mod jobs;
 mod layers;
+mod protection;
 mod review;
 mod room;
 mod shipments;

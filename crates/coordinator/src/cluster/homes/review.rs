@@ -1,18 +1,14 @@
 //! What a range needs next: other homes, more copies, a move, or fewer copies.
 //!
-//! A range is looked at when its copies have changed, when the workers have, and now and then. A blob
-//! that no worker is known to have any more is *lost*. The store then forgets that it had those files, so
-//! that the next night takes them in again.
+//! A range is looked at when its copies have changed, when the workers have, and now and then.
 
 use super::Move;
 use super::choice::Scales;
-use super::layers::Layer;
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
 use crate::tuning::{RECORD_HOLDERS_EVERY, REVIEW_HOMES_EVERY, STORE_STEP_BLOBS};
-use sluice_catalog::Change;
-use sluice_catalog::cohort::{Batch, Placement, Store, StoreChange, StoreId};
-use sluice_protocol::{BlobId, Members, Partition};
+use sluice_catalog::cohort::{Placement, StoreChange, StoreId};
+use sluice_protocol::BlobId;
 use sluice_slots::NodeId;
 use std::collections::BTreeMap;
 
@@ -80,7 +76,6 @@ impl Cluster {
         for blob in &lacking {
             self.replicas.fall_back_on_unconfirmed(*blob, &self.workers);
         }
-        let has_losses = lacking.iter().any(|blob| self.is_lost(*blob));
         let is_up = |holder: &NodeId| self.workers[*holder].up;
         let is_short = lacking.iter().any(|blob| self.replicas.holders(*blob).iter().any(is_up));
         let mut work = lacking.len();
@@ -89,13 +84,7 @@ impl Cluster {
         if is_calm && !is_short {
             work += self.drop_surplus(id);
         }
-        let is_undecided = has_losses && !self.do_without_lost(id);
-        if !is_calm
-            || is_stuck
-            || is_undecided
-            || self.homes[id].guest.is_some()
-            || self.wants_more_homes(id)
-        {
+        if !is_calm || is_stuck || self.homes[id].guest.is_some() || self.wants_more_homes(id) {
             self.homes.postponed.insert(id);
         }
         work
@@ -141,57 +130,6 @@ impl Cluster {
             }
         }
         work
-    }
-
-    /// The ranges in which a batch is lost, once its store has given it up.
-    pub fn lost_ranges(&self, store: &Store, batch: &Batch) -> impl Iterator<Item = Partition> {
-        let blobs = if batch.members.intersects(store.current()) { &[] } else { &batch.blobs[..] };
-        (0..).zip(blobs).filter(|(_, part)| self.is_lost(part.blob)).map(|(range, _)| range)
-    }
-
-    /// A worker that is down may have it for as long as it is on the roster.
-    fn is_lost(&self, blob: BlobId) -> bool {
-        let is_forgotten = |holder: &NodeId| {
-            let worker = &self.workers[*holder];
-            !worker.up && !self.meta.workers.contains(&worker.name)
-        };
-        self.replicas.holders(blob).iter().all(is_forgotten)
-            && !self.may_be_in_trash(blob)
-            && !self.may_be_joined(blob)
-    }
-
-    /// Has the store do without a range's lost blobs. Returns false if it is too early for that.
-    fn do_without_lost(&mut self, id: RangeId) -> bool {
-        let is_its =
-            |change: &Change| matches!(change, Change::Store(store, _) if *store == id.store);
-        if self.awaits_returns() || self.first_arrival().is_some() || self.proposed().any(is_its) {
-            return false;
-        }
-        let (store, mut members, mut changes) =
-            (&self.meta.stores[&id.store], Members::default(), Vec::new());
-        let layers = self.homes.stores[&id.store].layers.iter();
-        for layer in layers.filter(|layer| self.is_lost(layer.blobs()[id.range as usize].blob)) {
-            let spoils_head = store.head().is_some_and(|head| match layer {
-                Layer::Batch(batch) => batch.members.intersects(&head.members),
-                Layer::Version(version) => version.is(head),
-            });
-            if spoils_head && changes.is_empty() {
-                changes.push(StoreChange::DropHead);
-            }
-            if let Layer::Batch(batch) = layer {
-                members = members.union(&batch.members.intersection(store.current()));
-            }
-        }
-        if !members.is_empty() {
-            tracing::warn!(
-                dataset = store.dataset,
-                files = members.len(),
-                "a cohort store has lost files"
-            );
-            changes.push(StoreChange::Retire(members));
-        }
-        changes.into_iter().for_each(|change| self.propose(change.of(id.store), None));
-        true
     }
 
     fn record_placements(&mut self) {

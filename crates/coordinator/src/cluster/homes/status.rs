@@ -40,9 +40,13 @@ impl StoreSurvey {
         let is_moving =
             |id: &RangeId| cluster.homes[*id].targets().any(|to| cluster.lacks(*id, to) > 0);
         let ranges = (0..store.range_count()).map(|range| RangeId { store: store.id, range });
-        let is_up =
-            |name: &str| cluster.workers.find(name).is_some_and(|id| cluster.workers[id].up);
-        let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_up(name));
+        // A disk that a worker does without may come back too.
+        let is_whole = |name: &str| {
+            let worker = cluster.workers.find(name).map(|id| &cluster.workers[id]);
+            worker.is_some_and(|worker| worker.up && worker.failed_disks == 0)
+        };
+        let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_whole(name));
+        let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
         let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
@@ -51,8 +55,8 @@ impl StoreSurvey {
         StoreStatus {
             id: store.id.to_string(),
             kind: store.spec.program.kind.clone(),
-            files: files as u64,
-            lacking_files: store.lacking_files() as u64,
+            files: (files - lost) as u64,
+            lacking_files: (store.lacking_files() + lost) as u64,
             former_files: (store.held().len() - files - files_to_erase) as u64,
             files_to_erase: files_to_erase as u64,
             summary_to_erase: store.head_is_stale(),

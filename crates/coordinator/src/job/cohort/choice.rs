@@ -5,10 +5,10 @@
 //! So no reason names a file.
 
 use crate::cluster::Cluster;
+use sluice_catalog::Entry;
 pub(super) use sluice_catalog::cohort::may_write;
 use sluice_catalog::cohort::{Coverage, Store, StoreChange, StoreId};
 use sluice_catalog::limits::needs_store;
-use sluice_catalog::{Entry, MetaState};
 use sluice_protocol::{CohortUse, DataFile, Input, JobId, JobSpec, Members, Refusal, Reuse};
 use std::sync::Arc;
 
@@ -59,7 +59,7 @@ pub(in crate::job) fn coverage<'a>(
     let (meta, entry) = (cluster.meta(), dataset(cluster, spec)?);
     let (store, name) = (meta.store_for(spec), &entry.dataset.name);
     let coverage = match store {
-        Some(store) => without(meta, store, job, stale),
+        Some(store) => without(cluster, store, job, stale),
         None if spec.changes.is_none() => {
             return Err(Refusal::not_found(format!(
                 "{name} has no cohort store for these options yet"
@@ -100,12 +100,14 @@ pub(super) fn nothing_of(entry: &Entry, job: Option<JobId>) -> Coverage<'_> {
     Coverage { members: Members::default(), lacking, files, input_bytes }
 }
 
-fn without<'a>(
-    meta: &'a MetaState,
+/// What a store has of some input, besides its `stale` members and those that are lost.
+pub(super) fn without<'a>(
+    cluster: &'a Cluster,
     store: &Store,
     job: Option<JobId>,
     stale: &Members,
 ) -> Coverage<'a> {
+    let (meta, stale) = (cluster.meta(), &stale.union(&cluster.lost_members(store)));
     let mut coverage = meta.coverage(store, job);
     if coverage.members.intersects(stale) {
         coverage.lacking.extend(meta.files_of_members(store, job, stale));

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
+//! | [`rewritten`] | whether the files that it does not read are still those that the store has |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
 //! | [`steps`] | what each step is begun with |
@@ -21,6 +22,7 @@
 pub(super) mod choice;
 mod merging;
 mod night;
+mod rewritten;
 mod steps;
 mod upkeep;
 
@@ -102,7 +104,12 @@ impl Cohorts {
         }
         if cluster.now() >= self.review_at {
             self.review_at = cluster.now() + Duration::from_secs(1);
-            for id in steps_where(running, |step, job| steps::is_outdated(cluster, step, job)) {
+            let is_outdated = |step: &Step, job: &RunningJob| {
+                let night = job.core.goal.night().and_then(|night| self.nights.get(&night));
+                steps::is_outdated(cluster, step, job)
+                    || night.is_some_and(|night| night.has_better_step(cluster, step))
+            };
+            for id in steps_where(running, is_outdated) {
                 self.close(cluster, running, id);
             }
         }
@@ -151,7 +158,9 @@ impl Cohorts {
                 };
             }
             (Phase::Concluded(Conclusion::Fail(reason)), Some(night)) if !night.is_optional() => {
-                return night.fail(cluster, Some(job), reason);
+                if !night.fall_back_on_holders(cluster) {
+                    return night.fail(cluster, Some(job), reason);
+                }
             }
             (Phase::Concluded(Conclusion::Fail(reason)), night) => {
                 tracing::warn!(reason, "a step on the cohort store has failed");

@@ -9,10 +9,11 @@
 //! Each step is chosen from the catalog as it then is, so it does not matter which job or which leader has
 //! done the ones before. The user sees one job, whose report adds the steps up.
 
+use super::rewritten::RewriteCheck;
 use super::steps::{self, Order};
 use super::{Running, append_to, choice};
 use crate::cluster::Cluster;
-use crate::job::goal::Sponsor;
+use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
 use crate::tuning::MAX_TRIES;
@@ -41,6 +42,11 @@ pub(super) struct Night {
     appended: Members,
     /// The members that it replaces. Each serves other jobs until then, since its file may be gone.
     stale: Members,
+    /// The members that its present append makes again only because they cannot be read.
+    remade: Members,
+    /// Whether that has failed, so that it waits for their holders after all.
+    awaits_holders: bool,
+    rewritten: RewriteCheck,
     /// How many of its steps were in vain.
     setbacks: u32,
     /// What its steps have reported, and how many files they have read.
@@ -86,6 +92,9 @@ impl Night {
             is_optional: !needs_store(cluster.meta(), &record.spec),
             appended: Members::default(),
             stale: Members::default(),
+            remade: Members::default(),
+            awaits_holders: false,
+            rewritten: RewriteCheck::default(),
             setbacks: 0,
             so_far: JobReport::default(),
             read_files: 0,
@@ -122,7 +131,17 @@ impl Night {
         {
             self.stale = self.stale.union(&store.held().difference(&self.appended));
         }
-        let coverage = choice::coverage(cluster, Some(job), spec, &self.stale)?;
+        let absent = meta.store_for(spec).map(|store| self.absent(cluster, store));
+        let (absent, cover) = (absent.unwrap_or_default(), |stale: &Members| {
+            choice::coverage(cluster, Some(job), spec, stale)
+        });
+        let coverage = match cover(&self.stale.union(&absent)) {
+            Err(_) if !absent.is_empty() => {
+                self.awaits_holders = true;
+                cover(&self.stale)?
+            }
+            coverage => coverage?,
+        };
         self.count(&coverage);
         self.so_far.absent = entry.absent_for(Some(job));
         let Some(store) = meta.store_for(spec) else {
@@ -141,7 +160,26 @@ impl Night {
             let (baseline, warning) = meta.baseline(job, spec, || file_keys(cluster, job, spec))?;
             self.so_far.warnings = Vec::from_iter(warning);
             let members = coverage.members;
-            steps::check_not_lost(cluster, store, &members, &baseline)?;
+            if let Some(earlier) = steps::lost_baseline(cluster, store, &baseline) {
+                if meta.version_of(earlier).is_none() {
+                    cluster.propose(StoreChange::DropHead.of(id), None);
+                    return Ok(Next::Wait);
+                }
+                return Err(Refusal::failed(format!(
+                    "the output of job {earlier} is lost, and with it the list of its samples; bring \
+                     back a disk that has it, or else remove it with `sluice data rm job-{earlier}`, \
+                     and submit the job again"
+                )));
+            }
+            match self.rewritten.advance(cluster, job, id, &members.difference(&self.appended)) {
+                Ok(true) => {}
+                Ok(false) => return Ok(Next::Wait),
+                // Without the store it would count another copy of the old content.
+                Err(refusal) => {
+                    self.fail(cluster, None, refusal.reason);
+                    return Ok(Next::Wait);
+                }
+            }
             self.order(id).version(cluster, members, baseline)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {
@@ -151,6 +189,8 @@ impl Night {
             return Ok(Next::Wait);
         } else {
             let files = steps::round(&coverage.lacking);
+            let members = Members::from_iter(files.iter().filter_map(|file| store.member_of(file)));
+            self.remade = members.difference(&self.stale);
             self.order(id).append(cluster, files)
         };
         step.core.queued_for = self.elapsed(cluster);
@@ -183,11 +223,38 @@ impl Night {
         Ok(cluster.proposed().any(|change| match change {
             Change::Store(id, change) => match **change {
                 StoreChange::Open(_) => store.is_none() && !self.is_optional(),
-                StoreChange::Retire(_) => store == Some(*id),
+                StoreChange::Retire(_) | StoreChange::DropHead => store == Some(*id),
                 _ => false,
             },
             _ => false,
         }))
+    }
+
+    /// The members that it would rather make again than wait for. An optional night does without the store.
+    fn absent(&self, cluster: &Cluster, store: &Store) -> Members {
+        match self.is_optional || self.awaits_holders {
+            true => Members::default(),
+            false => cluster.absent_members(store),
+        }
+    }
+
+    /// Whether its step waits for members that it could make again, or makes some that have come back.
+    pub fn has_better_step(&self, cluster: &Cluster, step: &Step) -> bool {
+        let Some(store) = cluster.meta().stores.get(&step.store) else { return false };
+        match &step.work {
+            Work::Version(version) => {
+                self.absent(cluster, store).intersects(&version.order.members)
+            }
+            _ if self.remade.is_empty() => false,
+            _ => !self.remade.difference(&cluster.unreadable_members(store)).is_empty(),
+        }
+    }
+
+    /// Its step has failed. Says whether it can still wait for holders of what that was to make again.
+    pub fn fall_back_on_holders(&mut self, cluster: &Cluster) -> bool {
+        let Some(store) = cluster.meta().store_for(&self.spec) else { return false };
+        let may_return = !self.remade.difference(&cluster.lost_members(store)).is_empty();
+        may_return && !std::mem::replace(&mut self.awaits_holders, true)
     }
 
     fn order(&self, store: StoreId) -> Order<'_> {
@@ -294,6 +361,7 @@ impl Night {
     /// Closes a step that is not its last.
     pub fn end_step(&mut self, cluster: &mut Cluster, step: RunningJob) {
         self.take_leave_of(cluster, &step);
+        self.remade = Members::default();
         self.so_far = report::report(&step, cluster);
         self.read_files +=
             step.view(cluster).input.file_count() as u32 - step.stages.map.kept().reused_files();

@@ -104,7 +104,7 @@ impl Order<'_> {
         members: Members,
     ) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
-            cluster.begin_store_job(flow, store, &members, Vec::new());
+            cluster.begin_merge(flow, store, &members, &replaced);
             Work::Merge { replaced, members }
         })
     }
@@ -198,22 +198,12 @@ fn is_missed(
     })
 }
 
-/// Refuses a version that would wait for a blob which no worker has any more.
-pub(super) fn check_not_lost(
+/// The job since which a version is to tell its changes, if the list of that job's samples is lost.
+pub(super) fn lost_baseline(
     cluster: &Cluster,
     store: &Store,
-    members: &Members,
     baseline: &Option<Baseline>,
-) -> Result<(), Refusal> {
-    let lost = |store: &Store, members: &Members| {
-        let batches = store.batches_of(members);
-        Vec::from_iter(batches.filter_map(|batch| cluster.lost_ranges(store, batch).next()))
-    };
-    if !lost(store, members).is_empty() {
-        return Err(Refusal::failed(
-            "the cohort store has lost some of its files; submit the job again",
-        ));
-    }
+) -> Option<JobId> {
     let earlier = match baseline {
         Some(Baseline::Version(job, members, _)) => Some((job, store, members)),
         Some(Baseline::Wider(job, _)) => {
@@ -221,15 +211,9 @@ pub(super) fn check_not_lost(
         }
         Some(Baseline::Empty | Baseline::Output(..)) | None => None,
     };
-    match earlier {
-        Some((job, store, members)) if lost(store, members).contains(&LEDGER) => {
-            Err(Refusal::failed(format!(
-                "the output of job {job} is lost, and with it the list of its samples; remove it with \
-                 `sluice data rm job-{job}`, and submit the job again"
-            )))
-        }
-        _ => Ok(()),
-    }
+    let (job, store, members) = earlier?;
+    let mut batches = store.batches_of(members);
+    batches.any(|batch| cluster.is_lost(batch.blobs[LEDGER as usize].blob)).then_some(*job)
 }
 
 /// Whether something that a step was begun with is gone.
@@ -239,7 +223,7 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
         Work::Append(_) => !store.is_attached(),
         Work::Merge { replaced, .. } => {
             let found = store.batches().iter().filter(|batch| replaced.contains(&batch.id()));
-            found.filter(|batch| cluster.lost_ranges(store, batch).next().is_none()).count()
+            found.filter(|batch| cluster.lost_ranges(batch).next().is_none()).count()
                 < replaced.len()
         }
         Work::Version(version) => {
@@ -252,8 +236,8 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
                 || version.earlier.as_ref().is_some_and(is_gone)
                 || matches!(&version.order.baseline, Some(Baseline::Wider(job, blobs))
                     if cluster.meta().ledger_of(*job).as_ref() != Some(blobs))
-                || check_not_lost(cluster, store, &version.order.members, &version.order.baseline)
-                    .is_err()
+                || cluster.lost_members(store).intersects(&version.order.members)
+                || lost_baseline(cluster, store, &version.order.baseline).is_some()
         }
     }
 }

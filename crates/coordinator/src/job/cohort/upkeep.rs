@@ -265,7 +265,8 @@ impl Upkeep {
         // A batch that is lost must not hold up the others.
         let is_there = |blob| sites::is_available(cluster, &program, blob);
         let mut batches = Vec::from_iter(store.batches().iter().map(|batch| &**batch));
-        batches.retain(|batch| cluster.lost_ranges(store, batch).next().is_none());
+        let lost = cluster.lost_members(store);
+        batches.retain(|batch| !batch.members.intersects(&lost));
         batches.retain(|batch| tended.failures == 0 || batch.blobs.iter().all(is_there));
         let chore = next_chore(store, &batches)?;
         tended.due_since = Some(since);
@@ -277,8 +278,9 @@ impl Upkeep {
             _ => return None,
         };
         // Another revision may summarize otherwise under these options.
-        let can_move =
-            program.revision == store.spec.program.revision && tended.failed_moves < MAX_TRIES;
+        let can_move = program.revision == store.spec.program.revision
+            && tended.failed_moves < MAX_TRIES
+            && !lost.intersects(store.current());
         let spec = &JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
         let order = Order { store: id, spec, sponsor: Sponsor::Upkeep };
         let change = match chore {
@@ -328,8 +330,10 @@ impl Upkeep {
         {
             return Ok(());
         }
-        let coverage = store
-            .map_or_else(|| choice::nothing_of(entry, None), |store| meta.coverage(store, None));
+        let coverage = store.map_or_else(
+            || choice::nothing_of(entry, None),
+            |store| choice::without(cluster, store, None, &Members::default()),
+        );
         if !coverage.lacking.is_empty() {
             choice::check_appending(cluster, spec, store, &coverage)?;
         }

@@ -439,5 +439,5 @@ fn lacks_room(cluster: &Cluster, part: &Part) -> bool {
 }
 
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {
-    cluster.is_confirmable(part.blob)
+    cluster.is_durable(part.blob)
 }

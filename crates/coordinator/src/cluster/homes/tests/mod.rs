@@ -1,5 +1,6 @@
 //! Each test judges by what is on the workers' disks.
 
+mod protection;
 mod rig;
 
 use super::review::BLOBS_PER_RANGE;

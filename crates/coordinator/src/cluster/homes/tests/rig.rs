@@ -22,6 +22,7 @@ pub struct Worker {
     pub rack: usize,
     pub disk_bytes: u64,
     pub is_up: bool,
+    pub failed_disks: u32,
     pub blobs: BTreeSet<BlobId>,
     pub trash: BTreeSet<BlobId>,
     incoming: BTreeMap<TransferId, Vec<BlobId>>,
@@ -130,6 +131,7 @@ impl Rig {
             trash: worker.trash.iter().copied().collect(),
             rack: Some(worker.rack.to_string()),
             free_bytes: worker.free_bytes(),
+            failed_disks: worker.failed_disks,
             ..Inventory::default()
         });
         let hello =
@@ -210,7 +212,12 @@ impl Rig {
             parts.push(BasePart { blob, bytes: BLOB_BYTES, hash });
         }
         let until = self.cluster.now + Duration::from_secs(600);
-        while !parts.iter().all(|part| self.cluster.is_confirmable(part.blob)) {
+        while !parts.iter().all(|part| self.cluster.is_durable(part.blob)) {
+            for part in &parts {
+                if !self.cluster.is_durable(part.blob) {
+                    self.cluster.copy(part.blob, flow, Purpose::OutputCopy);
+                }
+            }
             assert!(self.step() < until, "a part gets no second copy");
         }
         parts
@@ -232,10 +239,10 @@ impl Rig {
     pub fn merge(&mut self, count: usize) -> Vec<BasePart> {
         let old = &self.store().batches()[..count];
         let had = old.iter().fold(Members::default(), |had, batch| had.union(&batch.members));
-        let replaced = old.iter().map(|batch| batch.id()).collect();
+        let replaced = Vec::from_iter(old.iter().map(|batch| batch.id()));
         let members = had.difference(&self.store().unneeded());
         let flow = Flow::Job(JobId(self.cluster.fresh_id()));
-        self.cluster.begin_store_job(flow, STORE, &members, Vec::new());
+        self.cluster.begin_merge(flow, STORE, &members, &replaced);
         let blobs = self.make(flow);
         self.change(StoreChange::Merge { replaced, members, blobs: blobs.clone() }.of(STORE));
         self.cluster.close_flow(flow);

@@ -1,0 +1,111 @@
+//! How well a store's batches are kept now: what a commit waits for, and what cannot be read.
+//!
+//! All of this is worked out from the copies of the moment, and none of it is logged. So a store never gives
+//! a batch up for being absent, and one that comes back with a late disk is simply there again.
+
+use crate::cluster::Cluster;
+use crate::cluster::holdings::RangeId;
+use crate::tuning::MAX_PATIENCE;
+use sluice_catalog::cohort::{Batch, Store};
+use sluice_protocol::{BasePart, BlobId, Members, Partition};
+use sluice_slots::NodeId;
+
+impl Cluster {
+    /// The blobs of these members' batches that have fewer copies than a commit needs. A copy on a draining
+    /// worker counts, since that is not drained before the copy is replaced.
+    pub fn short_of_copies(
+        &self,
+        store: &Store,
+        members: &Members,
+    ) -> impl Iterator<Item = BasePart> {
+        let needed = self.store_copies().confirmed_at().into();
+        let short = self.blobs_with_fewer(store, needed);
+        short.filter(|(batch, _)| batch.members.intersects(members)).map(|(_, part)| part)
+    }
+
+    /// Whether any of a store's blobs is being copied.
+    pub fn is_shipping(&self, store: &Store) -> bool {
+        let mut ranges = (0..store.range_count()).map(|range| RangeId { store: store.id, range });
+        ranges.any(|id| self.homes.shipments.is_under_way(id))
+    }
+
+    /// Whether a part may be committed. A rewritten batch needs as many copies as those that it replaces have.
+    pub fn is_durable(&self, part: BlobId) -> bool {
+        let had = |old| self.spread_of_staying(self.replicas.holders(old)).copies();
+        let most = self.blobs_replaced_by(part).map(had).max();
+        self.is_confirmable(part)
+            && most.is_none_or(|most| had(part) >= most.min(self.wanted_copies(part).into()))
+    }
+
+    /// The members of whose batches some blob is on no worker that is up.
+    pub fn unreadable_members(&self, store: &Store) -> Members {
+        self.unreadable_where(store, |_| true)
+    }
+
+    /// Those of them that are no longer worth waiting for, if their files can be read.
+    pub fn absent_members(&self, store: &Store) -> Members {
+        let is_long_gone = |worker: NodeId| {
+            let worker = &self.workers[worker];
+            !worker.up && self.now - worker.since.unwrap_or(self.term.began()) > MAX_PATIENCE
+        };
+        self.unreadable_where(store, |blob| {
+            self.is_only_on(blob, |worker| is_long_gone(worker) || self.is_off_roster(worker))
+        })
+    }
+
+    /// Those of them that are *lost*: no worker on the roster is known to have some blob of theirs.
+    pub fn lost_members(&self, store: &Store) -> Members {
+        self.unreadable_where(store, |blob| self.is_lost(blob))
+    }
+
+    /// The ranges in which a batch is lost.
+    pub fn lost_ranges(&self, batch: &Batch) -> impl Iterator<Item = Partition> {
+        (0..).zip(&batch.blobs).filter(|(_, part)| self.is_lost(part.blob)).map(|(range, _)| range)
+    }
+
+    pub fn is_lost(&self, blob: BlobId) -> bool {
+        self.is_only_on(blob, |worker| self.is_off_roster(worker))
+    }
+
+    fn is_off_roster(&self, worker: NodeId) -> bool {
+        !self.workers[worker].up && !self.meta.workers.contains(&self.workers[worker].name)
+    }
+
+    /// Whether only such workers can have a blob. That is not known while others may be about to join.
+    fn is_only_on(&self, blob: BlobId, is_such: impl Fn(NodeId) -> bool) -> bool {
+        self.replicas.holders(blob).iter().copied().chain(self.trashes_with(blob)).all(is_such)
+            && !self.may_be_joined(blob)
+            && !self.awaits_returns()
+            && self.first_arrival().is_none()
+    }
+
+    fn unreadable_where(&self, store: &Store, counts: impl Fn(BlobId) -> bool) -> Members {
+        let mut members = Members::default();
+        for (batch, part) in self.blobs_with_fewer(store, 1) {
+            if !members.intersects(&batch.members) && counts(part.blob) {
+                members = members.union(&batch.members);
+            }
+        }
+        members
+    }
+
+    /// The batches' blobs that have fewer copies than this on workers that are up. It looks at no blob of a
+    /// range that enough workers have whole.
+    fn blobs_with_fewer<'a>(
+        &self,
+        store: &'a Store,
+        copies: u32,
+    ) -> impl Iterator<Item = (&'a Batch, BasePart)> {
+        let ranges = (0..store.range_count()).filter(move |&range| {
+            let id = RangeId { store: store.id, range };
+            let holders = self.replicas.holdings.holders(id);
+            self.count_copies(holders.filter(|holder| self.lacks(id, *holder) == 0)).0 < copies
+        });
+        let blobs = ranges.flat_map(|range| {
+            store.batches().iter().map(move |batch| (&**batch, batch.blobs[range as usize]))
+        });
+        blobs.filter(move |(_, part)| {
+            self.count_copies(self.replicas.holders(part.blob).iter().copied()).0 < copies
+        })
+    }
+}

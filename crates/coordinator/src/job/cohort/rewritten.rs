@@ -1,0 +1,112 @@
+//! Whether an adopted file that a night takes from the store has been rewritten under its name.
+//!
+//! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
+//! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
+//! every holder that is up is [asked](Question::Rewritten), and the night fails if any has found such a file.
+//! A holder that is down, or whose disk does not answer, is not waited for.
+
+use crate::cluster::Cluster;
+use crate::cluster::examinations::Examined;
+use crate::tuning::MAX_LOOK_BYTES;
+use sluice_catalog::cohort::StoreId;
+use sluice_protocol::{AdoptedCopy, Finding, JobId, Members, Question, Refusal};
+use sluice_slots::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct RewriteCheck {
+    /// The workers whose copies have been listed.
+    met: BTreeSet<NodeId>,
+    /// Those of them that have more to say.
+    holders: BTreeMap<NodeId, Holder>,
+}
+
+#[derive(Default)]
+struct Holder {
+    /// Each copy, with its file's name.
+    unasked: Vec<(String, AdoptedCopy)>,
+    /// The examination that it is at, and the names of the files in it.
+    asked: Option<(u64, Vec<String>)>,
+}
+
+impl RewriteCheck {
+    /// Goes on asking about the files of these members. Says whether all answers are in.
+    pub fn advance(
+        &mut self,
+        cluster: &mut Cluster,
+        job: JobId,
+        store: StoreId,
+        members: &Members,
+    ) -> Result<bool, Refusal> {
+        self.meet_holders(cluster, job, store, members);
+        for (worker, mut holder) in std::mem::take(&mut self.holders) {
+            let examined = holder.asked.as_ref().map(|(number, _)| cluster.take_examined(*number));
+            match examined {
+                None => holder.ask(cluster, worker),
+                Some(None) => {}
+                Some(Some(Examined::Done(findings))) => {
+                    let names = holder.asked.take().into_iter().flat_map(|(_, names)| names);
+                    let mut answers = names.zip(findings);
+                    match answers.find(|(_, finding)| *finding == Finding::Rewritten(true)) {
+                        Some((file, _)) => return Err(refusal(cluster, store, worker, &file)),
+                        None => holder.ask(cluster, worker),
+                    }
+                }
+                Some(Some(Examined::Stuck)) => continue,
+                Some(Some(Examined::Interrupted)) => {
+                    self.met.remove(&worker);
+                    continue;
+                }
+            }
+            self.holders.extend(holder.asked.is_some().then_some((worker, holder)));
+        }
+        Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none())
+    }
+
+    fn unmet<'a>(&self, cluster: &'a Cluster) -> impl Iterator<Item = (&'a String, NodeId)> {
+        let workers = cluster.workers().iter();
+        let unmet = workers.filter(|(id, worker)| worker.up && !self.met.contains(id));
+        unmet.map(|(id, worker)| (&worker.name, id))
+    }
+
+    fn meet_holders(&mut self, cluster: &Cluster, job: JobId, store: StoreId, members: &Members) {
+        let (meta, new) = (cluster.meta(), BTreeMap::from_iter(self.unmet(cluster)));
+        self.met.extend(new.values());
+        let store = &meta.stores[&store];
+        if new.is_empty() {
+            return;
+        }
+        for file in meta.files_of_members(store, Some(job), members) {
+            for (worker, listed) in file.adopted_copies() {
+                let Some(worker) = new.get(worker) else { continue };
+                let (listed, bytes, hash) = (listed.clone(), file.bytes, file.hash);
+                let copy = AdoptedCopy { listed, bytes, hash, drain: None };
+                self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), copy));
+            }
+        }
+    }
+}
+
+impl Holder {
+    /// Asks about as many of the copies that are left as fit a message.
+    fn ask(&mut self, cluster: &mut Cluster, worker: NodeId) {
+        let (mut names, mut questions, mut size) = (Vec::new(), Vec::new(), 0);
+        while size < MAX_LOOK_BYTES
+            && let Some((name, copy)) = self.unasked.pop()
+        {
+            size += copy.listed.path.len() + 64;
+            names.push(name);
+            questions.push(Question::Rewritten(copy));
+        }
+        self.asked = (size > 0).then(|| (cluster.examine(worker, None, questions), names));
+    }
+}
+
+fn refusal(cluster: &Cluster, store: StoreId, worker: NodeId, file: &str) -> Refusal {
+    let (dataset, worker) =
+        (&cluster.meta().stores[&store].dataset, &cluster.workers()[worker].name);
+    Refusal::conflict(format!(
+        "{file} has changed on {worker} since it was adopted; to count what it has now, run `sluice data \
+         add {dataset} --replace --adopt FOLDER {file}`, or else put the old content back or delete that copy"
+    ))
+}
