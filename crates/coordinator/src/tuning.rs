@@ -345,6 +345,8 @@ pub const EARLY_TRANSFERS_A_SECOND: f64 = 1400.0;
 
 /// A worker flushes at most so many times in a job.
 pub const MAX_FLUSHES_PER_WORKER: f64 = 100.0;
+/// The most runs in one map output. Its report has a few kilobytes for each file, and must fit in a message.
+pub const MAX_RUNS_PER_FLUSH: usize = 4096;
 /// The shortest time between two flushes of a worker, in seconds.
 pub const MIN_FLUSH_INTERVAL_S: f64 = 0.1;
 /// The switch keeps at least this many seconds of work queued, to cover the time that a flush

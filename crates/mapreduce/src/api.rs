@@ -464,7 +464,7 @@ pub trait Emit {
     fn premise(&mut self, hash: u64);
     /// Says that the input has a name which the job's [`Cautions::marks`] may ask for.
     fn mark(&mut self, hash: u64);
-    /// Says which reads the split has given to which labels. The job fails if two files give a label the
+    /// Says which reads the split has given to which labels. The job fails if two files have the
     /// same and it [refuses equal inputs](Job::refuses_equal_inputs), or if two give a label their name.
     fn reads(&mut self, reads: FileReads);
     /// Claims that the input is ordered: no record that comes from a later place in this file will

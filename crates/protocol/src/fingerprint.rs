@@ -1,20 +1,19 @@
-//! Tells when two files would give a sample the same reads, or would be one sample only by their names.
+//! Tells when two files have the same reads, or would be one sample only by their names.
 //!
-//! A mapper sums up the reads of each read group in a [`Fingerprint`], which depends neither on their
-//! order nor on the file's format or splits. Fingerprints add up, so that of a merged file is the sum
-//! of its lanes'. They travel with the runs, kept ones too, and are compared once all of the input is
+//! A mapper draws a [`ReadSample`], which shows reads that two files share. It also sums up the reads of each
+//! read group in a [`Fingerprint`]. That shows a whole copy even of reads that are too few or too plain to be
+//! recognized singly, and it is all that version 6 stored of a file. Neither depends on the reads' order or on
+//! the file's splits. They travel with the runs, kept ones too, and are compared once all of the input is
 //! mapped, on a cluster as on one machine. See journal/same-reads-twice.md.
 
-use crate::RecordTotals;
 use crate::cautions::quoted;
+use crate::encoding::since;
+use crate::read_sample::find_overlap;
+use crate::{ReadSample, RecordTotals};
 use serde::{Deserialize, Serialize};
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::AddAssign;
-
-/// The steps that one job may spend on looking for lanes that add up to a merged file. The leader does
-/// nothing else meanwhile.
-const MAX_SEARCH_STEPS: usize = 1 << 23;
 
 /// Stands for some reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,14 +53,6 @@ impl AddAssign for Fingerprint {
     }
 }
 
-impl Fingerprint {
-    fn has_the_reads_of(&self, other: &Fingerprint) -> bool {
-        let Some((ours, theirs)) = self.first.zip(other.first) else { return false };
-        let by_names = ours.names.zip(theirs.names).map(|(a, b)| a == b);
-        self.totals == other.totals && by_names.unwrap_or(ours.qualities == theirs.qualities)
-    }
-}
-
 /// The reads of one read group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lane {
@@ -88,6 +79,9 @@ pub struct FileReads {
     pub named_after_file: Option<String>,
     /// The read groups that got their sample by their ID alone, each with the sample that the file says.
     pub named_by_group: BTreeMap<String, String>,
+    /// Some of the reads that count, unless version 6 has mapped them.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub sample: ReadSample,
 }
 
 impl FileReads {
@@ -97,6 +91,7 @@ impl FileReads {
             let ours = self.lanes.entry(sample.clone()).or_default();
             lanes.iter().for_each(|(group, lane)| *ours.entry(*group).or_default() += *lane);
         }
+        self.sample.absorb(&other.sample);
         if self.named_by_group.is_empty() {
             self.named_by_group.clone_from(&other.named_by_group);
         }
@@ -139,132 +134,86 @@ pub fn compare_reads(files: &[(&str, FileReads)], refuses_duplicates: bool) -> R
 /// Reads of one sample, and the number of their file.
 type Portion = (Fingerprint, usize);
 
-/// What the files give one sample.
-#[derive(Default)]
-struct Portions {
-    /// All that each file gives.
-    files: Vec<Portion>,
-    /// Each read group of a file that has several.
-    groups: Vec<Portion>,
-}
-
 fn refuse_duplicates(files: &[(&str, FileReads)]) -> Result<(), String> {
-    let views: [fn(&Lane) -> Fingerprint; 2] = [|lane| lane.counted, |lane| lane.mapped];
-    for view in views {
-        let mut samples = BTreeMap::<_, Portions>::new();
-        for (file, (_, reads)) in files.iter().enumerate() {
-            for (sample, lanes) in &reads.lanes {
-                let (portions, mut whole) = (samples.entry(sample).or_default(), Lane::default());
-                lanes.values().for_each(|lane| whole += *lane);
-                let portion = |lane: &Lane| lane.counted.first.map(|_| (view(lane), file));
-                portions.files.extend(portion(&whole));
-                if lanes.len() > 1 {
-                    portions.groups.extend(lanes.values().filter_map(portion));
-                }
-            }
-        }
-        samples.retain(|_, portions| portions.files.len() > 1);
-        let searches: usize = samples.values().map(|all| all.files.len() + all.groups.len()).sum();
-        for (sample, mut portions) in samples {
-            let steps = MAX_SEARCH_STEPS / searches;
-            let Some((file, others)) = portions.equal_pair().or_else(|| portions.merged(steps))
-            else {
-                continue;
-            };
-            let shown = Vec::from_iter(others.iter().take(10).map(|other| files[*other].0));
-            let more = if others.len() > shown.len() { " and others" } else { "" };
-            let whom = match sample.is_empty() {
-                true => "their samples".into(),
-                false => format!("the sample {}", quoted(sample)),
-            };
-            return Err(format!(
-                "{} gives {whom} the same reads as {}{more}, so they would count twice; \
-                 leave either out, or give --allow-duplicates",
-                files[file].0,
-                shown.join(" with ")
-            ));
-        }
-    }
-    Ok(())
+    let mut files = Vec::from_iter(files);
+    files.sort_by_key(|(name, _)| name);
+    let reads = Vec::from_iter(files.iter().map(|(_, reads)| reads));
+    let Some(pair) = find_equal_sums(&reads).or_else(|| find_overlap(&reads)) else {
+        return Ok(());
+    };
+    let [one, other] = pair.map(|file| files[file].0);
+    Err(format!(
+        "{one} and {other} have the same reads, in whole or in part, so those would count twice; \
+         leave either out, or give --allow-duplicates"
+    ))
 }
 
-impl Portions {
-    /// A file, and another one that has all of its reads or of one of its groups'.
-    fn equal_pair(&self) -> Option<(usize, Vec<usize>)> {
-        /// How a portion can be recognized, besides by its totals.
-        #[derive(PartialEq, Eq, Hash)]
-        enum Sign {
-            Names(u64),
-            QualitiesOfNamed(u64),
-            QualitiesOfNameless(u64),
-        }
-        use Sign::*;
-        let mut portions = Vec::from_iter(self.files.iter().chain(&self.groups));
-        portions.sort_by_key(|(_, file)| *file);
-        let mut earliest = HashMap::new();
-        for &(Fingerprint { totals, first }, file) in portions {
-            let Some(FirstReads { names, qualities, .. }) = first else { continue };
-            let key = |sign| (totals.records, totals.checksum, sign);
-            let sought =
-                [names.map_or(QualitiesOfNamed(qualities), Names), QualitiesOfNameless(qualities)];
-            let mut found = sought.into_iter().filter_map(|sign| earliest.get(&key(sign)).copied());
-            if let Some(other) = found.find(|other| *other != file) {
-                return Some((other, vec![file]));
-            }
-            let own = names.map_or(QualitiesOfNameless(qualities), |_| QualitiesOfNamed(qualities));
-            for sign in names.map(Names).into_iter().chain([own]) {
-                earliest.entry(key(sign)).or_insert(file);
-            }
-        }
-        None
-    }
-
-    /// A file in which several others have become one read group, or have lost theirs, and those others.
-    fn merged(&mut self, steps: usize) -> Option<(usize, Vec<usize>)> {
-        self.files.sort_by_key(|(reads, _)| (Reverse(reads.totals.records), reads.totals.checksum));
-        let mut reads_from = vec![0u64; self.files.len() + 1];
-        for (index, (reads, _)) in self.files.iter().enumerate().rev() {
-            reads_from[index] = reads_from[index + 1].saturating_add(reads.totals.records);
-        }
-        let lanes_of = |whole| self.adding_up_to(whole, &reads_from, steps);
-        self.files.iter().chain(&self.groups).find_map(|whole| Some((whole.1, lanes_of(whole)?)))
-    }
-
-    /// Tries the sets of smaller files that have as many reads as `whole`, depth first. `reads_from`
-    /// has the number of reads in the files from each one on.
-    fn adding_up_to(
-        &self,
-        whole: &Portion,
-        reads_from: &[u64],
-        steps: usize,
-    ) -> Option<Vec<usize>> {
-        let (wanted, place) = (whole.0.totals.records, whole.0.first?.place);
-        let mut next = self.files.partition_point(|(reads, _)| reads.totals.records >= wanted);
-        // Each file that is taken, with the sum before it.
-        let (mut taken, mut sum) = (Vec::new(), Fingerprint::default());
-        for _ in 0..steps {
-            let missing = wanted - sum.totals.records;
-            if missing == 0 && sum.has_the_reads_of(&whole.0) {
-                let mut files = Vec::from_iter(
-                    taken.iter().map(|&(index, _): &(usize, _)| self.files[index].1),
-                );
-                files.sort_unstable();
-                return Some(files);
-            }
-            if missing == 0 || reads_from[next] < missing {
-                (next, sum) = taken.pop()?;
-            } else {
-                let (reads, file) = self.files[next];
-                let fits = reads.totals.records <= missing && reads.first?.place >= place;
-                if fits && file != whole.1 {
-                    taken.push((next, sum));
-                    sum += reads;
+/// Two files that give a sample exactly the same, each with all of its reads or with one read group.
+fn find_equal_sums(files: &[&FileReads]) -> Option<[usize; 2]> {
+    let views: [fn(&Lane) -> Fingerprint; 2] = [|lane| lane.counted, |lane| lane.mapped];
+    views.into_iter().find_map(|view| {
+        let mut samples = BTreeMap::<_, Vec<Portion>>::new();
+        // A merge of all that version 6 has mapped of a sample can be known only by its sum.
+        let mut unsampled = BTreeMap::<_, Portion>::new();
+        for (file, reads) in files.iter().enumerate() {
+            for (sample, lanes) in &reads.lanes {
+                let mut whole = Lane::default();
+                lanes.values().for_each(|lane| whole += *lane);
+                if reads.sample.is_empty() && whole.counted.totals.records > 0 {
+                    unsampled.entry(sample).or_insert((Fingerprint::default(), file)).0 +=
+                        view(&whole);
                 }
+                let all = lanes.values().chain((lanes.len() > 1).then_some(&whole));
+                let counting = all.filter(|lane| lane.counted.totals.records > 0);
+                samples.entry(sample).or_default().extend(counting.map(|lane| (view(lane), file)));
             }
-            next += 1;
         }
-        None
+        for (sample, sum) in unsampled.into_iter().filter(|(_, sum)| sum.0.totals.records > 0) {
+            samples.entry(sample).or_default().push(sum);
+        }
+        let mut several = samples.values().filter(|portions| portions.len() > 1);
+        several.find_map(|portions| equal_pair(portions).or_else(|| equal_starts(portions, files)))
+    })
+}
+
+/// The files of two equal portions.
+fn equal_pair(portions: &[Portion]) -> Option<[usize; 2]> {
+    /// How a portion can be recognized, besides by its totals.
+    #[derive(PartialEq, Eq, Hash)]
+    enum Sign {
+        Names(u64),
+        QualitiesOfNamed(u64),
+        QualitiesOfNameless(u64),
     }
+    use Sign::*;
+    let mut earliest = HashMap::new();
+    for &(Fingerprint { totals, first }, file) in portions {
+        let Some(FirstReads { names, qualities, .. }) = first else { continue };
+        let key = |sign| (totals.records, totals.checksum, sign);
+        let sought =
+            [names.map_or(QualitiesOfNamed(qualities), Names), QualitiesOfNameless(qualities)];
+        let mut found = sought.into_iter().filter_map(|sign| earliest.get(&key(sign)).copied());
+        if let Some(other) = found.find(|other| *other != file) {
+            return Some([other, file]);
+        }
+        let own = names.map_or(QualitiesOfNameless(qualities), |_| QualitiesOfNamed(qualities));
+        for sign in names.map(Names).into_iter().chain([own]) {
+            earliest.entry(key(sign)).or_insert(file);
+        }
+    }
+    None
+}
+
+/// A file that has no [`ReadSample`], and one that has, whose first reads agree in their bases, names and
+/// qualities. Those are the only reads that version 6 has described.
+fn equal_starts(portions: &[Portion], files: &[&FileReads]) -> Option<[usize; 2]> {
+    let starts = |are_sampled: bool| {
+        let due =
+            portions.iter().filter(move |(_, file)| files[*file].sample.is_empty() != are_sampled);
+        due.filter_map(|(reads, file)| Some(((reads.first?.names, reads.first?.qualities), *file)))
+    };
+    let unsampled = HashMap::<_, _>::from_iter(starts(false));
+    starts(true).find_map(|(start, file)| Some([*unsampled.get(&start)?, file]))
 }
 
 #[cfg(test)]
@@ -292,13 +241,11 @@ mod tests {
     }
 
     #[test]
-    fn lanes_are_found_among_other_files_however_they_were_merged() {
+    fn equal_files_and_groups_are_found_by_their_sums_alone() {
         for (files, named) in [
-            (&["ab", "x", "ba"][..], "ab gives the sample s the same reads as ba,"),
-            (&["ab cd", "dc xy"], "ab cd gives the sample s the same reads as dc xy,"),
-            (&["ab cd", "ac bd"], "ab cd gives the sample s the same reads as ac bd,"),
-            (&["xy", "ab", "abcde", "z", "c", "wvu", "d e"], "as ab with c with d e,"),
-            (&["a", "b", "ba xyz"], "ba xyz gives the sample s the same reads as a with b,"),
+            (&["ab", "x", "ba"][..], "ab and ba have the same reads"),
+            (&["ab cd", "dc xy"], "ab cd and dc xy have the same reads"),
+            (&["ab cd", "ac bd"], "ab cd and ac bd have the same reads"),
         ] {
             let refusal = judge(files).unwrap_err();
             assert!(refusal.contains(named), "{refusal}");
@@ -306,17 +253,5 @@ mod tests {
         for files in [&["ab", "AB"][..], &["ab", "A", "B"], &["", ""], &["ab ab", "c"]] {
             assert_eq!(judge(files), Ok(()));
         }
-    }
-
-    #[test]
-    fn the_search_ends_among_very_many_small_files() {
-        let sized = |number: u64| {
-            let totals = RecordTotals { records: 1 + number % 500, checksum: number << 32 | 1 };
-            let first = Some(FirstReads { place: 0, names: Some(1 << 40 | number), qualities: 0 });
-            let counted = Fingerprint { totals, first };
-            let lanes = [("pooled".into(), [(0, Lane { counted, mapped: counted })].into())].into();
-            ("any", FileReads { lanes, ..FileReads::default() })
-        };
-        assert_eq!(compare_reads(&Vec::from_iter((0..20_000).map(sized)), true), Ok(()));
     }
 }

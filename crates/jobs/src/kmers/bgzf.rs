@@ -6,6 +6,7 @@
 //! guess. If anything is not a sound block, the file is declared indivisible: it is then read as
 //! ordinary gzip, which it may well be, and any damage is reported from there.
 
+use super::same_reads::Sampling;
 use super::scanner::{Scanner, ignore};
 use super::{Sink, fasta, fastq, uncertain_if, unknown_format};
 use flate2::bufread::GzDecoder;
@@ -27,6 +28,7 @@ pub fn read_split(
     split: &InputSplit<'_>,
     overlap: usize,
     sink: &mut impl Sink,
+    sampling: &mut Sampling,
 ) -> Result<RecordBoundaries> {
     let head = InputSplit { range: 0..0, ..*split };
     let is_fastq = match open(&head, 0, split.name)?.peek()? {
@@ -45,7 +47,7 @@ pub fn read_split(
     let is_ours = |text: &Scanner<'_, Blocks<'_>>| text.source().last_block < split.range.end;
     let mut read = || {
         if is_fastq {
-            while is_ours(&text) && fastq::read_record(&mut text, sink)? {}
+            fastq::read_records(&mut text, is_ours, sink, sampling)?;
             return position(&mut text);
         }
         let has_lines = is_ours(&text);

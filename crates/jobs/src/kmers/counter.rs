@@ -3,7 +3,8 @@
 //! A key is two bits a base, first base highest, so keys order as their spellings do.
 
 use crate::counts;
-use sluice_mapreduce::{Emit, Result};
+use sluice_mapreduce::{Emit, RecordTotals, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 const NOT_A_BASE: u8 = 4;
 const CODES: [u8; 256] = {
@@ -47,7 +48,8 @@ pub struct Counter<'a> {
     /// records.
     batch: Vec<u64>,
     batch_limit: usize,
-    kmers: u64,
+    /// The number of the k-mers that have been emitted, and the sum of their hashes.
+    totals: RecordTotals,
 }
 
 impl<'a> Counter<'a> {
@@ -55,7 +57,8 @@ impl<'a> Counter<'a> {
         let (forward, reverse) = (vec![0; k.div_ceil(32)], vec![0; k.div_ceil(32)]);
         // A power of two, so that the batch's doubling ends on it.
         let batch_limit = 1 << (memory_bytes / 12).max(1).ilog2();
-        Counter { k, out, streak: 0, forward, reverse, batch: Vec::new(), batch_limit, kmers: 0 }
+        let (batch, totals) = Default::default();
+        Counter { k, out, streak: 0, forward, reverse, batch, batch_limit, totals }
     }
 
     /// Continues the sequence. Any byte that is not a base breaks it.
@@ -63,19 +66,27 @@ impl<'a> Counter<'a> {
         if self.k <= 32 { self.extend_short(sequence) } else { self.extend_long(sequence) }
     }
 
-    /// Emits the k-mers that are still buffered.
-    pub fn flush(&mut self) -> Result<()> {
-        self.out.count("kmers", std::mem::take(&mut self.kmers) + self.batch.len() as u64);
-        self.batch.sort_unstable();
-        for same in self.batch.chunk_by(u64::eq) {
-            counts::emit(
-                self.out,
-                &same[0].to_be_bytes()[..self.k.div_ceil(4)],
-                same.len() as u64,
-            )?;
+    /// Emits the k-mers that are still buffered, and returns the totals of all.
+    pub fn finish(mut self) -> Result<RecordTotals> {
+        self.flush()?;
+        self.out.count("kmers", self.totals.records);
+        Ok(self.totals)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        let mut batch = std::mem::take(&mut self.batch);
+        batch.sort_unstable();
+        for same in batch.chunk_by(u64::eq) {
+            self.emit(&same[0].to_be_bytes()[..self.k.div_ceil(4)], same.len() as u64)?;
         }
-        self.batch.clear();
+        batch.clear();
+        self.batch = batch;
         Ok(())
+    }
+
+    fn emit(&mut self, key: &[u8], count: u64) -> Result<()> {
+        self.totals += RecordTotals { records: count, checksum: xxh3_64(key).wrapping_mul(count) };
+        counts::emit(self.out, key, count)
     }
 
     /// How far the last base of a k-mer lies from the bottom of its word.
@@ -123,8 +134,7 @@ impl<'a> Counter<'a> {
                 key.extend(
                     (&self.forward).min(&self.reverse).iter().flat_map(|word| word.to_be_bytes()),
                 );
-                counts::emit(self.out, &key[..self.k.div_ceil(4)], 1)?;
-                self.kmers += 1;
+                self.emit(&key[..self.k.div_ceil(4)], 1)?;
             }
         }
         Ok(())

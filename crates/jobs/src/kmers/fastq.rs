@@ -4,6 +4,7 @@
 //! where its first record is: at the first such line from which two records parse. The record
 //! boundaries catch a wrong guess. A record belongs to the split that holds the newline before it.
 
+use super::same_reads::{Record, Sampling, append};
 use super::scanner::{Scanner, ignore, is_name};
 use super::{BREAK, Sink, uncertain_if};
 use sluice_mapreduce::{Failure, InputSplit, Reader, RecordBoundaries, Result};
@@ -13,21 +14,30 @@ use std::io::BufRead;
 /// begins.
 pub const MAX_CANDIDATES: usize = 64;
 
-pub fn read_split(split: &InputSplit<'_>, sink: &mut impl Sink) -> Result<RecordBoundaries> {
+pub fn read_split(
+    split: &InputSplit<'_>,
+    sink: &mut impl Sink,
+    sampling: &mut Sampling,
+) -> Result<RecordBoundaries> {
     let known = split.first.or((split.range.start == 0).then_some(0));
     let first = known.map_or_else(|| guess_first(split), Ok)?;
     let mut text = Scanner::new(Reader::new(split, first), split.name, first);
-    read_records(&mut text, split.range.end, sink).map_err(uncertain_if(known.is_none()))?;
+    read_records(&mut text, |text| text.position <= split.range.end, sink, sampling)
+        .map_err(uncertain_if(known.is_none()))?;
     Ok(RecordBoundaries { first, next: text.position })
 }
 
-/// Reads the records that begin at or before `last`.
-pub fn read_records(
-    text: &mut Scanner<'_, impl BufRead>,
-    last: u64,
+/// Reads records for as long as the next one `is_ours`.
+pub fn read_records<R: BufRead>(
+    text: &mut Scanner<'_, R>,
+    is_ours: impl Fn(&Scanner<'_, R>) -> bool,
     sink: &mut impl Sink,
+    sampling: &mut Sampling,
 ) -> Result<()> {
-    while text.position <= last && read_record(text, sink)? {}
+    let record = &mut Record::default();
+    while is_ours(text) && read_record(text, sink, record)? {
+        sampling.add(record);
+    }
     Ok(())
 }
 
@@ -51,7 +61,8 @@ fn guess_first(split: &InputSplit<'_>) -> Result<u64> {
 
 /// Whether two records parse from here, or the text ends after fewer.
 pub fn begins_here(mut text: Scanner<'_, impl BufRead>) -> Result<bool> {
-    match read_record(&mut text, &mut ignore).and_then(|_| read_record(&mut text, &mut ignore)) {
+    let mut read = || read_record(&mut text, &mut ignore, &mut Record::default());
+    match read().and_then(|_| read()) {
         Ok(_) => Ok(true),
         Err(Failure::Input(_)) => Ok(false),
         Err(failure) => Err(failure),
@@ -64,15 +75,23 @@ pub fn no_record(split: &InputSplit<'_>) -> Failure {
 }
 
 /// Reads a record and any blank lines after it. Returns false at the end of the text.
-pub fn read_record(text: &mut Scanner<'_, impl BufRead>, sink: &mut impl Sink) -> Result<bool> {
+fn read_record(
+    text: &mut Scanner<'_, impl BufRead>,
+    sink: &mut impl Sink,
+    record: &mut Record,
+) -> Result<bool> {
+    [&mut record.title, &mut record.bases, &mut record.qualities].into_iter().for_each(Vec::clear);
     let start = text.position;
     match text.peek()? {
         None => return Ok(false),
-        Some(b'@') => text.line(("a name", is_name), &mut ignore)?,
+        Some(b'@') => {
+            text.line(("a name", is_name), &mut |piece| append(&mut record.title, piece))?
+        }
         Some(_) => return Err(text.damage(start, "a record should begin here, with `@`")),
     };
     let is_base = |byte: u8| byte.is_ascii_alphabetic() | matches!(byte, b'.' | b'-' | b'*' | b'=');
     let mut bases = 0;
+    let take = &mut |piece: &[u8]| append(&mut record.bases, piece).and_then(|()| sink(piece));
     loop {
         match text.peek()? {
             None => {
@@ -81,14 +100,15 @@ pub fn read_record(text: &mut Scanner<'_, impl BufRead>, sink: &mut impl Sink) -
                 );
             }
             Some(b'+') => break,
-            Some(_) => bases += text.line(("a sequence", is_base), sink)?,
+            Some(_) => bases += text.line(("a sequence", is_base), take)?,
         }
     }
     sink(BREAK)?;
     text.line(("a name", is_name), &mut ignore)?;
-    let mut qualities = 0;
+    record.length = bases;
+    let (mut qualities, take) = (0, &mut |piece: &[u8]| append(&mut record.qualities, piece));
     while qualities < bases && text.peek()?.is_some() {
-        qualities += text.line(("qualities", |byte: u8| byte.is_ascii_graphic()), &mut ignore)?;
+        qualities += text.line(("qualities", |byte: u8| byte.is_ascii_graphic()), take)?;
     }
     if qualities != bases {
         return Err(

@@ -9,10 +9,12 @@ mod bgzf;
 mod counter;
 mod fasta;
 mod fastq;
+mod same_reads;
 mod scanner;
 
 use crate::counts;
 use counter::Counter;
+use same_reads::Sampling;
 use scanner::Scanner;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::*;
@@ -28,7 +30,7 @@ pub struct Kmers {
     #[arg(short, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BASES as i64))]
     k: u16,
-    /// Count files with equal content once each
+    /// Count the same reads again for each file that has them
     // Off by default: see --allow-duplicates in crates/variants/src/options/mod.rs.
     #[arg(long)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -37,7 +39,7 @@ pub struct Kmers {
 
 impl JobFactory for Kmers {
     const NAME: &'static str = "kmers";
-    const REVISION: u32 = 2;
+    const REVISION: u32 = 3;
     const ABOUT: &'static str = "Count canonical k-mers in FASTA or FASTQ files, plain or gzipped";
 
     fn file_kind() -> FileKind {
@@ -61,23 +63,28 @@ impl Job for Kmers {
     fn map(&self, split: &InputSplit<'_>, out: &mut dyn Emit) -> Result<RecordBoundaries> {
         let mut counter = Counter::new(self.k.into(), out, split.workspace.memory_bytes);
         let mut sink = |bases: &[u8]| counter.extend(bases);
+        let mut sampling = Sampling::new(split);
         let head = InputSplit { range: 0..2, ..*split };
         let boundaries = match Reader::new(&head, 0).peek(2)? {
             [] => self.check_input(&head).map(|()| split.exact_boundaries())?,
             [b'>', ..] => fasta::read_split(split, usize::from(self.k) - 1, &mut sink)?,
-            [b'@', ..] => fastq::read_split(split, &mut sink)?,
+            [b'@', ..] => fastq::read_split(split, &mut sink, &mut sampling)?,
             [0x1f, 0x8b, ..] if split.range == (0..split.file_bytes) => {
                 let text = BufReader::with_capacity(64 << 10, Unzipped::new(Reader::new(split, 0)));
                 read_whole(
                     Scanner::new(text, &format!("{} (unzipped)", split.name), 0),
                     &mut sink,
+                    &mut sampling,
                 )?;
                 split.exact_boundaries()
             }
-            [0x1f, 0x8b, ..] => bgzf::read_split(split, usize::from(self.k) - 1, &mut sink)?,
+            [0x1f, 0x8b, ..] => {
+                bgzf::read_split(split, usize::from(self.k) - 1, &mut sink, &mut sampling)?
+            }
             _ => return Err(unknown_format(split.name)),
         };
-        counter.flush()?;
+        let totals = counter.finish()?;
+        out.reads(sampling.finish(split, totals)?);
         Ok(boundaries)
     }
 
@@ -129,11 +136,15 @@ impl<F: FnMut(&[u8]) -> Result<()>> Sink for F {}
 
 const BREAK: &[u8] = b"N";
 
-fn read_whole(mut text: Scanner<'_, impl BufRead>, sink: &mut impl Sink) -> Result<()> {
+fn read_whole(
+    mut text: Scanner<'_, impl BufRead>,
+    sink: &mut impl Sink,
+    sampling: &mut Sampling,
+) -> Result<()> {
     match text.peek()? {
         None => Ok(()),
         Some(b'>') => fasta::read_whole(text, sink),
-        Some(b'@') => fastq::read_records(&mut text, u64::MAX, sink),
+        Some(b'@') => fastq::read_records(&mut text, |_| true, sink, sampling),
         Some(_) => Err(unknown_format(text.name)),
     }
 }

@@ -149,6 +149,45 @@ fn gzipped_files_are_read_beside_plain_ones() {
 }
 
 #[test]
+fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
+    let fixture = Fixture::new();
+    let mut reads = Reads::new();
+    for name in ["one", "other"] {
+        fixture.write("draft", reads.fastq(&[100; 1000], UNWRAPPED));
+        fixture.shell(&format!("awk 'NR % 4 == 1 {{ $0 = \"@r\" NR }} 1' draft > {name}"));
+    }
+    fixture.write("genome", reads.fasta(&[5000, 300], 60));
+    fixture.shell("sed '4~4s/./I/g' one > flat");
+    for (original, recipe, is_sound) in [
+        ("one", "gzip", false),
+        ("one", "split -b 9000 --filter=bgzip", false),
+        ("one", "tail -n 400", false),
+        ("one", "cat other -", false),
+        ("one", "sed '1~4s/r/RUN1./' | tail -n 2000", false),
+        ("one", "sed -n '1~4s/@/>/p; 2~4p'", false),
+        ("flat", "tail -n 800", false),
+        ("flat", "sed '1~4s/r/RUN1./'", false),
+        ("genome", "gzip", false),
+        ("genome", "fold -w 30", false),
+        ("one", "cat other", true),
+        ("flat", "sed '4~4s/./I/g' other", true),
+        ("genome", "sed 's/>/>twin/'", true),
+        ("genome", "sed 50d", true),
+    ] {
+        fixture.write("second", fixture.shell(&format!("({recipe}) < {original}")));
+        for split_bytes in [3000, WHOLE] {
+            let failure = fixture.run(&["kmers", "-k21"], &[original, "second"], split_bytes).err();
+            let is_refusal = failure.as_ref().map(|why| why.to_string().contains("the same reads"));
+            assert_eq!(
+                is_refusal,
+                (!is_sound).then_some(true),
+                "{original}, {recipe}: {failure:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn bgzf_is_split_wherever_its_blocks_fall() {
     let fixture = Fixture::new();
     let mut reads = Reads::new();

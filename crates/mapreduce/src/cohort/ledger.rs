@@ -4,6 +4,7 @@
 //! as each member's one record in the first range. They reach it through the shuffle, and so are
 //! counted exactly once like any other. An [`Entry`] is a stored format.
 
+use super::malformed;
 use super::trailer::{decode, encode};
 use crate::{Accumulators, ContentHash, FileReads, Result};
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ impl FileFacts {
     /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
     pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
         let Accumulators { counters, marks, reads, .. } = &self.accumulators;
-        let FileReads { lanes, named_after_file, named_by_group: _ } = reads;
+        let FileReads { lanes, named_after_file, named_by_group: _, sample } = reads;
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,
@@ -40,7 +41,7 @@ impl FileFacts {
             notes: &encode(&self.notes),
             counters: &encode(counters),
             marks: &encode(marks),
-            reads: &encode(&(lanes, named_after_file)),
+            reads: &encode(&(lanes, named_after_file, sample)),
         })
     }
 }
@@ -76,7 +77,38 @@ impl<'a> Entry<'a> {
     }
 
     pub fn reads(&self) -> Result<FileReads> {
-        let (lanes, named_after_file) = decode(self.reads)?;
-        Ok(FileReads { lanes, named_after_file, ..FileReads::default() })
+        let ((lanes, named_after_file), rest) =
+            postcard::take_from_bytes(self.reads).map_err(|_| malformed())?;
+        // An entry of version 6 ends here.
+        let sample = if rest.is_empty() { Default::default() } else { decode(rest)? };
+        Ok(FileReads { lanes, named_after_file, sample, ..FileReads::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Fingerprint, FirstReads, Lane, ReadContent, ReadPlace, ReadSampler, RecordTotals};
+    use sluice_protocol::compare_reads;
+
+    /// A file of so many reads, the first of which has this name.
+    fn file(records: u64, name: u64) -> FileReads {
+        let first = Some(FirstReads { place: 0, names: Some(name), qualities: 0 });
+        let counted = Fingerprint { totals: RecordTotals { records, checksum: 1 }, first };
+        let lanes = [("s".into(), [(0, Lane { counted, mapped: counted })].into())].into();
+        let mut sampler = ReadSampler::new(0, 8);
+        sampler.count(&ReadContent { owner: 0, place: ReadPlace::NOWHERE, hash: 1, bases: 1 });
+        FileReads { lanes, sample: sampler.finish(), ..FileReads::default() }
+    }
+
+    #[test]
+    fn an_entry_of_version_6_is_read_and_compared_with_new_files() {
+        let reads = &encode(&(file(9, 1).lanes, None::<String>));
+        let (name, labelling_key, is_named_after_file, notes, counters, marks) = Default::default();
+        let entry =
+            Entry { name, labelling_key, is_named_after_file, notes, counters, marks, reads };
+        let passes =
+            |new| compare_reads(&[("old", entry.reads().unwrap()), ("new", new)], true).is_ok();
+        assert_eq!([file(9, 1), file(8, 1), file(9, 2)].map(passes), [false, false, true]);
     }
 }

@@ -39,7 +39,7 @@ pub fn review(
         let mut census = Census::take(&batches, order, baseline.as_ref())?;
         census.compare_remarks(job, baseline.as_ref())?;
         let (cautions, chosen) = (job.cautions(), summarizer(job)?.chosen());
-        refuse_confusions(job, &cautions, &census, &entries)?;
+        refuse_confusions(job, &cautions, &entries)?;
         let is_settled = |(_, label): &(&str, &Label)| !label.is_touched;
         let mut findings = Findings {
             chosen: None,
@@ -116,18 +116,12 @@ fn relabelled<'a>(
     Ok(found.into_iter().collect())
 }
 
-/// Fails if two files would give a label the same reads, or would be one label only by chance.
-fn refuse_confusions(
-    job: &dyn Job,
-    cautions: &Cautions,
-    census: &Census<'_>,
-    entries: &[Entry<'_>],
-) -> Result<()> {
+/// Fails if two files have the same reads, or would be one label only by chance.
+fn refuse_confusions(job: &dyn Job, cautions: &Cautions, entries: &[Entry<'_>]) -> Result<()> {
     let by_groups = job.reusable().filter(|_| !cautions.marks.is_empty());
     let mut files = Vec::new();
-    for (member, entry) in census.present().zip(entries) {
-        let is_alone = matches!(member.labels[..], [label] if census.labels[label].files == 1);
-        if !is_alone || entry.is_named_after_file || by_groups.is_some() {
+    for entry in entries {
+        if job.refuses_equal_inputs() || entry.is_named_after_file || by_groups.is_some() {
             let mut reads = entry.reads()?;
             if let Some((job, note)) = by_groups.zip(entry.notes()?.first()) {
                 reads.named_by_group = job.named_by_group(entry.name, note);

@@ -5,7 +5,7 @@
 
 use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
 use crate::input::{Group, Samples};
-use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, RecordTotals};
+use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, ReadSample, RecordTotals};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
@@ -17,7 +17,7 @@ pub fn hash_of_name(name: &[u8]) -> Option<u64> {
     (!matches!(name, b"" | b"*")).then(|| xxh3_64(name))
 }
 
-/// What is needed only of the earliest reads of a lane, and may be costly for a reader to find.
+/// What is needed only of sampled reads and of the earliest of a lane, and may be costly for a reader to find.
 pub struct Details {
     /// The [hash](hash_of_name) of the name that the file stores.
     pub name: Option<u64>,
@@ -31,6 +31,29 @@ impl Details {
     pub fn named(name: &[u8]) -> Details {
         Details { name: hash_of_name(name), qualities: None }
     }
+
+    /// The qualities of the read that these are of. It has none without `QUAL`.
+    pub fn qualities_of<'a>(&'a self, read: &Read<'a>) -> &'a [u8] {
+        let given = match (&self.qualities, read.qualities) {
+            (Some(qualities), _) => qualities,
+            (None, Qualities::Bytes(bytes)) => &bytes[..read.length],
+            (None, Qualities::Low { .. }) => {
+                unreachable!("a reader that gives bits has the qualities")
+            }
+        };
+        if given.first() == Some(&u8::MAX) { &[] } else { given }
+    }
+}
+
+/// A hash of a read's strand and end of its pair, and of its bases, which are `packed`.
+#[inline(always)]
+pub fn hash_of_content(read: &Read<'_>, packed: &[u8], seed: u64) -> u64 {
+    // The half of a byte that follows an odd number of bases may hold anything.
+    let odd_base = if read.length % 2 == 1 { 16 | packed[read.length / 2] >> 4 } else { 0 };
+    let flags = read.flags & (REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR);
+    let seed = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+        ^ (u64::from(flags) << 8 | u64::from(odd_base));
+    xxh3_64_with_seed(&packed[..read.length / 2], seed)
 }
 
 #[derive(Clone, Copy)]
@@ -82,18 +105,11 @@ impl<'a> Fingerprints<'a> {
             }
         };
         let place = u64::from(contig) << 32 | u64::from(position);
-        // The half of a byte that follows an odd number of bases may hold anything.
-        let odd_base =
-            if read.length % 2 == 1 { 16 | read.packed[read.length / 2] >> 4 } else { 0 };
-        let flags = read.flags & (REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR);
-        let seed = (place ^ of_sample).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
-            ^ (u64::from(flags) << 8 | u64::from(odd_base));
-        let checksum = xxh3_64_with_seed(&read.packed[..read.length / 2], seed);
-
+        let checksum = hash_of_content(read, read.packed, place ^ of_sample);
         let totals = RecordTotals { records: 1, checksum };
         let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
         if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {
-            add_first(lane, (read.qualities, read.length), (place, totals), counts, details()?);
+            add_first(lane, read, (place, totals), counts, &details()?);
         } else {
             lane.mapped.totals += totals;
             if counts {
@@ -103,10 +119,11 @@ impl<'a> Fingerprints<'a> {
         Ok(())
     }
 
-    pub fn finish(self, saw_ungrouped: bool) -> FileReads {
+    pub fn finish(self, saw_ungrouped: bool, sample: ReadSample) -> FileReads {
         let named_after_file = self.samples.named_after_file(saw_ungrouped).cloned();
         let named_by_group = self.samples.named_by_group.clone();
-        let mut reads = FileReads { named_after_file, named_by_group, ..FileReads::default() };
+        let mut reads =
+            FileReads { named_after_file, named_by_group, sample, ..FileReads::default() };
         for (number, (lane, sample)) in (0..).zip(self.lanes) {
             let name = match (sample, self.by) {
                 (None, _) => continue,
@@ -123,18 +140,13 @@ impl<'a> Fingerprints<'a> {
 #[cold]
 fn add_first(
     lane: &mut Lane,
-    (own, length): (Qualities<'_>, usize),
+    read: &Read<'_>,
     (place, totals): (u64, RecordTotals),
     counts: bool,
-    Details { name: names, qualities }: Details,
+    details: &Details,
 ) {
-    let given = match (&qualities, own) {
-        (Some(qualities), _) => qualities,
-        (None, Qualities::Bytes(bytes)) => &bytes[..length],
-        (None, Qualities::Low { .. }) => unreachable!("a reader that gives bits has the qualities"),
-    };
-    let given = if given.first() == Some(&u8::MAX) { &[] } else { given };
-    let qualities = xxh3_64_with_seed(given, totals.checksum);
+    let names = details.name;
+    let qualities = xxh3_64_with_seed(details.qualities_of(read), totals.checksum);
     let mapped = Fingerprint { totals, first: Some(FirstReads { place, names, qualities }) };
     *lane += Lane { mapped, counted: if counts { mapped } else { Fingerprint::default() } };
 }

@@ -12,6 +12,7 @@ pub mod mates;
 mod order;
 mod plain;
 mod read;
+mod sampling;
 mod tally;
 
 pub use fingerprints::{Details, hash_of_name};
@@ -33,6 +34,7 @@ use fingerprints::Fingerprints;
 use kernel::Kernel;
 use order::ReadOrder;
 use plain::Precedent;
+use sampling::Sampling;
 use sluice_mapreduce::{Emit, Failure, InputSplit, Result};
 use std::cell::Cell;
 use std::fmt::Display;
@@ -104,14 +106,17 @@ pub struct Counter<'a> {
     last_sample: u32,
     next_region: Cell<NextRegion>,
     fingerprints: Fingerprints<'a>,
+    sampling: Sampling,
 }
 
 impl<'a> Counter<'a> {
+    /// The file's format seldom takes more than `bits_per_base`.
     pub fn new(
         options: &'a MapOptions<'a>,
         reference: &'a Reference,
         header: &'a Header,
         split: &InputSplit<'a>,
+        bits_per_base: u64,
         out: &'a mut dyn Emit,
     ) -> Counter<'a> {
         if split.range.start == 0 {
@@ -141,6 +146,7 @@ impl<'a> Counter<'a> {
             last_sample: Samples::UNGROUPED,
             next_region: Cell::default(),
             fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
+            sampling: Sampling::new(options, header, split.file_bytes, bits_per_base),
         }
     }
 
@@ -200,7 +206,7 @@ impl<'a> Counter<'a> {
                         );
                     }
                     let group @ Group { sample, .. } = self.group_of(read).map_err(bad)?;
-                    self.fingerprints.add(read, (contig, position), group, true, details)?;
+                    self.add_counted(read, (contig, position), span as u32, group, details)?;
                     let positions = position..position + span as u32;
                     let share = self.share_with_mate(read, (contig, positions), sample, bad)?;
                     if self.order.is_ascending() {
@@ -241,6 +247,29 @@ impl<'a> Counter<'a> {
         let is_left_out = samples.left_out.has(listed.unwrap_or(Group::UNKNOWN));
         self.omitted_ungrouped |= is_left_out && listed.is_none();
         is_left_out
+    }
+
+    /// Adds a read that counts to the fingerprints and to the sample of reads.
+    #[inline(always)]
+    fn add_counted(
+        &mut self,
+        read: &Read<'_>,
+        place: (u32, u32),
+        span: u32,
+        group: Group,
+        details: impl FnOnce() -> Result<Details>,
+    ) -> Result<()> {
+        let reference = |from, count, codes: &mut Vec<u8>| {
+            self.kernel.pages.append(place.0, from, count, codes)
+        };
+        let content = self.sampling.content(read, place, group, reference)?;
+        self.sampling.sampler.count(&content);
+        if !self.sampling.sampler.wants(&content) {
+            return self.fingerprints.add(read, place, group, true, details);
+        }
+        let details = details()?;
+        self.sampling.add(read, &content, span, &details);
+        self.fingerprints.add(read, place, group, true, || Ok(details))
     }
 
     /// Adds a read that a filter drops to the fingerprints, if it could otherwise count.
@@ -344,7 +373,7 @@ impl<'a> Counter<'a> {
         if self.saw_ungrouped || self.declares_ungrouped {
             out.premise(checksum(name));
         }
-        out.reads(self.fingerprints.finish(self.saw_ungrouped));
+        out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.sampler.finish()));
         out.note(Note::write(
             self.options,
             self.file,

@@ -8,10 +8,11 @@
 
 use super::kernel::add_stretch;
 use super::lanes::{Lanes, with_lanes};
-use super::read::{GroupTag, Read, UNMAPPED};
-use super::{Counter, Outcome};
+use super::read::{GroupTag, Qualities, Read, UNMAPPED};
+use super::{Counter, Details, Outcome};
 use crate::input::Group;
 use crate::options::PileupOptions;
+use crate::reference::PAGE_LEAD;
 use crate::window::{WIDTH, Window};
 use sluice_mapreduce::Result;
 
@@ -69,13 +70,30 @@ impl Counter<'_> {
             let Some(group) = group.filter(|group| group.sample == sample) else { break };
             let outcome = Outcome::by_filters(&read, exclude_flags, min_mapq);
             let (place, counts) = ((window.contig, position), outcome == Outcome::Counted);
-            // A lane's earliest reads need details that only their reader can give.
-            if self.fingerprints.add(&read, place, group, counts, || Err(())).is_err() {
+            let reference = |from: u64, count: usize, codes: &mut Vec<u8>| {
+                codes.extend(&page[PAGE_LEAD + (from - window.start()) as usize..][..count]);
+                Ok(())
+            };
+            let content = self.sampling.content(&read, place, group, reference)?;
+            let is_sampled = counts && self.sampling.sampler.wants(&content);
+            // A lane's earliest reads, and the sampled ones of CRAM, need details that only their reader can give.
+            if is_sampled && (read.name == b"*" || matches!(read.qualities, Qualities::Low { .. }))
+                || self.fingerprints.add(&read, place, group, counts, || Err(())).is_err()
+            {
                 break;
+            }
+            if is_sampled {
+                self.sampling.add(
+                    &read,
+                    &content,
+                    stretch.len() as u32,
+                    &Details::named(read.name),
+                );
             }
             reads = rest;
             self.outcomes[outcome as usize] += 1;
             if counts {
+                self.sampling.sampler.count(&content);
                 kernel.usual_length.vote(read.length);
                 let offset = (u64::from(position) - window.start()) as usize;
                 add_stretch(lanes, &read, stretch, min_baseq, (builder, page, offset));

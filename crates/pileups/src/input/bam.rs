@@ -35,7 +35,14 @@ pub fn map(
     let known = split.first.or(after_header).or(after_gap);
     let workspace = &reader.spare_workspace();
     let counted = InputSplit { workspace, range: split.range.clone(), ..*split };
-    let mut counter = Counter::new(&job.options, job.reference.get()?, &header, &counted, out);
+    let mut counter = Counter::new(
+        &job.options,
+        job.reference.get()?,
+        &header,
+        &counted,
+        super::Format::Bam.bits_per_base(),
+        out,
+    );
     if split.range.start == 0 && !chunks.is_everything() && job.options.proved.lacks(split) {
         check_chunks(split, &header, &chunks, &counter)?;
     }

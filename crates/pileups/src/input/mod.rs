@@ -52,6 +52,15 @@ enum Format {
 }
 
 impl Format {
+    /// About twice what a base usually takes, with its share of all else in the file.
+    fn bits_per_base(self) -> u64 {
+        match self {
+            Format::Bam => 12,
+            Format::Cram => 5,
+            Format::Sam => 48,
+        }
+    }
+
     /// The format that a file's first bytes show.
     fn of(file: &mut SplitReader<'_>) -> Result<Format> {
         match file.read_at_least(0, FORMAT_BYTES)? {
@@ -85,7 +94,15 @@ fn pass_over(
     split: &InputSplit<'_>,
     out: &mut dyn Emit,
 ) -> Result<RecordBoundaries> {
-    Counter::new(&job.options, job.reference.get()?, header, split, out).finish()?;
+    Counter::new(
+        &job.options,
+        job.reference.get()?,
+        header,
+        split,
+        Format::Bam.bits_per_base(),
+        out,
+    )
+    .finish()?;
     Ok(split.exact_boundaries())
 }
 

@@ -63,6 +63,39 @@ fn equal_files_are_refused_on_one_machine_and_by_their_paths() {
 }
 
 #[test]
+fn a_part_of_a_file_is_refused_under_any_plan_and_on_a_later_night() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write(
+        "simulate.py",
+        r#"
+from random import choices, randrange, seed
+seed(1)
+genome = "".join(choices("ACGT", k=20000))
+open("ref.fa", "w").write(f">c\n{genome}\n")
+def read(number):
+    at, qualities = randrange(19900), "".join(choices("5:?FI", k=100))
+    return f"r{number}\t0\tc\t{at + 1}\t60\t100M\t*\t0\t0\t{genome[at:at + 100]}\t{qualities}\n"
+ann, bob = ([read(number) for number in range(5000)] for _ in range(2))
+for name, reads in {"ann": ann, "bob": bob, "part": ann[::3]}.items():
+    open(f"{name}.sam", "w").writelines(["@SQ\tSN:c\tLN:20000\n", *reads])
+"#,
+    );
+    sandbox.shell("python3 simulate.py; sluice data put cohort ann.sam bob.sam");
+    let job = |words: &str| format!("{VARIANTS} {words}");
+    assert_accepted(&sandbox, &job("ann.sam bob.sam"));
+    // The first finds pileups of two whole files, and maps the third only in its region.
+    for options in ["--regions c:500-510", "--reuse none --split-size 100kB", "", "--cluster="] {
+        let words = format!("{options} ann.sam bob.sam part.sam");
+        assert_refused(&sandbox, &job(&words), ["ann.sam", "part.sam"]);
+    }
+    assert_accepted(&sandbox, &job("data:cohort"));
+    sandbox.ok("data add cohort part.sam");
+    for _night in 0..2 {
+        assert_refused(&sandbox, &job("data:cohort"), ["ann.sam", "part.sam"]);
+    }
+}
+
+#[test]
 fn a_file_beside_its_own_gzip_is_refused() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     sandbox.write("reads/a.fq", "@r\nACGT\n+\nIIII\n");

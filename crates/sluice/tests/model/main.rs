@@ -206,7 +206,12 @@ impl<'a> Expected<'a> {
         let repeats = match [options, &whole]
             .map(|of| refusals::has_repeated_reads(&genome.contigs, files, of))
         {
-            [false, false] if !refusals::has_equal_files(files) => Repeats::None,
+            [false, false]
+                if !refusals::has_equal_files(files)
+                    && !refusals::share_a_read(&genome.contigs, files, &whole) =>
+            {
+                Repeats::None
+            }
             [true, true] => Repeats::InAnyPlan,
             _ => Repeats::InSomePlans,
         };

@@ -22,6 +22,18 @@ pub fn has_equal_files(files: &[SamFile]) -> bool {
     files.iter().filter(|file| !file.reads.is_empty()).any(|file| !seen.insert(&file.bytes))
 }
 
+/// Whether some read counts in two files. A job finds that only if it samples enough of those.
+pub fn share_a_read(reference: &[Contig], files: &[SamFile], options: &Options) -> bool {
+    let mut holders = BTreeMap::new();
+    files.iter().enumerate().any(|(number, file)| {
+        let counted = |read| Some(identity(read, rules::counts_on(read, reference, options)?));
+        file.reads
+            .iter()
+            .filter_map(counted)
+            .any(|read| *holders.entry(read).or_insert(number) != number)
+    })
+}
+
 /// Whether two files give a sample the same reads, or one gives it those of several others.
 pub fn has_repeated_reads(reference: &[Contig], files: &[SamFile], options: &Options) -> bool {
     let unfiltered = Options { exclude_flags: 0, min_mapq: 0, ..options.clone() };

@@ -21,6 +21,7 @@ mod options;
 mod reference;
 mod same_reads;
 mod selection;
+mod shared_reads;
 mod sites;
 mod splitting;
 mod staged;

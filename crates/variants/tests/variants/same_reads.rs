@@ -71,16 +71,19 @@ fn a_merged_file_is_refused_beside_its_lanes() {
         "samtools merge -o merged.bam A.bam B.bam C.bam
         samtools addreplacerg -r 'ID:all' -r 'SM:s' merged.bam | {CRAM} -o one-group.cram"
     ));
-    assert_twice(&bench, "", &["merged.bam", "B.bam"]);
     assert_twice(&bench, "", &["merged.bam", "one-group.cram"]);
-    let lanes = ["A.bam with ", "B.bam with ", "C.bam, "];
-    bench.refuses("", &["A.bam", "B.bam", "C.bam", "D.bam", "one-group.cram"], &lanes);
+    for lane in ["A.bam", "B.bam", "C.bam"] {
+        assert_twice(&bench, "", &["merged.bam", lane]);
+    }
+    let named = ["A.bam and ", "one-group.cram have the same reads"];
+    bench.refuses("", &["A.bam", "B.bam", "C.bam", "D.bam", "one-group.cram"], &named);
     bench.run("", &["merged.bam", "D.bam"]).unwrap();
 
     lane(&bench, "E", 5, false);
     lane(&bench, "F", 9, false);
     bench.shell("samtools merge -o both.bam E.bam F.bam");
-    assert_twice(&bench, "--pooled", &["both.bam", "E.bam", "F.bam"]);
+    let named = ["F.bam and ", "both.bam have the same reads", "--allow-duplicates"];
+    bench.refuses("--pooled", &["both.bam", "E.bam", "F.bam"], &named);
     assert_eq!(bench.run("", &["both.bam", "E.bam", "F.bam"]).unwrap().samples().len(), 3);
 }
 

@@ -410,18 +410,21 @@ fn small_version(bench: &Bench) -> Parts {
 fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     let bench = bench!();
     let fresh = small_version(&bench);
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/variants/first-store-form.bin");
+    let path =
+        |form| format!("{}/tests/variants/{form}-store-form.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
-        std::fs::write(path, postcard::to_stdvec(&fresh).unwrap()).unwrap();
+        std::fs::write(path("second"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
-    let stored: Parts = postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
+    // The second form's ledger has a sample of each file's reads.
+    let [stored, latest]: [Parts; 2] = ["first", "second"]
+        .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
         assert_eq!(text(format, &stored), text(format, &fresh));
     }
     assert_eq!(text("vcf", &stored).lines().filter(|line| !line.starts_with('#')).count(), 4);
     assert!(text("changes", &stored).ends_with("ann\tchanged\ncat\twithdrawn\n"));
     // No export reads the ledger or the sums, but the next night does.
-    assert!(stored == fresh, "a stored form has changed, and later nights must read the old one");
+    assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
 }
 
 #[test]

@@ -209,7 +209,11 @@ impl<D: Disk> OpenJob<D> {
                 Some(report)
             }
             Product::MapOutput(output, file) => {
-                self.segments.add_output(output.id, Description::Flushed(output.clone()), file);
+                self.segments.add_output(
+                    output.id,
+                    Description::Flushed(output.clone().into()),
+                    file,
+                );
                 Some(ToLeader::Flushed(job, output))
             }
             Product::Staged(output, file) => {

@@ -41,7 +41,7 @@ pub struct MergeInputs<D: Disk> {
 
 /// What the leader was told of a file of segments that was made here.
 pub(super) enum Description {
-    Flushed(MapOutput),
+    Flushed(Box<MapOutput>),
     Staged(StageOutput),
 }
 
@@ -67,7 +67,7 @@ impl<D: Disk> Default for SegmentTable<D> {
 impl<D: Disk> SegmentTable<D> {
     pub fn map_outputs(&self) -> impl Iterator<Item = &MapOutput> {
         self.outputs.values().filter_map(|(output, _)| match output {
-            Description::Flushed(output) => Some(output),
+            Description::Flushed(output) => Some(&**output),
             Description::Staged(_) => None,
         })
     }

@@ -32,6 +32,8 @@ pub(super) struct Duplicates {
     /// Groups of equal files with their names, which are refused once two have given records.
     equal: Vec<Vec<(u32, String)>>,
     pub with_records: BTreeSet<u32>,
+    /// Why the files' [reads](super::same_reads) fail the job, unless their equal content is the plainer reason.
+    pub refusal_of_reads: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -198,7 +200,12 @@ impl MapStage {
                 state.last_failure.as_deref().unwrap_or("no worker that has it is up"),
             ));
         }
-        state.is_current && state.asked.is_empty() && open.is_none()
+        let is_settled = state.is_current && state.asked.is_empty() && open.is_none();
+        if is_settled && let Some(reason) = &state.refusal_of_reads {
+            cx.job.fail(reason.clone());
+            return false;
+        }
+        is_settled
     }
 
     /// Asks all that some worker can answer now.

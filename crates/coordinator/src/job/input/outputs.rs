@@ -103,8 +103,8 @@ impl MapStage {
             |id: &AttemptId| cx.job.base.iter().any(|it| it.settles(self.attempts[*id].split.file));
         let (settled, fresh): (Vec<_>, Vec<_>) =
             self.attempts.unflushed_on(worker).iter().copied().partition(is_settled);
-        for attempts in [fresh, settled].into_iter().filter(|it| !it.is_empty()) {
-            self.flush_runs(cx, worker, attempts);
+        for attempts in [fresh, settled].iter().flat_map(|all| all.chunks(MAX_RUNS_PER_FLUSH)) {
+            self.flush_runs(cx, worker, attempts.to_vec());
         }
     }
 

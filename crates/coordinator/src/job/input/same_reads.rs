@@ -1,8 +1,9 @@
-//! Fails a job in which two files give a sample the same reads, as soon as all of its input is mapped.
+//! Fails a job in which two files have the same reads, as soon as all of its input is mapped.
 //!
 //! The [fingerprint](Fingerprint) of a run that a wider job has kept is of more reads than this job
 //! selects, so it can be compared only with others of that kind. If a sample has several files and
-//! both kinds of run, the kept ones are given up, and their input is mapped.
+//! both kinds of run, the kept ones are given up, and their input is mapped. A file that only its name
+//! gives a sample may be any sample's.
 
 use super::*;
 use rustc_hash::FxHashMap;
@@ -35,11 +36,6 @@ impl MapStage {
             return;
         }
         self.are_reads_compared = true;
-        let refuses_duplicates = cx.job.spec.refuses_equal_inputs;
-        let unlike = if refuses_duplicates { self.files_with_unlike_runs() } else { Vec::new() };
-        if !unlike.is_empty() {
-            return unlike.into_iter().for_each(|file| self.map_afresh(cx, file));
-        }
         let named = |file| (&*self.locality.file(file).name, FileReads::default());
         let mut files = Vec::from_iter((0..self.input.file_count() as u32).map(named));
         for output in self.outputs.values() {
@@ -48,13 +44,17 @@ impl MapStage {
                 files.get_mut(*file as usize).into_iter().for_each(|(_, all)| all.absorb(reads));
             }
         }
-        if let Err(reason) = compare_reads(&files, refuses_duplicates) {
-            cx.job.fail(reason);
+        let refuses_duplicates = cx.job.spec.refuses_equal_inputs;
+        let unlike =
+            if refuses_duplicates { self.files_with_unlike_runs(&files) } else { Vec::new() };
+        if !unlike.is_empty() {
+            return unlike.into_iter().for_each(|file| self.map_afresh(cx, file));
         }
+        self.duplicates.refusal_of_reads = compare_reads(&files, refuses_duplicates).err();
     }
 
     /// The files that have runs of a wider job, and a sample whose files cannot be compared.
-    fn files_with_unlike_runs(&self) -> Vec<u32> {
+    fn files_with_unlike_runs(&self, files: &[(&str, FileReads)]) -> Vec<u32> {
         let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
         for output in self.outputs.values() {
             for (split, is_foreign) in output.splits.iter().zip(&output.are_foreign) {
@@ -74,8 +74,12 @@ impl MapStage {
             }
         }
         samples.retain(|_, runs| runs.files > 1 && runs.has_own && runs.has_foreign);
+        let is_unnamed = |file: &u32| files[*file as usize].1.named_after_file.is_some();
+        let own_unnamed = BTreeSet::from_iter(own.iter().copied().filter(is_unnamed));
         let is_unlike = |file: &u32| {
-            labellings[*file as usize].labels.iter().any(|label| samples.contains_key(label))
+            let others = if is_unnamed(file) { &own } else { &own_unnamed };
+            others.iter().any(|other| other != file)
+                || labellings[*file as usize].labels.iter().any(|label| samples.contains_key(label))
         };
         foreign.into_iter().filter(is_unlike).collect()
     }

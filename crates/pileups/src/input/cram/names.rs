@@ -1,5 +1,5 @@
-//! A slice's read names, decoded only if one is asked for. In a sorted file that is one slice of
-//! each split.
+//! A slice's read names, decoded only if one is asked for. In a large sorted file that is one slice of
+//! each split, and the few that have a sampled read.
 
 use super::codecs::{self, Decompressor};
 use super::compression_header::CompressionHeader;

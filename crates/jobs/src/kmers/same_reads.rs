@@ -1,0 +1,91 @@
+//! What the engine needs in order to tell that two files have the same reads.
+//!
+//! The reads of FASTQ are [sampled](ReadSample). FASTA may hold assemblies, which rightly share records, so it
+//! is compared only as a whole: by a sum over its k-mers, and by how its first record begins.
+
+use super::scanner::Scanner;
+use sluice_mapreduce::*;
+use sluice_pileups::bgzf::Unzipped;
+use std::io::{BufRead, BufReader};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// So much of a record's name, of its bases and of its qualities is compared.
+const MAX_FIELD_BYTES: usize = 512;
+/// What plain FASTQ takes for a base, with its quality and a share of a long name.
+const BITS_PER_BASE: u64 = 40;
+
+/// The start of each of a record's fields.
+#[derive(Default)]
+pub struct Record {
+    pub title: Vec<u8>,
+    pub bases: Vec<u8>,
+    pub qualities: Vec<u8>,
+    /// The number of all its bases.
+    pub length: u64,
+}
+
+/// Adds a piece to a field of a [`Record`], as far as it has room.
+pub fn append(field: &mut Vec<u8>, piece: &[u8]) -> Result<()> {
+    field.extend_from_slice(&piece[..piece.len().min(MAX_FIELD_BYTES - field.len())]);
+    Ok(())
+}
+
+impl Record {
+    /// A hash of the title's first word, without the `/1` or `/2` that tools add and drop.
+    fn name(&self) -> Option<u64> {
+        let word = self.title.get(1..)?.split(u8::is_ascii_whitespace).next()?;
+        let ([name @ .., b'/', b'1' | b'2'] | name) = word;
+        (!name.is_empty()).then(|| xxh3_64(name))
+    }
+}
+
+/// Samples the FASTQ records of a split.
+pub struct Sampling(ReadSampler);
+
+impl Sampling {
+    pub fn new(split: &InputSplit<'_>) -> Sampling {
+        Sampling(ReadSampler::new(split.file_bytes, BITS_PER_BASE))
+    }
+
+    pub fn add(&mut self, record: &mut Record) {
+        if record.bases.is_empty() {
+            return;
+        }
+        record.bases.make_ascii_uppercase();
+        let (hash, bases) = (xxh3_64_with_seed(&record.bases, record.length), record.length);
+        let content =
+            ReadContent { owner: 0, place: ReadPlace::NOWHERE, hash, bases: bases as usize };
+        self.0.count(&content);
+        if self.0.wants(&content) {
+            self.0.add(&content, 0, record.name(), &record.qualities);
+        }
+    }
+
+    /// Describes a split that had these k-mers.
+    pub fn finish(self, split: &InputSplit<'_>, totals: RecordTotals) -> Result<FileReads> {
+        let first = if split.range.start == 0 { first_record(split)? } else { None };
+        let counted = Fingerprint { totals, first };
+        let lanes = [(String::new(), [(0, Lane { counted, mapped: counted })].into())].into();
+        Ok(FileReads { lanes, sample: self.0.finish(), ..FileReads::default() })
+    }
+}
+
+fn first_record(split: &InputSplit<'_>) -> Result<Option<FirstReads>> {
+    let head = InputSplit { range: 0..0, ..*split };
+    let mut file = Reader::new(&head, 0);
+    let text: Box<dyn BufRead> = match file.peek(2)? {
+        [] => return Ok(None),
+        [0x1f, 0x8b, ..] => Box::new(BufReader::new(Unzipped::new(file))),
+        _ => Box::new(file),
+    };
+    let (mut text, mut record) = (Scanner::new(text, split.name, 0), Record::default());
+    let anything = ("a line", |_| true);
+    text.line(anything, &mut |piece| append(&mut record.title, piece))?;
+    while record.bases.len() < MAX_FIELD_BYTES && !matches!(text.peek()?, None | Some(b'>' | b'+'))
+    {
+        text.step(u64::MAX, anything, &mut |piece| append(&mut record.bases, piece))?;
+    }
+    // Mates that overlap fully have the same names and the same k-mers, but not the same bases.
+    let start = xxh3_64_with_seed(&record.bases.to_ascii_uppercase(), record.name().unwrap_or(0));
+    Ok(Some(FirstReads { place: 0, names: Some(start), qualities: 0 }))
+}

@@ -1,0 +1,124 @@
+//! Draws the [`ReadSample`] of a split from the reads that count.
+
+use super::fingerprints::{Details, hash_of_content};
+use super::read::{Operation, Read, pack};
+use crate::input::{Group, Header, ReadGroup};
+use crate::options::MapOptions;
+use sluice_mapreduce::{ReadContent, ReadPlace, ReadSample, ReadSampler, Result};
+
+/// Appends the codes of so many bases of a read's contig, from a position on.
+pub trait ReferenceCodes: FnMut(u64, usize, &mut Vec<u8>) -> Result<()> {}
+
+impl<F: FnMut(u64, usize, &mut Vec<u8>) -> Result<()>> ReferenceCodes for F {}
+
+pub struct Sampling {
+    pub sampler: ReadSampler,
+    /// By the [number](Group::number) of the read group.
+    owners: Vec<u64>,
+    /// Buffers for a read that has `=` in place of bases.
+    cigar: Vec<(Operation, u32)>,
+    codes: Vec<u8>,
+    packed: Vec<u8>,
+}
+
+impl Sampling {
+    /// For a file of this size, whose format seldom takes more than so many bits for a base.
+    pub fn new(
+        options: &MapOptions<'_>,
+        header: &Header,
+        file_bytes: u64,
+        bits_per_base: u64,
+    ) -> Sampling {
+        let Header { samples, read_groups, .. } = header;
+        // Pooled people stay different people, whose reads may be numbered alike.
+        let owner = |(group, name): (&ReadGroup, &String)| {
+            let is_pooled = options.pileup.pooled && !group.sample.is_empty();
+            ReadSample::owner(if is_pooled { &group.sample } else { name.as_bytes() })
+        };
+        let mut owners = vec![ReadSample::owner(samples.names[0].as_bytes())];
+        owners.extend(read_groups.iter().zip(samples.by_group(read_groups)).map(owner));
+        // Nothing tells how much of the file lies in the regions.
+        let counted_bytes = if options.regions.is_some() { 0 } else { file_bytes };
+        let sampler = ReadSampler::new(counted_bytes, bits_per_base);
+        Sampling { sampler, owners, cigar: Vec::new(), codes: Vec::new(), packed: Vec::new() }
+    }
+
+    /// The content of a read on this contig of the reference.
+    #[inline(always)]
+    pub fn content(
+        &mut self,
+        read: &Read<'_>,
+        (contig, position): (u32, u32),
+        group: Group,
+        reference: impl ReferenceCodes,
+    ) -> Result<ReadContent> {
+        let mut packed = read.packed;
+        if has_equals_sign(read) {
+            self.spell_out(read, position, reference)?;
+            packed = &self.packed;
+        }
+        Ok(ReadContent {
+            owner: self.owners[group.number as usize],
+            place: ReadPlace { contig, position },
+            hash: hash_of_content(read, packed, u64::from(contig) << 32 | u64::from(position)),
+            bases: read.length,
+        })
+    }
+
+    /// Packs the read's bases, with the reference's for each `=`, as `samtools calmd -e` writes them.
+    #[cold]
+    fn spell_out(
+        &mut self,
+        read: &Read<'_>,
+        position: u32,
+        mut reference: impl ReferenceCodes,
+    ) -> Result<()> {
+        let (codes, mut position) = (&mut self.codes, u64::from(position));
+        read.tidy_cigar(&mut self.cigar);
+        codes.clear();
+        for &(operation, length) in &self.cigar {
+            match operation {
+                Operation::Bases => {
+                    reference(position, length as usize, codes)?;
+                    position += u64::from(length);
+                }
+                Operation::Insertion | Operation::SoftClip => {
+                    codes.resize(codes.len() + length as usize, 0)
+                }
+                Operation::Deletion | Operation::Skip => position += u64::from(length),
+                Operation::HardClip => {}
+            }
+        }
+        let stored = read.packed.iter().flat_map(|pair| [pair >> 4, pair % 16]);
+        for (code, stored) in codes.iter_mut().zip(stored).filter(|(_, stored)| *stored != 0) {
+            *code = stored;
+        }
+        pack(codes, &mut self.packed);
+        Ok(())
+    }
+
+    /// Adds a read that the sampler wants.
+    #[cold]
+    pub fn add(&mut self, read: &Read<'_>, content: &ReadContent, span: u32, details: &Details) {
+        self.sampler.add(content, span, details.name, details.qualities_of(read));
+    }
+}
+
+#[inline(always)]
+fn has_equals_sign(read: &Read<'_>) -> bool {
+    const ONES: u64 = u64::MAX / 15;
+    let pairs = &read.packed[..read.length / 2];
+    // The highest bit of some half byte is set exactly if any half byte is zero.
+    let zeros = |word: &[u8; 8]| {
+        let word = u64::from_le_bytes(*word);
+        word.wrapping_sub(ONES) & !word
+    };
+    let among_pairs = match pairs.last_chunk() {
+        Some(last) => {
+            let words = pairs.as_chunks().0.iter();
+            words.fold(zeros(last), |all, word| all | zeros(word)) & ONES << 3 != 0
+        }
+        None => pairs.iter().any(|pair| pair >> 4 == 0 || pair % 16 == 0),
+    };
+    among_pairs || read.length % 2 == 1 && read.packed[read.length / 2] >> 4 == 0
+}

@@ -1,0 +1,121 @@
+use super::*;
+use crate::{FileReads, compare_reads};
+
+/// A read of 100 bases, all of whose fields follow from these numbers.
+#[derive(Clone, Copy)]
+struct Read {
+    owner: u64,
+    place: ReadPlace,
+    name: u64,
+    qualities: u64,
+}
+
+fn random(seed: u64, purpose: u8) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&seed.to_le_bytes(), purpose.into())
+}
+
+/// Reads without errors that are numbered from 0, on so many contigs of this length.
+fn lane(seed: u64, owners: u64, reads: u64, (contigs, length): (u64, u64)) -> Vec<Read> {
+    let read = |name| {
+        let own = seed << 32 | name;
+        let [contig, position] = [random(own, 0) % contigs, random(own, 1) % length];
+        let place = ReadPlace { contig: contig as u32, position: position as u32 };
+        Read { owner: name % owners, place, name, qualities: own }
+    };
+    (0..reads).map(read).collect()
+}
+
+fn sample_of(reads: &[Read], file_bytes: u64) -> ReadSample {
+    let mut sampler = ReadSampler::new(file_bytes, 8);
+    for &Read { owner, place, name, qualities } in reads {
+        let hash = random(u64::from(place.contig) << 32 | u64::from(place.position), 2);
+        let content = ReadContent { owner, place, hash, bases: 100 };
+        sampler.count(&content);
+        if sampler.wants(&content) {
+            let qualities = [3, 4, 5].map(|purpose| random(qualities, purpose).to_le_bytes());
+            sampler.add(&content, 100, Some(random(name, 6)), qualities.as_flattened());
+        }
+    }
+    sampler.finish()
+}
+
+fn file(reads: &[Read]) -> (&'static str, FileReads) {
+    ("any", FileReads { sample: sample_of(reads, 0), ..FileReads::default() })
+}
+
+fn some(reads: &[Read], is_kept: impl Fn(&Read) -> bool) -> (&'static str, FileReads) {
+    file(&Vec::from_iter(reads.iter().copied().filter(is_kept)))
+}
+
+#[test]
+fn a_sample_depends_neither_on_the_splits_nor_on_the_order() {
+    for (owners, genome) in [(1, (1, 5)), (3, (40, 300)), (2100, (2, 1 << 20))] {
+        let mut reads = lane(0, owners, 10_000, genome);
+        for file_bytes in [0, SMALL_FILE_BYTES] {
+            let whole = sample_of(&reads, file_bytes);
+            assert!(whole.reads().count() <= BY_RANK + FIRST * (MAX_CONTIGS + owners as usize));
+            for split_reads in [97, 1000, 9999] {
+                let mut joined = ReadSample::default();
+                let splits = reads.chunks(split_reads).rev();
+                splits.for_each(|split| joined.absorb(&sample_of(split, file_bytes)));
+                assert_eq!(joined, whole);
+                reads.sort_by_key(|read| read.place);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_twentieth_of_a_file_is_nearly_always_found() {
+    let is_found = |seed: &u64| {
+        let reads = lane(*seed, 1, 20_000, (1, 1 << 24));
+        compare_reads(&[file(&reads), some(&reads, |read| read.name % 20 == 0)], true).is_err()
+    };
+    let found = (0..500).filter(is_found).count();
+    assert!(found >= 495, "{found}");
+}
+
+#[test]
+fn touching_regions_pass_and_overlapping_ones_do_not() {
+    for seed in 0..300 {
+        let (reads, border) = (lane(seed, 1, 5000, (1, 20_000)), 1000 + 50 * seed as u32);
+        let judge = |overlap: u32| {
+            let before = some(&reads, |read| read.place.position < border + overlap);
+            compare_reads(&[before, some(&reads, |read| read.place.position + 100 > border)], true)
+        };
+        assert!(judge(0).is_ok() && judge(2000).is_err(), "{seed}");
+    }
+}
+
+#[test]
+fn one_copy_is_found_among_very_many_lanes_that_have_much_content_in_common() {
+    let lane = |seed| lane(seed, 1, 300, (1, 400));
+    // A simulator has named each lane's reads after the lane.
+    let named = |seed| lane(seed).into_iter().map(|read| Read { name: read.qualities, ..read });
+    let mut files = Vec::from_iter((0..20_000).map(|seed| file(&Vec::from_iter(named(seed)))));
+    assert_eq!(compare_reads(&files, true), Ok(()));
+    files.push(("copy", some(&lane(777), |read| read.name % 2 == 0).1));
+    assert!(compare_reads(&files, true).unwrap_err().contains("any and copy"));
+}
+
+#[test]
+fn lanes_whose_reads_are_numbered_alike_pass_at_any_depth() {
+    for length in [1, 10, 100, 1000, 10_000, 100_000] {
+        let files = Vec::from_iter((0..200).map(|seed| file(&lane(seed, 1, 2000, (1, length)))));
+        assert_eq!(compare_reads(&files, true), Ok(()), "{length}");
+    }
+}
+
+#[test]
+#[ignore = "it only measures"]
+fn time_of_100_000_files() {
+    let file = |seed| {
+        let reads = lane(seed, 1, 1000, (25, 1000)).into_iter();
+        file(&Vec::from_iter(reads.map(|read| Read { owner: seed / 2, ..read })))
+    };
+    let files = Vec::from_iter((0..100_000).map(file));
+    let start = std::time::Instant::now();
+    assert_eq!(compare_reads(&files, true), Ok(()));
+    let bytes = postcard::to_stdvec(&files[0].1).unwrap().len();
+    println!("{:?} for files of {bytes} bytes each", start.elapsed());
+}

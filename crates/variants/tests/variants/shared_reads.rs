@@ -1,0 +1,150 @@
+//! Files that have only some reads in common, or the same ones in disguise, and files that only seem to.
+
+use crate::bench::{Bench, bench};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::fmt::Write;
+
+const CRAM: &str = "samtools view -T ref.fa -O cram,seqs_per_slice=200";
+const RENAME: &str = r#"awk -v OFS='\t' '!/^@/ { $1 = "RUN1." NR } 1'"#;
+const BIN: &str =
+    r#"awk -v OFS='\t' '!/^@/ { gsub(/[5-9:;<=>]/, ":", $11); gsub(/[?@A-I]/, "F", $11) } 1'"#;
+const FLATTEN: &str = r#"awk -v OFS='\t' '!/^@/ { gsub(/./, "I", $11) } 1'"#;
+const UNGROUP: &str = "grep -v ^@RG | cut -f1-11";
+
+/// Writes `ref.fa`, and `NAME.sam` with 2,010 reads of 100 bases that are numbered from 0 and have no errors.
+/// They begin at so many positions of the contig `large`, but for ten on `small`.
+fn simulate(
+    bench: &Bench,
+    name: &str,
+    samples: &[impl AsRef<str>],
+    starts: usize,
+    seeds: [u64; 2],
+) {
+    let [mut of_genome, mut of_places, mut of_qualities] =
+        [0, 100 + seeds[0], 200 + seeds[1]].map(SmallRng::seed_from_u64);
+    let base = |_| char::from(b"ACGT"[of_genome.random_range(0..4)]);
+    let genome = String::from_iter((0..20_000).map(base));
+    bench.write("ref.fa", format!(">large\n{genome}\n>small\n{genome}\n"));
+    let mut sam = "@SQ\tSN:large\tLN:20000\n@SQ\tSN:small\tLN:20000\n".to_owned();
+    for (group, sample) in samples.iter().enumerate() {
+        writeln!(sam, "@RG\tID:{group}\tSM:{}", sample.as_ref()).unwrap();
+    }
+    for number in 0..2010 {
+        let contig = if number < 10 { "small" } else { "large" };
+        let (start, group) = (of_places.random_range(0..starts), number % samples.len());
+        let qualities = String::from_iter((0..100).map(|_| of_qualities.random_range('5'..='I')));
+        let (flags, position, bases) = (number % 2 * 16, start + 1, &genome[start..][..100]);
+        let place = format!("{flags}\t{contig}\t{position}\t{}", 10 + number % 50);
+        writeln!(sam, "r{number}\t{place}\t100M\t*\t0\t0\t{bases}\t{qualities}\tRG:Z:{group}")
+            .unwrap();
+    }
+    bench.write("draft.sam", sam);
+    bench.shell(&format!("samtools sort -o {name}.sam draft.sam"));
+}
+
+#[track_caller]
+fn assert_verdict(bench: &mut Bench, files: &[&str], is_sound: bool, what: &str) {
+    for split_bytes in [None, Some(30_000)] {
+        bench.split_bytes = split_bytes;
+        match bench.run("", files).err().map(|failure| failure.to_string()) {
+            None => assert!(is_sound, "it was counted twice: {what}"),
+            Some(why) => assert!(!is_sound && why.contains("the same reads"), "{what}: {why}"),
+        }
+    }
+}
+
+#[test]
+fn a_part_of_a_file_and_a_disguised_copy_are_refused() {
+    let mut bench = bench!();
+    simulate(&bench, "varied", &["s"], 19_900, [0, 0]);
+    bench.shell(&format!("{FLATTEN} varied.sam > flat.sam"));
+    let drop_names = r#"awk -v OFS='\t' '!/^@/ { $1 = "*" } 1'"#;
+    for recipe in [
+        "samtools view -b -q 20",
+        "samtools view -b -s 1.1",
+        "samtools view -b -e 'rname == \"small\"'",
+        "samtools view -b -e 'pos > 5000 && pos < 8000'",
+        "samtools calmd -e -b - ref.fa",
+        "sed -n 1,30p",
+        RENAME,
+        UNGROUP,
+        &format!("{CRAM} -q 20"),
+        &format!("{BIN} | samtools view -b -q 30"),
+        &format!("{BIN} | {drop_names}"),
+        &format!("{BIN} | {RENAME} | {CRAM} -q 20"),
+        &format!("{UNGROUP} | samtools view -b -q 20"),
+    ] {
+        for original in ["varied.sam", "flat.sam"] {
+            bench.shell(&format!("cat {original} | {recipe} > copy"));
+            assert_verdict(&mut bench, &[original, "copy"], false, &format!("{original} {recipe}"));
+        }
+    }
+    bench.shell("sed s/SM:s/SM:other/ varied.sam > copy");
+    assert_verdict(&mut bench, &["varied.sam", "copy"], false, "another sample's name");
+}
+
+#[test]
+fn a_plate_is_refused_beside_any_one_of_its_samples() {
+    let mut bench = bench!();
+    let samples = Vec::from_iter((0..384).map(|number| format!("s{number}")));
+    simulate(&bench, "plate", &samples, 19_900, [0, 0]);
+    for group in ["0", "100", "383"] {
+        bench.shell(&format!("samtools view -b -r {group} -o one.bam plate.sam"));
+        assert_verdict(&mut bench, &["plate.sam", "one.bam"], false, group);
+    }
+}
+
+#[test]
+fn a_copy_of_deep_amplicons_is_refused() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 4, [0, 0]);
+    for recipe in ["samtools view -b -q 20", RENAME, UNGROUP] {
+        bench.shell(&format!("cat all.sam | {recipe} > copy"));
+        assert_verdict(&mut bench, &["all.sam", "copy"], false, recipe);
+    }
+}
+
+#[test]
+fn lanes_and_twins_pass_at_any_depth() {
+    let mut bench = bench!();
+    for starts in [4, 1000, 19_900] {
+        simulate(&bench, "one", &["s"], starts, [0, 0]);
+        simulate(&bench, "numbered-alike", &["s"], starts, [1, 1]);
+        simulate(&bench, "read-again", &["s"], starts, [0, 2]);
+        simulate(&bench, "twin", &["t"], starts, [0, 3]);
+        bench.shell(&format!(
+            "{RENAME} read-again.sam > same-molecules.sam
+            for name in one twin; do
+                {FLATTEN} $name.sam > flat-$name.sam; cat $name.sam | {UNGROUP} > bare-$name.sam
+            done"
+        ));
+        for files in [
+            &["one.sam", "numbered-alike.sam", "same-molecules.sam", "twin.sam"][..],
+            &["flat-one.sam", "flat-twin.sam"],
+            &["bare-one.sam", "bare-twin.sam"],
+        ] {
+            assert_verdict(&mut bench, files, true, &format!("{starts} starts"));
+        }
+    }
+}
+
+#[test]
+fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    let mut regions =
+        Vec::from_iter((0..10).map(|n| format!("large:{}-{}", n * 2000 + 1, n * 2000 + 2000)));
+    regions.push("small".into());
+    bench.shell(&format!(
+        "samtools view --write-index -b -o all.bam all.sam
+        for region in {} large:3000-6000; do samtools view -b all.bam $region > $region; done",
+        regions.join(" ")
+    ));
+    assert_verdict(
+        &mut bench,
+        &Vec::from_iter(regions.iter().map(String::as_str)),
+        true,
+        "touching",
+    );
+    assert_verdict(&mut bench, &["large:2001-4000", "large:3000-6000"], false, "overlapping");
+}
