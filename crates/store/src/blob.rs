@@ -198,7 +198,12 @@ impl Blob {
 }
 
 /// Any error counts against the copy, unless the fault is with this process or its request.
-fn classify(volume: &Volume, id: BlobId, inode: Option<u64>, error: io::Error) -> Failure {
+pub(crate) fn classify(
+    volume: &Volume,
+    id: BlobId,
+    inode: Option<u64>,
+    error: io::Error,
+) -> Failure {
     let is_own_fault = match Errno::from_io_error(&error) {
         Some(code) => [Errno::MFILE, Errno::NFILE, Errno::NOMEM].contains(&code),
         None => !checked::is_loss(&error),

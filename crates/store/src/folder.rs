@@ -31,6 +31,8 @@ const OWN_NAMES: &[&str] = &[
     "lock",
     "revoked",
     "revoked.new",
+    "sluice-doubts",
+    "sluice-doubts.new",
     "sluice-epochs",
     "sluice-epochs.new",
     "sluice-schedulers",

@@ -58,11 +58,9 @@ impl Volume {
     }
 
     /// Stops listing its blobs, and tells nobody. This does not touch the disk.
-    pub(crate) fn retire(&self, health: Health) {
-        if std::mem::replace(&mut *lock(&self.0.health), health) != health {
-            let blobs = std::mem::take(&mut *lock(&self.0.index));
-            lock(&self.0.damaged).extend(blobs);
-        }
+    pub(crate) fn doubt_blobs(&self) {
+        let blobs = std::mem::take(&mut *lock(&self.0.index));
+        lock(&self.0.damaged).extend(blobs);
     }
 
     /// Finds what could not be deleted while it was failing, so that the leader hears of that again.

@@ -25,6 +25,7 @@ mod folder;
 mod health;
 mod join;
 mod scrub;
+mod spot_check;
 mod store;
 mod trash;
 mod volume;

@@ -114,9 +114,10 @@ impl Store {
         self.volumes().iter().filter(|volume| volume.health() != Health::Hung)
     }
 
-    /// How many of the folders that were given take no files.
+    /// How many of the folders that were given have failed.
     pub fn failed_disks(&self) -> usize {
-        self.0.unopened + self.volumes().len() - self.sound().len()
+        let works = |volume: &&Volume| !volume.0.is_last_resort.load(Relaxed);
+        self.0.unopened + self.volumes().len() - self.sound().into_iter().filter(works).count()
     }
 
     /// Grows whenever a disk fails or returns.
@@ -124,18 +125,24 @@ impl Store {
         *lock(&self.0.changes)
     }
 
-    /// Notes what has become of a disk, unless it is the last sound one. Returns whether anything has
+    /// Notes what has become of a disk. The last sound one stays in use whatever is said of it, but it
+    /// counts as failed, and its blobs must be read again like any other's. Returns whether anything has
     /// changed, which is not [announced](Store::on_change).
-    pub fn set_health(&self, volume: &Volume, health: Health) -> bool {
+    pub fn set_health(&self, volume: &Volume, found: Health) -> bool {
         let mut changes = lock(&self.0.changes);
         let is_other =
             |other: &Volume| other.root() != volume.root() && other.health() == Health::Sound;
-        if volume.health() == health || !self.volumes().iter().any(is_other) {
+        let is_last_resort = found != Health::Sound && !self.volumes().iter().any(is_other);
+        let health = if is_last_resort { Health::Sound } else { found };
+        let before = (
+            std::mem::replace(&mut *lock(&volume.0.health), health),
+            volume.0.is_last_resort.swap(is_last_resort, Relaxed),
+        );
+        if before == (health, is_last_resort) {
             return false;
         }
-        match health {
-            Health::Sound => *lock(&volume.0.health) = health,
-            Health::Failing | Health::Hung => volume.retire(health),
+        if found != Health::Sound {
+            volume.doubt_blobs();
         }
         *changes += 1;
         true
@@ -167,10 +174,12 @@ impl Store {
         rooms.into_iter().map(|(_, volume)| volume).collect()
     }
 
-    /// The disk for a new copy of a blob. It replaces any that is there.
+    /// The disk for a new copy of a blob. It replaces any that is there, unless that disk is nearly full.
     pub(crate) fn place_blob(&self, id: BlobId) -> &Volume {
-        let earlier =
-            self.sound().into_iter().find(|volume| volume.contains(id) || volume.has_damaged(id));
+        let earlier = self
+            .roomy(room_on)
+            .into_iter()
+            .find(|volume| volume.contains(id) || volume.has_damaged(id));
         earlier.unwrap_or_else(|| self.place(Use::Blob))
     }
 
@@ -229,7 +238,7 @@ impl Store {
         distinct.map(bytes).fold(0, u64::saturating_add)
     }
 
-    /// The room that the trash takes, which it gives up for anything else.
+    /// The room that the trash takes, which it gives up when nothing else is left to go.
     pub fn trash_bytes(&self) -> u64 {
         self.sound().into_iter().map(Volume::trash_bytes).sum()
     }
@@ -240,7 +249,10 @@ impl Store {
     }
 
     /// See [`Volume::on_shortage`].
-    pub fn on_shortage(&self, make_room: impl Fn(u64) + Clone + Send + Sync + 'static) {
+    pub fn on_shortage(
+        &self,
+        make_room: impl Fn(&Volume, u64) -> bool + Clone + Send + Sync + 'static,
+    ) {
         self.volumes().iter().for_each(|volume| volume.on_shortage(make_room.clone()));
     }
 
@@ -321,6 +333,17 @@ impl Store {
     /// See [`Volume::drop_damaged`].
     pub fn drop_damaged(&self, ids: &[BlobId]) {
         self.answering().for_each(|volume| volume.drop_damaged(ids));
+    }
+
+    /// Deletes those of a disk's damaged copies that a copy on another disk has replaced.
+    pub fn drop_replaced(&self, volume: &Volume) {
+        let replaced = volume.damaged().into_iter().filter(|id| self.contains(*id));
+        volume.drop_damaged(&Vec::from_iter(replaced));
+    }
+
+    /// Whether a disk that is in use has a damaged copy of this blob.
+    pub fn is_damaged_on_a_sound_disk(&self, id: BlobId) -> bool {
+        self.sound().iter().any(|volume| volume.has_damaged(id))
     }
 
     /// Has the damaged copies of a blob [read again](Volume::read_again), until one is sound.

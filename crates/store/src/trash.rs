@@ -152,7 +152,7 @@ impl Volume {
         lock(&self.0.trash.contents).files.keys().copied().collect()
     }
 
-    /// The room that they take, which they give up for anything else.
+    /// The room that they take, which they give up when nothing else is left to go.
     pub fn trash_bytes(&self) -> u64 {
         lock(&self.0.trash.contents).bytes
     }
@@ -178,16 +178,14 @@ impl Volume {
         if let Ok(free) = self.0.folder.free_bytes() {
             // What is unlinked becomes free, so the two meet halfway.
             let wanted = (self.disk_bytes() / SHORT_DISK_PART).min(free.midpoint(bytes));
-            self.unlink_oldest(wanted.saturating_sub(free));
+            self.unlink_oldest(wanted.saturating_sub(self.make_room(wanted).unwrap_or(wanted)));
         }
     }
 
     /// Frees so many bytes, as far as the trash has them.
     pub(crate) fn yield_trash(&self, bytes: u64) {
-        if self.trash_bytes() > 0 {
-            let _busy = lock(&self.0.trash.busy);
-            self.unlink_oldest(bytes);
-        }
+        let _busy = lock(&self.0.trash.busy);
+        self.unlink_oldest(bytes);
     }
 
     /// Finds what earlier processes have put in the trash.

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, ThreadId};
 use std::{fmt, fs};
@@ -20,10 +20,14 @@ pub(crate) const TEMPORARY_PREFIX: &str = "tmp-";
 #[derive(Clone)]
 pub struct Volume(pub(crate) Arc<Shared>);
 
+type MakeRoom = dyn Fn(&Volume, u64) -> bool + Send + Sync;
+
 pub(crate) struct Shared {
     pub folder: Folder,
     pub trash: Trash,
     pub health: Mutex<Health>,
+    /// Whether it has failed, and is in use only because there is no other.
+    pub is_last_resort: AtomicBool,
     pub last_measure: Mutex<Measure>,
     cluster: OnceLock<u128>,
     /// How often the marks or the folders have been made, and how many of those times are synced.
@@ -37,7 +41,7 @@ pub(crate) struct Shared {
     /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so
     /// that deleting an old copy cannot take a new one with it.
     pub publishing: Mutex<Vec<BlobId>>,
-    make_room: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
+    make_room: OnceLock<Box<MakeRoom>>,
     /// The blob that each thread is reading, and for how many seconds it has waited.
     pub reads: Mutex<HashMap<ThreadId, (BlobId, u32)>>,
 }
@@ -74,6 +78,7 @@ impl Volume {
             folder,
             trash: Trash::default(),
             health: Mutex::new(Health::Sound),
+            is_last_resort: AtomicBool::new(false),
             last_measure: Mutex::default(),
             cluster,
             layouts,
@@ -189,25 +194,31 @@ impl Volume {
         rustix::fs::statvfs(self.scratch()).map_or(0, |it| it.f_blocks.saturating_mul(it.f_frsize))
     }
 
-    /// Names what to call when the disk lacks so many bytes, to delete what can be made again. Only
-    /// the first call has an effect.
-    pub fn on_shortage(&self, make_room: impl Fn(u64) + Send + Sync + 'static) {
+    /// Names what to call when the disk lacks so many bytes, to delete some of what can be made again. It
+    /// says whether it has deleted anything. Only the first call has an effect.
+    pub fn on_shortage(&self, make_room: impl Fn(&Volume, u64) -> bool + Send + Sync + 'static) {
         _ = self.0.make_room.set(Box::new(make_room));
     }
 
-    /// Fails unless `bytes` more would fit, once the trash and then [all else](Volume::on_shortage) has made room.
-    pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
-        let mut free = self.0.folder.free_bytes();
-        if let Ok(found) = free
-            && found <= bytes
-        {
-            self.yield_trash(bytes - found + 1);
-            free = self.0.folder.free_bytes();
+    /// Deletes what can be made again, until so many bytes are free. Returns how many are.
+    pub(crate) fn make_room(&self, wanted: u64) -> io::Result<u64> {
+        loop {
+            let free = self.0.folder.free_bytes()?;
+            if free >= wanted || !self.0.make_room.get().is_some_and(|go| go(self, wanted - free)) {
+                return Ok(free);
+            }
         }
-        if let (Ok(found), Some(make_room)) = (&free, self.0.make_room.get())
-            && *found <= bytes
+    }
+
+    /// Fails unless `bytes` more would fit, once [what can be made again](Volume::on_shortage) and then the
+    /// trash have made room. The trash stays if it would not be enough.
+    pub fn check_room(&self, bytes: u64) -> Result<(), Failure> {
+        let wanted = bytes.saturating_add(1);
+        let mut free = self.make_room(wanted);
+        if let Ok(found) = free
+            && (1..=self.trash_bytes()).contains(&wanted.saturating_sub(found))
         {
-            make_room(bytes - found + 1);
+            self.yield_trash(wanted - found);
             free = self.0.folder.free_bytes();
         }
         match free {

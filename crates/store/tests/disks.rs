@@ -28,8 +28,10 @@ fn a_dead_disk_is_left_out_but_a_mistake_is_refused() {
     let store = open("dead/a blank ours").unwrap();
     assert_eq!((store.failed_disks(), store.cluster()), (1, Some(1)));
     assert!(store.join(2).is_err() && store.volumes()[0].cluster().is_none());
-    let given_up = store.volumes().iter().map(|volume| store.set_health(volume, Health::Failing));
+    assert!(store.volumes().iter().all(|volume| store.set_health(volume, Health::Failing)));
+    let given_up = store.volumes().iter().map(|volume| volume.health() != Health::Sound);
     assert_eq!(Vec::from_iter(given_up), [true, false], "the last disk is kept");
+    assert_eq!(store.failed_disks(), 3);
 }
 
 #[test]

@@ -13,7 +13,9 @@ fn a_full_disk_fails_the_write_and_leaves_no_debris() {
     if let Some(disk) = env::var_os(MOUNTED_AT) {
         fill(Path::new(&disk));
         give_up_a_blob_with_no_room_for_a_trash(Path::new(&disk));
-        return fill_the_trash(Path::new(&disk));
+        fill_the_trash(Path::new(&disk));
+        what_can_be_made_again_goes_before_the_trash(Path::new(&disk));
+        return replace_a_damaged_copy_on_another_disk(Path::new(&disk));
     }
     let disk = tempfile::TempDir::new().unwrap();
     let on_small_disk = |program: &Path| {
@@ -84,4 +86,36 @@ fn fill_the_trash(disk: &Path) {
     fs::write(disk.join("filler"), vec![1; 3 << 20]).unwrap();
     store.volumes()[0].tend_trash(std::time::Duration::ZERO);
     assert_eq!(store.trashed(), [13, 14].map(BlobId));
+}
+
+fn what_can_be_made_again_goes_before_the_trash(disk: &Path) {
+    let (store, pileups) = (Store::open(&disk.join("store")).unwrap(), disk.join("pileups"));
+    let own = pileups.clone();
+    store.on_shortage(move |_, _| fs::remove_file(&own).is_ok());
+    let shortages: [&dyn Fn(); 3] = [
+        &|| store.volumes()[0].tend_trash(std::time::Duration::ZERO),
+        &|| store.check_room(2 << 20).unwrap(),
+        &|| drop(store.check_room(1 << 30).unwrap_err()),
+    ];
+    for shortage in shortages {
+        fs::write(&pileups, vec![1; 4 << 20]).unwrap();
+        shortage();
+        assert_eq!((store.trashed(), pileups.exists()), ([13, 14].map(BlobId).into(), false));
+    }
+}
+
+fn replace_a_damaged_copy_on_another_disk(disk: &Path) {
+    let (large, id) = (tempfile::tempdir().unwrap(), BlobId(20));
+    let write = |store: &Store| {
+        let mut writer = BlobWriter::create(store, id, None)?;
+        writer.append(&vec![1; 1 << 20]).and_then(|()| writer.commit())
+    };
+    let (_, hash) = write(&Store::open(&disk.join("other")).unwrap()).unwrap();
+    fs::write(disk.join("other/blobs/20"), "damaged").unwrap();
+    assert!(fs::write(disk.join("rest"), vec![1; 17 << 20]).is_err());
+    let store = Store::open_all(&[disk.join("other"), large.path().into()]).unwrap();
+    assert!(sluice_store::Blob::open(&store, id, hash).is_err());
+    write(&store).unwrap();
+    store.drop_replaced(&store.volumes()[0]);
+    assert_eq!((store.blobs(), store.volumes()[0].damaged()), (vec![id], vec![]));
 }

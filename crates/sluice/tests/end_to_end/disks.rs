@@ -5,7 +5,7 @@ use sluice::local_cluster::Signal;
 use sluice_protocol::Purpose;
 
 /// Restarts each worker N with a second disk, `disk-N`.
-fn add_disks(sandbox: &Sandbox) {
+pub fn add_disks(sandbox: &Sandbox) {
     sandbox.reconfigure_workers(
         r#"s|^dir = "\(.*\)/cluster/worker-\(.\)"|dir = ["\1/cluster/worker-\2", "\1/disk-\2"]|"#,
     );
@@ -18,9 +18,10 @@ fn cluster(options: &str) -> Sandbox {
 }
 
 fn pull(sandbox: &Sandbox, disk: &str) {
-    // A worker makes its folder again if that is merely missing.
-    sandbox
-        .shell(&format!("mv {disk} pulled; until : 2>/dev/null >{disk}; do rm -rf {disk}; done"));
+    // A worker makes its folder again if that is merely missing, also while `rm` is at work on it.
+    sandbox.shell(&format!(
+        "mv {disk} pulled; until : 2>/dev/null >{disk}; do rm -rf {disk} || true; done"
+    ));
 }
 
 fn put_back(sandbox: &Sandbox, disk: &str) {

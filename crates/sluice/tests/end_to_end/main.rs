@@ -51,5 +51,6 @@ mod stand_ins;
 mod store_homes;
 mod store_losses;
 mod thinned_lists;
+mod unread_losses;
 mod verdicts;
 mod whose_files;

@@ -118,6 +118,12 @@ impl KeptFolder {
         Ok(runs)
     }
 
+    /// Whether any run is on this disk.
+    pub fn has_runs(root: &Path) -> bool {
+        let mut entries = fs::read_dir(root.join(KEPT)).into_iter().flatten().map_while(Result::ok);
+        entries.any(|entry| entry.file_name().to_str().and_then(parse).is_some())
+    }
+
     /// Keeps the run in the file at `path`, and counts the trailer in its size.
     pub fn add(&self, path: &Path, mut run: KeptRun, trailer: &Trailer) -> io::Result<KeptRun> {
         write_trailer(path, &name(&KeptRun { bytes: 0, ..run }), trailer)?;

@@ -1,5 +1,6 @@
 //! What reads have lately shown of the copies of adopted files.
 
+use crate::files::doubts;
 use crate::files::file_hashes::FileState;
 use crate::lock;
 use sluice_protocol::{ContentHash, Term};
@@ -46,6 +47,7 @@ pub enum Finding {
 
 /// Notes that a read of this file has failed, or has returned the wrong bytes.
 pub fn suspect(path: &str) {
+    doubts::raise(path);
     note(path, Finding::Suspect(Instant::now()));
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod chunk_hashes;
 pub(crate) mod chunks_read;
+pub(crate) mod doubts;
 pub(crate) mod file_hashes;
 pub(crate) mod findings;
 pub(crate) mod mounts;

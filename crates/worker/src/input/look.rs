@@ -5,6 +5,7 @@
 //! done afterwards, and the leader asks again. A copy on which a drain relies is read in the same
 //! way, but it counts meanwhile.
 
+use crate::files::doubts;
 use crate::files::file_hashes::FileState;
 use crate::files::findings::{Finding, note, recall};
 use crate::files::plain::open_regular;
@@ -36,7 +37,14 @@ pub fn read_all(worker: &Worker, copies: &[AdoptedCopy]) {
     let Ok(_reading) = READING.try_lock() else { return };
     for copy in copies {
         let failed = || Finding::Suspect(Instant::now() + READ_AGAIN_AFTER);
-        note(&copy.listed.path, read(worker, copy).unwrap_or_else(failed));
+        let (path, finding) = (&copy.listed.path, read(worker, copy).unwrap_or_else(failed));
+        match finding {
+            Finding::Hashed(_, found, _) if copy.hash.is_none_or(|hash| hash == found) => {
+                doubts::clear(path)
+            }
+            _ => doubts::raise(path),
+        }
+        note(path, finding);
     }
 }
 
@@ -62,14 +70,14 @@ fn state_of(host: &Host, copy: &AdoptedCopy) -> Option<CopyState> {
             _ if drain.is_some() && *drain == read_for => CopyState::Read,
             _ => CopyState::Unchanged,
         }),
-        _ => is_untouched.then_some(CopyState::Unchanged),
+        _ => (is_untouched && !doubts::is_doubted(&listed.path)).then_some(CopyState::Unchanged),
     }
 }
 
 fn read(worker: &Worker, copy: &AdoptedCopy) -> Option<Finding> {
     let (path, (file, state)) = (&copy.listed.path, open(&worker.host, copy)?);
     // For a copy that was only touched, this pass is shared with the jobs that read it.
-    if copy.drain.is_none() && !matches!(recall(path), Some(Finding::Suspect(_))) {
+    if copy.drain.is_none() && !doubts::is_doubted(path) {
         let (state, hash) =
             worker.hashes.hash_while(&|| true, &file, Path::new(path), &drop).ok()?;
         return Some(Finding::Hashed(state, hash, None));

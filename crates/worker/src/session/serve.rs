@@ -5,6 +5,7 @@ use crate::budget::{Budget, tune_allocator};
 use crate::disk::kept::KeptFolder;
 use crate::disk::remembered::Remembered;
 use crate::export::Exports;
+use crate::files::doubts;
 use crate::input::list::{Listing, Listings};
 use crate::input::unproved::UnprovedCopies;
 use crate::item_store::WorkerItemStore;
@@ -82,7 +83,10 @@ pub async fn serve_until(
     let (worker, exchange, exports) =
         (node.worker.clone(), node.exchange.clone(), node.exports.clone());
     let hashing = node.unproved.clone().hash(worker.clone(), exchange.clone());
+    let doubted = Remembered::open(&worker.store, "sluice-doubts", encoding::decode);
+    let saving = doubts::carry_on(doubted.held(), move |now| doubted.change(|held| *held = now));
     tokio::select! {
+        never = saving => match never {},
         never = hashing => match never {},
         never = node.keep_in_session() => match never {},
         never = scrub::scrub(&worker, &exchange, &exports) => match never {},
@@ -138,7 +142,8 @@ impl Node {
             let root = volume.root();
             match security.keep_revocations_in(root).and_then(|()| disks::take_up(volume)) {
                 Ok(found) => runs.extend(found),
-                Err(error) if store.set_health(volume, Health::Failing) => {
+                Err(error) if store.sound().len() > 1 => {
+                    store.set_health(volume, Health::Failing);
                     tracing::error!(folder = %root.display(), %error, "going on without a disk")
                 }
                 Err(error) => return Err(error).context(format!("cannot use {}", root.display())),
@@ -331,6 +336,7 @@ impl Node {
         self.security.save_revocations();
         self.memos.save_again();
         self.epochs.save_again();
+        doubts::save_again();
         self.schedulers.learnt.save_again();
     }
 

@@ -9,6 +9,7 @@ use crate::disk::kept::KeptFolder;
 use crate::disk::read_watch::HUNG_AFTER_S;
 use crate::state::{Held, KeptRun};
 use crate::worker::Worker;
+use sluice_protocol::BlobId;
 use sluice_store::{Health, Volume};
 use std::convert::Infallible;
 use std::io;
@@ -22,6 +23,8 @@ const STEP: Duration = Duration::from_secs(1);
 /// A disk is used again after so many sound steps in a row. They double with each failure, up to the second.
 const FIRST_TRIAL_STEPS: u32 = 3;
 const MAX_TRIAL_STEPS: u32 = 3600;
+/// The folder of blobs is listed once in so many steps.
+const STEPS_TO_A_LISTING: u64 = 10;
 
 /// Clears a disk that is about to be used, and returns its kept runs.
 pub fn take_up(volume: &Volume) -> io::Result<Vec<KeptRun>> {
@@ -31,9 +34,28 @@ pub fn take_up(volume: &Volume) -> io::Result<Vec<KeptRun>> {
 
 /// Each disk is looked after by itself, so that one that hangs holds up no other.
 pub async fn tend_all(worker: &Arc<Worker>) -> Infallible {
-    let volumes = worker.store.volumes().iter();
-    let _tasks = JoinSet::from_iter(volumes.map(|volume| tend(worker.clone(), volume.clone())));
+    let mut tasks = JoinSet::new();
+    for volume in worker.store.volumes() {
+        tasks.spawn(tend(worker.clone(), volume.clone()));
+        tasks.spawn(spot_check(volume.clone()));
+    }
     std::future::pending().await
+}
+
+/// This is apart from [`tend`], since one blob whose read hangs does not show that its disk does.
+async fn spot_check(volume: Volume) {
+    let mut next = BlobId::default();
+    for step in 1.. {
+        sleep(STEP).await;
+        let disk = volume.clone();
+        let check = move || {
+            if step % STEPS_TO_A_LISTING == 0 {
+                disk.look_for_missing();
+            }
+            disk.spot_check(next)
+        };
+        next = spawn_blocking(check).await.unwrap_or_default();
+    }
 }
 
 async fn tend(worker: Arc<Worker>, volume: Volume) {
@@ -69,8 +91,17 @@ fn step(worker: &Arc<Worker>, volume: &Volume, may_return: bool) -> bool {
         do_without(worker, volume, Health::Hung, "a read of it hangs");
         return false;
     }
-    let mut outcome = if has_others { volume.probe() } else { Ok(()) };
-    if outcome.is_ok() && may_return && volume.health() != Health::Sound {
+    let mut outcome = volume.probe();
+    if outcome.is_err() && !has_others {
+        // A folder that was merely emptied is no reason to end the session.
+        outcome = volume.mend().and_then(|()| volume.probe());
+    }
+    if outcome.is_ok() && volume.health() == Health::Sound {
+        if worker.store.set_health(volume, Health::Sound) {
+            tell_of_return(worker, volume);
+        }
+        worker.store.drop_replaced(volume);
+    } else if outcome.is_ok() && may_return {
         outcome = use_again(worker, volume);
     }
     if let Err(error) = &outcome {
@@ -92,7 +123,13 @@ fn do_without(worker: &Arc<Worker>, volume: &Volume, health: Health, why: &str) 
     let is_on_it = |path: &Path| path.starts_with(volume.root());
     // Under the lock, so that no inventory has the one change without the other.
     let kept = worker.update(|state| {
-        worker.store.set_health(volume, health).then(|| {
+        let is_news = worker.store.set_health(volume, health);
+        if is_news && volume.health() == Health::Sound {
+            tracing::error!(folder = %volume.root().display(), why, "the last disk has failed");
+            worker.disks_changed.notify_one();
+            return None;
+        }
+        is_news.then(|| {
             state.forget_lost(|held| match held {
                 Held::Run(run) => match &run.records {
                     RunRecords::Mapped(runs) => runs.iter().any(|run| is_on_it(run.path())),
@@ -120,7 +157,11 @@ fn use_again(worker: &Arc<Worker>, volume: &Volume) -> io::Result<()> {
     let kept = take_up(volume)?;
     worker.store.set_health(volume, Health::Sound);
     worker.update(|state| state.restore_kept(kept));
+    tell_of_return(worker, volume);
+    Ok(())
+}
+
+fn tell_of_return(worker: &Worker, volume: &Volume) {
     tracing::warn!(folder = %volume.root().display(), "a disk works again");
     worker.disks_changed.notify_one();
-    Ok(())
 }

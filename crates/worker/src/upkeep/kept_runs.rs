@@ -1,6 +1,6 @@
 //! Keeps the runs for later jobs within their room, and drops those whose files are gone.
 
-use crate::disk::kept::Trailer;
+use crate::disk::kept::{KeptFolder, Trailer};
 use crate::files::plain::open_regular;
 use crate::state::KeptRun;
 use crate::worker::Worker;
@@ -17,10 +17,15 @@ const DEFAULT_DISK_PART: u64 = 10;
 pub fn adopt(worker: &Arc<Worker>, runs: Vec<KeptRun>) {
     worker.update(|state| state.restore_kept(runs));
     let weak = Arc::downgrade(worker);
-    worker.store.on_shortage(move |bytes| {
-        if let Some(worker) = weak.upgrade() {
-            worker.kept.delete(&worker.update(|state| state.yield_room(bytes)));
-        }
+    worker.store.on_shortage(move |volume, bytes| {
+        let Some(worker) = weak.upgrade().filter(|_| KeptFolder::has_runs(volume.root())) else {
+            return false;
+        };
+        // The trash makes up for what the runs lack, if it can.
+        let least = bytes.saturating_sub(volume.trash_bytes());
+        let runs = worker.update(|state| state.yield_room(state.kept_bytes().clamp(least, bytes)));
+        worker.kept.delete(&runs);
+        !runs.is_empty()
     });
 }
 

@@ -28,6 +28,9 @@ const BUSY_TURN: Duration = Duration::from_millis(200);
 const BUSY_SHARE: u32 = 50;
 /// The wait before a damaged copy is read again doubles from a second up to this.
 const MAX_READ_AGAIN_S: u32 = 60;
+/// A disk that refuses writes is likely to die. Its copies are left alone for this long, so that they
+/// count again only if the leader could not replace them.
+const FAILED_DISK_RESTS_S: u32 = 30;
 
 /// Has a copy fail whose read hangs, whoever began it. The worker stays, since it may have the last
 /// copies of other blobs. That loss wakes the scrub, which finds out whether the whole disk hangs.
@@ -178,7 +181,8 @@ pub async fn read_damaged_again(store: &Store) -> Infallible {
         let (earlier, mut due) = (std::mem::take(&mut ages), Vec::new());
         for blob in store.damaged() {
             let (age_s, mut next_s) = earlier.get(&blob).copied().unwrap_or_default();
-            if age_s >= next_s {
+            let has_rested = age_s >= FAILED_DISK_RESTS_S;
+            if age_s >= next_s && (has_rested || store.is_damaged_on_a_sound_disk(blob)) {
                 next_s = age_s + age_s.clamp(1, MAX_READ_AGAIN_S);
                 due.push(blob);
             }
