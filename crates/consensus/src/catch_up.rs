@@ -11,9 +11,9 @@
 //! members one may stay silent, if it cannot be the only one that knows: see
 //! [`enough_without_all`].
 //!
-//! A member with no log at all may be a replacement, whose predecessor is only cut off. So it takes
-//! part only when most members have logs and have answered it: every quorum then has a member that
-//! refuses the predecessor. See [`is_admitted`].
+//! A member with no log at all, or with a copy of one in a new place, may be a replacement whose
+//! predecessor is only cut off. So it takes part only when most members are neither and have answered
+//! it: every quorum then has a member that refuses the predecessor. See [`is_admitted`].
 //!
 //! All of this holds within one [history](crate::history), which is therefore chosen first.
 //!
@@ -31,7 +31,7 @@ use crate::{Config, MemberId, State, disk};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::NoLeader;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -52,19 +52,22 @@ pub struct LogPosition {
     running_since: u64,
     claim: Claim,
     continuity: Continuity,
+    /// See [`Peers::is_newcomer`].
+    is_newcomer: bool,
 }
 
 impl LogPosition {
     /// The member's position, unless it has yet to find the history of its log.
     pub fn of(store: &LogStore, peers: &Peers) -> Option<LogPosition> {
         let running_since = peers.running_since.load(Relaxed);
-        let continuity = *peers.continuity.borrow();
+        let (continuity, is_newcomer) = (*peers.continuity.borrow(), peers.is_newcomer());
         store.read_claimed(|state, claim| LogPosition {
             vote: state.vote,
             last: state.last(),
             running_since,
             claim: claim.clone(),
             continuity,
+            is_newcomer,
         })
     }
 
@@ -92,10 +95,17 @@ pub async fn catch_up<S: State>(
     store.set_claim(own.clone());
     let started = Instant::now();
     let (mut warned, mut has_seen_a_term) = (None::<Instant>, false);
+    let mut heard_before = BTreeSet::new();
     loop {
         let (old_votes_have_expired, number) = (started.elapsed() > VOTE_LIFETIME, peers.number());
         let (mut positions, mut silent) = ask_peers(config, store, peers).await;
+        // A member may learn only from this round's messages that it is a newcomer.
+        let is_informed = positions.keys().filter(|id| heard_before.insert(**id)).count() == 0;
+        positions.entry(config.id).and_modify(|own| own.is_newcomer = peers.is_newcomer());
         let reason = 'attempt: {
+            if peers.is_newcomer() && !is_informed {
+                break 'attempt "a peer has only just answered".into();
+            }
             let claims = Vec::from_iter(positions.values().map(|position| &position.claim));
             let Some(choice) = Choice::among(&own, &claims, config.members.len()) else {
                 break 'attempt history::advice(&Vec::from_iter(positions.into_keys()));
@@ -194,7 +204,7 @@ pub async fn catch_up<S: State>(
     }
 }
 
-/// Whether this member has a log, or most members do, or the cluster is only now being founded.
+/// Whether this member has a log of its own, or most members do, or the cluster is only now being founded.
 ///
 /// A member of a new cluster stores the first entry before it votes. So most have a log by the time
 /// that any has a second entry, and one that is slow to start is not shut out.
@@ -202,8 +212,9 @@ fn is_admitted(config: &Config, choice: &Choice, positions: &Positions) -> bool 
     let ours =
         positions.iter().filter(|(_, peer)| choice.standing(&peer.claim) != Standing::Foreign);
     let logs = BTreeMap::from_iter(ours.filter_map(|(id, peer)| Some((*id, peer.last?))));
-    logs.contains_key(&config.id)
-        || logs.len() > config.members.len() / 2
+    let settled = Vec::from_iter(logs.keys().copied().filter(|id| !positions[id].is_newcomer));
+    settled.contains(&config.id)
+        || settled.len() > config.members.len() / 2
         || logs.values().all(|last| last.index == 0)
 }
 

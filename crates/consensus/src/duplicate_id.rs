@@ -16,6 +16,9 @@
 //! predecessor is known to be dead, so it must have taken over the very file with which the latest
 //! *voter* of its id caught up. The voters are a second roster, which a process enters only then.
 //!
+//! A process that has a copy of that file, or an older one, knows that the voter is dead only if it has
+//! taken over its *place*: its address on its machine. Anywhere else it is a newcomer, as one without a log is.
+//!
 //! A restart is never refused, whatever the process has forgotten and however late its
 //! predecessor's last messages arrive.
 
@@ -32,8 +35,20 @@ const MAX_REPLACED: usize = 256;
 pub struct ProcessId(u128);
 
 impl ProcessId {
-    pub fn random() -> ProcessId {
-        ProcessId(rand::random())
+    /// The first 32 bits of an id whose next 32 stand for its place. Before version 7 all were random.
+    const HAS_PLACE: u128 = 0x706c_6163;
+
+    /// A new process at this address on this machine.
+    pub fn at(address: &str) -> ProcessId {
+        let machine = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
+        let place = format!("{:?} {machine} {address}", rustix::system::uname().nodename());
+        let place = u128::from(crc32fast::hash(place.as_bytes()));
+        ProcessId(Self::HAS_PLACE << 96 | place << 64 | u128::from(rand::random::<u64>()))
+    }
+
+    /// The whole cluster is stopped for an upgrade, so no process that names no place is left.
+    fn may_run_beside(self, other: ProcessId) -> bool {
+        self.0 >> 96 == Self::HAS_PLACE && self.0 >> 64 != other.0 >> 64
     }
 }
 
@@ -51,6 +66,11 @@ impl Roster {
 
     pub fn number(&self, id: MemberId) -> u64 {
         self.0.get(&id).map_or(0, |(number, _)| *number)
+    }
+
+    /// Whether a member's process had another place than `process`, and so may still be running.
+    pub fn is_elsewhere(&self, id: MemberId, process: ProcessId) -> bool {
+        self.0.get(&id).is_some_and(|(_, known)| known.may_run_beside(process))
     }
 
     /// Whether this roster has a later process for a member than `other` has.

@@ -90,12 +90,22 @@ impl Choice {
     /// Chooses among the claims of the members that answered, unless nothing decides between them.
     pub fn among(own: &Claim, claims: &[&Claim], members: usize) -> Option<Choice> {
         let all = BTreeSet::from_iter(claims.iter().map(|claim| &claim.committed));
-        let is_last = |it: &&History| !all.iter().any(|other| other != it && other.continues(it));
+        // A restore may have been given up for the old disks, so it does not overrule most of those.
+        let replaces = |later: &History, earlier: &History| {
+            let alike = claims.iter().filter(|claim| claim.committed.origin == earlier.origin);
+            let is_outvoted =
+                origins_differ(&later.origin, &earlier.origin) && alike.count() > members / 2;
+            later != earlier && later.continues(earlier) && !is_outvoted
+        };
+        let is_last = |it: &&History| !all.iter().any(|other| replaces(other, it));
         let last = Vec::from_iter(all.iter().copied().filter(is_last));
         let running = |history: &History| {
             claims.iter().filter(|it| it.is_running && it.committed == *history).count()
         };
-        let is_ours = |it: &History| it.origin.starts_with(cluster_of(&own.committed));
+        let is_ours = |it: &History| {
+            let has_replaced_it = own.committed != *it && own.committed.continues(it);
+            it.origin.starts_with(cluster_of(&own.committed)) && !has_replaced_it
+        };
         let choice = |history: &History, has_quorum| {
             Choice { history: history.clone(), has_quorum, epoch: None }.with_epoch(own, claims)
         };
@@ -181,9 +191,11 @@ mod tests {
     }
 
     #[test]
-    fn a_restore_supersedes_only_members_that_are_not_running() {
+    fn a_restore_supersedes_only_a_minority_that_is_not_running() {
+        let claims = [stopped(&[1], &[7]), stopped(&[1, 2], &[]), stopped(&[1, 2], &[])];
+        assert_eq!(standings(claims), Some([Superseded, Current, Current]));
         let claims = [stopped(&[1], &[7]), stopped(&[1], &[7]), stopped(&[1, 2], &[])];
-        assert_eq!(standings(claims), Some([Superseded, Superseded, Current]));
+        assert_eq!(standings(claims), None);
         let claims = [stopped(&[1, 2], &[]), running(&[1], &[7]), running(&[1], &[7])];
         assert_eq!(standings(claims), Some([Current, Foreign, Foreign]));
     }

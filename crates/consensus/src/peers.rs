@@ -168,9 +168,11 @@ pub struct Peers {
     voters: Arc<Mutex<Roster>>,
     /// Whether the latest voter with this id is known to have used another file than this process.
     voter_is_elsewhere: Arc<AtomicBool>,
+    /// That voter, whether this disk or only a peer knows of it. Locked last.
+    own_voter: Arc<Mutex<Roster>>,
     /// How many nodes reach this member but not the leader.
     pub stranded: Arc<AtomicU32>,
-    /// Whether this member waits only because it has no log, and too few others have one.
+    /// Whether this member waits only because it is a newcomer, and too many others are.
     pub lacks_admission: Arc<AtomicBool>,
 }
 
@@ -208,7 +210,7 @@ impl Peer {
 impl Peers {
     pub fn new(config: Arc<Config>, store: LogStore, stored: StoredProcesses) -> Peers {
         let StoredProcesses { mut roster, voters, is_copy } = stored;
-        let process = ProcessId::random();
+        let process = ProcessId::at(config.members.get(&config.id).map_or("", String::as_str));
         roster.begin(config.id, process);
         let peer = |at: &String| Peer {
             address: at.clone(),
@@ -233,6 +235,7 @@ impl Peers {
             stopped: Arc::default(),
             peers: Arc::new(Mutex::new(peers)),
             roster: Arc::new(Mutex::new((roster, false))),
+            own_voter: Arc::new(Mutex::new(voters.clone())),
             voters: Arc::new(Mutex::new(voters)),
             voter_is_elsewhere: Arc::new(is_copy.into()),
             stranded: Arc::default(),
@@ -316,7 +319,17 @@ impl Peers {
     pub fn become_voter(&self) -> bool {
         let (roster, _) = &*self.roster();
         self.voters().learn(roster, self.config.id);
+        self.own_voter().learn(roster, self.config.id);
         self.voter_is_elsewhere()
+    }
+
+    fn own_voter(&self) -> MutexGuard<'_, Roster> {
+        self.own_voter.lock().expect("nothing panics with the lock")
+    }
+
+    /// Whether this process has neither the file nor the place of its member's latest voter.
+    pub fn is_newcomer(&self) -> bool {
+        self.voter_is_elsewhere() && self.own_voter().is_elsewhere(self.config.id, self.process)
     }
 
     pub fn voter_is_elsewhere(&self) -> bool {
@@ -352,6 +365,7 @@ impl Peers {
             self.note_reported_duplicate(from);
         }
         if !is_foreign && card.voters.outranks(voters, me) {
+            self.own_voter().learn(&card.voters, me);
             self.voter_is_elsewhere.store(true, Relaxed);
         }
         let told_of = |id: &&MemberId| **id != me && (**id == from || !is_foreign);
@@ -492,7 +506,11 @@ impl Peers {
             match self.with_peer(id, |peer| peer.processes.judge(process, alive_after)) {
                 Ok(verdict) => return verdict,
                 Err(current) if self.answers(id, current).await => return Verdict::Duplicate,
-                Err(current) => self.with_peer(id, |peer| peer.processes.replace(current, process)),
+                Err(current) => self.with_peer(id, |peer| {
+                    peer.processes.replace(current, process);
+                    // An operator who takes the new one for a follower may stop the next too early.
+                    peer.accepted_entries = None;
+                }),
             }
         }
     }

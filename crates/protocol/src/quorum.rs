@@ -14,14 +14,14 @@ pub struct NoLeader {
     /// Whether it can store nothing until there is room on its disk.
     #[serde(default)]
     pub is_out_of_room: bool,
-    /// Whether it has no log, and too few of its peers have one to admit it.
+    /// Whether it has no log of its own, and too few of its peers have one to admit it.
     pub lacks_admission: bool,
 }
 
 impl NoLeader {
     /// What is said of a scheduler that [lacks admission](Self::lacks_admission).
-    pub const NOT_ADMITTED: &str = "has an empty folder, and may not vote while most schedulers \
-        have no log. Bring back their disks. If those are lost, make sure that the old schedulers \
+    pub const NOT_ADMITTED: &str = "has an empty or a copied folder, and may not vote while most schedulers \
+        have no log of their own. Bring back their disks. If those are lost, make sure that the old schedulers \
         are off, and start the new ones with --force-join, which goes on from the logs that are left";
 }
 

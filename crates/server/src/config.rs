@@ -84,7 +84,7 @@ pub struct Config {
     // journal/rolled-back-disks.md and journal/bugs/two-quorums-after-presume-lost.md.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     pub presume_lost: Vec<MemberId>,
-    /// Let this scheduler vote with an empty folder although most schedulers have no log. Make sure
+    /// Let this scheduler vote with an empty or a copied folder although most schedulers have one too. Make sure
     /// that the old ones are off. Changes that only they had stored are lost
     // Ends the wait after most disks were lost; the gain was not measured. It is off since the old
     // schedulers may only be cut off, and both sides would then confirm changes. Give it for one

@@ -69,6 +69,36 @@ fn a_member_that_was_replaced_is_refused_by_peers_that_have_restarted_since() {
 
 #[test]
 fn replacements_of_most_members_do_not_vote_while_the_old_ones_may() {
+    replacements_wait(|_, _, _| {});
+}
+
+#[test]
+fn nor_do_they_if_they_have_copies_of_the_old_folders() {
+    replacements_wait(|cluster, id, folder| {
+        fs::create_dir(folder).unwrap();
+        fs::write(folder.join("raft.redb"), cluster.copy_running_disk(id)).unwrap();
+    });
+}
+
+#[test]
+fn one_member_may_move_with_a_copy_of_its_folder() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("before");
+    let [moved, _, _] = cluster.roles();
+    cluster.kill(moved);
+    let copy = cluster.copy_running_disk(moved);
+    cluster.start_with(moved, |config, address| {
+        config.members.insert(moved, address.to_string());
+        config.folder.set_extension("copy");
+        fs::create_dir(&config.folder).unwrap();
+        fs::write(config.folder.join("raft.redb"), copy).unwrap();
+    });
+    cluster.await_caught_up();
+    cluster.commit("after");
+    assert_eq!(cluster.diary(), ["before", "after"]);
+}
+
+fn replacements_wait(fill: impl Fn(&Cluster, MemberId, &std::path::Path)) {
     let cluster = Cluster::started(3);
     cluster.commit("before");
     let [leader, follower, witness] = cluster.roles();
@@ -77,6 +107,7 @@ fn replacements_of_most_members_do_not_vote_while_the_old_ones_may() {
     let replace = |id, other, at: String| {
         cluster.launch(id, |config, address| {
             config.folder.set_extension("new");
+            fill(&cluster, id, &config.folder);
             let members =
                 [(id, address.to_string()), (other, at), (witness, cluster.address(witness))];
             config.members = members.into();
