@@ -74,10 +74,7 @@ pub const MAX_SPARE_HOLDERS: usize = 16;
 pub const IDLE_BEFORE_SPARE_RUNS: Duration = Duration::from_secs(10);
 /// A worker that has refused one is sent no other for this long.
 pub const SPARE_REFUSAL_LASTS: Duration = Duration::from_secs(600);
-/// A job keeps a checkpoint from this age on, or from when it loses a worker. Before that it could save
-/// little more than a new leader's wait for the silent workers costs anyway. See `journal/checkpoints.md`.
-pub const CHECKPOINT_FROM_AGE: Duration = Duration::from_secs(30);
-/// It looks whether that is up to date when a wave is finished, and otherwise this often. That goes over its
+/// A job looks whether its checkpoint is up to date when a wave is finished, and otherwise this often. That goes over its
 /// map outputs, so there is at least the second pause for each.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 pub const CHECKPOINT_PAUSE_PER_OUTPUT: Duration = Duration::from_micros(200);

@@ -4,27 +4,26 @@
 //! outputs were. All of that input would be mapped again, and every wave made again from it. So the leader
 //! keeps the finished waves and their map outputs in [the log](sluice_catalog::checkpoint).
 //!
-//! A worker may be lost at the same moment as the leader, so a long job does that ahead of any loss. A short
-//! one, which has little to lose, begins when a worker leaves.
+//! A worker may be lost at the same moment as the leader, so it does that ahead of any loss, and a wave is
+//! reported as finished only once the log has it.
 
 use super::base::Base;
 use super::context::{Context, JobCore};
 use super::input::MapStage;
 use super::stage::{Stage, digest_of};
+use crate::cluster::Cluster;
 use crate::tuning::{
-    CHECKPOINT_FROM_AGE, CHECKPOINT_INTERVAL, CHECKPOINT_PAUSE_PER_OUTPUT,
-    CHECKPOINT_RESERVE_BYTES, MAX_CHECKPOINT_BYTES, MAX_CHECKPOINT_UPDATE_BYTES,
+    CHECKPOINT_INTERVAL, CHECKPOINT_PAUSE_PER_OUTPUT, CHECKPOINT_RESERVE_BYTES,
+    MAX_CHECKPOINT_BYTES, MAX_CHECKPOINT_UPDATE_BYTES,
 };
 use sluice_catalog::Change;
 use sluice_catalog::checkpoint::{Checkpoint, CheckpointUpdate, FinishedWave};
-use sluice_protocol::Time;
+use sluice_protocol::{Time, Wave};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Default)]
 pub(super) struct CheckpointWriter {
-    /// Whether the job has lost a worker, or may have.
-    has_losses: bool,
     /// When to look next.
     due: Time,
 }
@@ -34,11 +33,13 @@ pub(super) fn premises(job: &JobCore, map: &MapStage) -> u64 {
     digest_of([map.labels().digest(), Base::digest(&job.base)])
 }
 
-impl CheckpointWriter {
-    pub fn note_loss(&mut self) {
-        self.has_losses = true;
-    }
+/// Whether the log has all that it is to have of a wave.
+pub(super) fn has_wave(job: &JobCore, cluster: &Cluster, wave: Wave) -> bool {
+    let record = cluster.meta().jobs.get(&job.id).filter(|_| job.is_staged() && !job.is_over());
+    record.is_none_or(|record| record.checkpoint.waves.contains_key(&wave))
+}
 
+impl CheckpointWriter {
     pub fn note_finished_wave(&mut self, now: Time) {
         self.due = now;
     }
@@ -47,11 +48,7 @@ impl CheckpointWriter {
     pub fn tick(&mut self, cx: &mut Context, map: &MapStage, last: &Stage) {
         let (job, now) = (cx.job.id, cx.now());
         let is_ours = |change: &Change| matches!(change, Change::Checkpoint(of, _) if *of == job);
-        if now < self.due
-            || !self.has_losses && now - cx.job.started < CHECKPOINT_FROM_AGE
-            || !cx.job.is_staged()
-            || cx.cluster.proposed().any(is_ours)
-        {
+        if now < self.due || !cx.job.is_staged() || cx.cluster.proposed().any(is_ours) {
             return;
         }
         self.due =
@@ -76,7 +73,8 @@ fn update(cx: &Context, map: &MapStage, last: &Stage, logged: &Checkpoint) -> Ch
         Some((wave, Arc::new(FinishedWave { sources, premises, parts })))
     };
     let mut waves = BTreeMap::from_iter(cx.job.all_waves().filter_map(finished));
-    if waves.is_empty() && logged.waves.is_empty() {
+    // If all have finished together, the commit is next.
+    if [0, cx.job.all_waves().count()].contains(&waves.len()) && logged.waves.is_empty() {
         return update;
     }
     // A wave that has lost a copy of some part with a worker will soon be finished again.

@@ -331,7 +331,10 @@ fn waves(job: &RunningJob, cluster: &Cluster) -> Vec<WaveReport> {
                 all(&|it| last.partitions()[it].undelivered == 0 || is_reduced(it))
             }),
             reduced_s: step(known.reduced_s, &|| all(&is_reduced)),
-            copied_s: step(known.copied_s, &|| all(&|it| last.durable_part(cluster, it).is_some())),
+            copied_s: step(known.copied_s, &|| {
+                all(&|it| last.durable_part(cluster, it).is_some())
+                    && super::checkpoint::has_wave(&job.core, cluster, wave)
+            }),
         }
     };
     (0..plan.waves).map(report).collect()
