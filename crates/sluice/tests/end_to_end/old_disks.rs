@@ -1,4 +1,4 @@
-//! The disks and the backups of clusters that spoke versions 3, 4 and 5. `golden/released/N-cluster.sh`
+//! The disks and the backups of clusters that spoke versions 3 to 6. `golden/released/N-cluster.sh`
 //! made each, and says what it holds. Some of that is in a snapshot, and the rest in the log.
 
 use crate::sandbox::{Sandbox, has_tool, until};
@@ -64,6 +64,13 @@ impl Old {
 
     fn stop(&self) {
         ["scheduler", "worker"].iter().for_each(|kind| self.sandbox.signal(kind, Signal::KILL));
+    }
+
+    fn keep_only_the_backup(&self) {
+        let setting = format!("restore = {:?}", self.sandbox.path("old/backup"));
+        self.sandbox.shell(&format!(
+            "rm -r cluster/scheduler-?; echo '{setting}' | tee -a cluster/scheduler-?.toml"
+        ));
     }
 
     fn json(&self, name: &str) -> Value {
@@ -243,10 +250,7 @@ fn restarts_with_all_that_it_had(version: u8) {
 
 fn is_restored_from_its_backup(version: u8) {
     let Some(old) = Old::of_version(version) else { return };
-    let setting = format!("restore = {:?}", old.sandbox.path("old/backup"));
-    old.sandbox.shell(&format!(
-        "rm -r cluster/scheduler-?; echo '{setting}' | tee -a cluster/scheduler-?.toml"
-    ));
+    old.keep_only_the_backup();
     old.sandbox.restart();
     old.is_whole();
     old.counts_its_data_sets_right();
@@ -318,4 +322,39 @@ fn an_upload_of_version_4_is_not_counted_beside_its_source() {
     sandbox.ok("data rm text");
     sandbox.ok("data put text new/text");
     sandbox.ok("run wordcount data:text link");
+}
+
+fn goes_on_with_its_store_its_withdrawal_and_its_stand_in(prepare: fn(&Old)) {
+    let Some(old) = Old::of_version(6) else { return };
+    let sandbox = &old.sandbox;
+    prepare(&old);
+    sandbox.restart();
+    for nth in 2..=4 {
+        let job = old.json(&format!("job-{nth}"))["job"].take();
+        sandbox.ok(&format!("fetch {job} -o out-{nth}"));
+        assert!(sandbox.vcf(&format!("out-{nth}")) == sandbox.vcf(&format!("old/job-{nth}")));
+    }
+    sandbox.fails("--credential old/client-eve.pem data ls", "revoked");
+    sandbox.ok("run wordcount data:fragile -o counts");
+    sandbox.shell("cut -f1 counts/part-* | sort -n | cmp - old/numbers");
+
+    // The first is a repeat, and the second brings back a person who was withdrawn.
+    sandbox.ok("data add cohort old/S004.bam old/S005.bam --token two-more");
+    sandbox.ok("data add cohort old/S001.bam old/S006.bam");
+    sandbox.ok(&format!("{COUNT} --deliver changes -o night data:cohort"));
+    let changed = sandbox.shell("grep -o 'S00.' night/changes.tsv");
+    assert_eq!(changed.trim(), "S006");
+    sandbox.ok("fetch data:cohort -o whole");
+    sandbox.shell(&format!("sluice {COUNT} --cluster= -o expected old/S00[2356].bam"));
+    assert!(sandbox.vcf("whole") == sandbox.vcf("expected"));
+}
+
+#[test]
+fn a_cluster_of_version_6_restarts_with_all_that_it_had() {
+    goes_on_with_its_store_its_withdrawal_and_its_stand_in(|_| {});
+}
+
+#[test]
+fn a_backup_of_version_6_can_be_restored() {
+    goes_on_with_its_store_its_withdrawal_and_its_stand_in(Old::keep_only_the_backup);
 }
