@@ -12,7 +12,8 @@ fail() {
 
 # One on each line. A worker may have a list of them.
 folders_in() {
-    grep '^ *dir *=' "$1" | tr "'" '"' | grep -o '"[^"]*"'
+    # A list may span lines.
+    sed -n '/^ *#/d; /^ *dir *= *\[[^]]*$/,/]/p; /^ *dir *=/p' "$1" | tr "'" '"' | grep -o '"[^"]*"'
 }
 
 # put FILE FOLDER BACKUP OPTIONS installs a file so that neither a running node nor a power cut finds only a part of it.
@@ -36,10 +37,11 @@ install_node() {
     cd "$unpacked"
     unpack
 
-    # A node that was given only other folders would start empty.
+    # A node would start without what lies in any folder that it is no longer given.
     for role; do
         old=/etc/sluice/$role.toml
-        [ ! -e "$old" ] || folders_in "$old" | grep -qxF "$(folders_in "$role.toml")" ||
+        [ -e "$old" ] || continue
+        had=$(folders_in "$old") && ! printf '%s\n' "$had" | grep -qvxF "$(folders_in "$role.toml")" ||
             fail "$old has another dir than the installer, and nothing was changed; make the two agree"
     done
 

@@ -117,7 +117,10 @@ sluice cluster installer secrets a | ssh root@a sh >/dev/null
 [[ ! -e a/root/usr/local/bin/sluice ]]
 echo "ok: beside the .deb, the installer upgrades the program for as long as its own units start it"
 
-sed -i 's|^dir = .*|dir = "/data/elsewhere"|' b/root/etc/sluice/worker.toml
+sed -i 's|^dir = \(.*\)|dir = [\1,\n  "/data/second"]|' b/root/etc/sluice/worker.toml
+! sluice cluster installer secrets b | ssh root@b sh &>said || exit 1
+grep --quiet "another dir" said
+sed -i '/data.second/d; s|^dir = .*|dir = "/data/elsewhere"|' b/root/etc/sluice/worker.toml
 ! sluice cluster installer secrets b | ssh root@b sh &>said || exit 1
 grep --quiet "another dir" said
 grep --quiet elsewhere b/root/etc/sluice/worker.toml

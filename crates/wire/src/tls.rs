@@ -87,10 +87,18 @@ impl Tls {
     }
 }
 
-/// Turns the TLS errors that no retry can cure into `PermissionDenied`, with advice.
+/// Turns the TLS errors that no retry can cure into `PermissionDenied`, with advice. A node whose own
+/// credential has ended is as one that is down: it says nothing against ours.
 pub(crate) fn explain(error: io::Error) -> io::Error {
     use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
-    let advice = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+    let cause = error.get_ref().and_then(|inner| inner.downcast_ref());
+    let kind = match cause {
+        Some(InvalidCertificate(CertificateError::Expired | CertificateError::Revoked)) => {
+            ErrorKind::ConnectionRefused
+        }
+        _ => ErrorKind::PermissionDenied,
+    };
+    let advice = match cause {
         Some(InvalidCertificate(CertificateError::Revoked)) => "its credential is revoked",
         Some(InvalidCertificate(CertificateError::Expired)) => {
             "its credential has expired, or the clock here is wrong"
@@ -108,7 +116,7 @@ pub(crate) fn explain(error: io::Error) -> io::Error {
         }
         _ => return error,
     };
-    io::Error::new(ErrorKind::PermissionDenied, format!("{advice} ({error})"))
+    io::Error::new(kind, format!("{advice} ({error})"))
 }
 
 fn check_valid(

@@ -107,13 +107,13 @@ async fn a_revoked_credential_is_refused_at_either_end_also_on_an_open_connectio
     near.write_all(b"order").await.unwrap();
 
     scheduler.revoke([sluice_protocol::Revocation::Serial(serial("worker-w.pem"))]);
-    assert_eq!(far.read_u8().await.unwrap_err().kind(), ErrorKind::PermissionDenied);
-    assert_eq!(far.write_u8(0).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(far.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    assert_eq!(far.write_u8(0).await.unwrap_err().kind(), ErrorKind::ConnectionRefused);
     let (called, _) = call(&worker, &scheduler, Role::Scheduler).await;
     assert!(called.unwrap_err().to_string().contains("our credential is revoked"));
 
     worker.revoke([sluice_protocol::Revocation::Serial(serial("scheduler-s.pem"))]);
-    assert_eq!(near.write_u8(0).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(near.write_u8(0).await.unwrap_err().kind(), ErrorKind::ConnectionRefused);
     while !cluster.0.path().join("revoked").exists() {
         tokio::task::yield_now().await;
     }

@@ -595,7 +595,10 @@ impl Adoption {
     fn check_complete(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let (folder, only) = (&self.folder, &self.options.only);
         let missing = Vec::from_iter(only.iter().filter(|name| !self.found.contains_key(*name)));
-        if missing.is_empty() {
+        if only.is_empty() && self.answered.is_empty() {
+            let reason = format!("no worker has answered what {folder} holds; start one");
+            return Err(Refusal::unavailable(reason, SESSION_TIMEOUT));
+        } else if missing.is_empty() {
             let nothing = || Refusal::failed(not_found("any files", folder));
             return if self.found.is_empty() { Err(nothing()) } else { Ok(()) };
         }

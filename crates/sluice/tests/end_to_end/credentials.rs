@@ -193,3 +193,18 @@ fn a_credential_that_no_record_has_is_revoked_with_its_holder_and_a_later_one_is
     sandbox.fails("--credential lost.pem jobs", "our credential is revoked");
     sandbox.ok(&format!("{ADA} jobs"));
 }
+
+#[test]
+fn a_scheduler_whose_own_credential_has_expired_counts_as_down() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.ok("credentials issue cluster/credentials --scheduler old --valid-for 20s");
+    sandbox.shell(
+        r#"sed -i '/^credential/s|/[^/]*\.pem|/scheduler-old.pem|' cluster/scheduler-1.toml"#,
+    );
+    sandbox.cluster().start_node("scheduler-1").unwrap();
+    until("it has expired", || {
+        sandbox.shell("sluice jobs --timeout 1s 2>&1 || true").contains("has expired")
+    });
+    sandbox.exits(3, "jobs --timeout 10s", "its credential has expired");
+}

@@ -56,6 +56,18 @@ fn a_draining_worker_runs_the_job_that_no_other_may() {
 }
 
 #[test]
+fn a_shared_folder_is_not_called_empty_while_no_worker_is_up() {
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    sandbox.write("shared/text", "word\n");
+    sandbox.signal("worker", Signal::KILL);
+    until("they have left", || sandbox.workers_up() == 0);
+    let adopt = format!("data adopt words {} --shared", sandbox.path("shared").display());
+    sandbox.exits(3, &format!("{adopt} --timeout 10s"), "no worker has answered");
+    sandbox.restart();
+    sandbox.ok(&adopt);
+}
+
+#[test]
 fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
     let sandbox = Sandbox::with_cluster("--workers 2 --threads 1");
     let all_are_up = || sandbox.nodes().schedulers.iter().all(|scheduler| scheduler.up);
@@ -73,7 +85,8 @@ fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
         });
     }
     until("the workers have stored all three addresses", || {
-        sandbox.shell("cat cluster/worker-?/sluice-schedulers | grep -ao :18 | wc -l").trim() == "6"
+        let stored = "cat cluster/worker-?/sluice-schedulers | grep -ao :18 || true";
+        sandbox.shell(stored).lines().count() == 6
     });
     until("all schedulers are up", all_are_up);
     let leader = sandbox.leader();
