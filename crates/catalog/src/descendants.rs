@@ -53,11 +53,26 @@ struct Trail<'a> {
 }
 
 impl<'a> Trail<'a> {
-    fn new(meta: &MetaState, entry: &'a Entry, labels: &'a BTreeSet<String>) -> Trail<'a> {
+    fn new(
+        meta: &MetaState,
+        entry: &'a Entry,
+        labels: &'a BTreeSet<String>,
+        has_sheet: bool,
+    ) -> Trail<'a> {
         let (mut trail, mut keys) = (Trail::default(), FxHashMap::<_, Vec<_>>::default());
         for label in labels {
-            let withdrawal = entry.withdrawals.current.get(&name_hash(label));
-            for file in withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files) {
+            let hash = name_hash(label);
+            let Some(withdrawal) = entry.withdrawals.current.get(&hash) else { continue };
+            // A sheet goes by the files' names, and so a file that hers has replaced was hers too.
+            let former =
+                entry.withdrawals.former.iter().filter(|(declared, file)| match has_sheet {
+                    true => withdrawal
+                        .files
+                        .iter()
+                        .any(|hers| hers.name == file.name && hers.contents != file.contents),
+                    false => declared.contains(&hash),
+                });
+            for file in withdrawal.files.iter().chain(former.map(|(_, file)| file)) {
                 file.aliases
                     .iter()
                     .for_each(|alias| trail.aliases.entry(alias).or_default().push(label));
@@ -68,7 +83,7 @@ impl<'a> Trail<'a> {
         for store in meta.stores.values().filter(is_owners) {
             let found = trail.members.entry(store.id).or_default();
             for (member, key) in store.batches().iter().flat_map(|batch| batch.files()) {
-                found.extend(keys.get(key).into_iter().flatten().map(|label| (member, *label)));
+                found.extend(keys.get(&key.0).into_iter().flatten().map(|label| (member, *label)));
             }
         }
         trail
@@ -145,7 +160,7 @@ impl MetaState {
         caller: &Caller,
         keys: impl Fn(&[&DataFile]) -> FileKeys,
     ) -> Descendants {
-        let (id, trail) = (entry.id(), Trail::new(self, entry, labels));
+        let id = entry.id();
         let may_edit = caller.may(self, Action::Edit, &Resource::in_catalog(&entry.dataset.name));
         let oldest_files = LazyCell::new(|| {
             FxHashSet::from_iter(keys(&entry.labelled_page(0)).aliases().flatten().copied())
@@ -167,6 +182,8 @@ impl MetaState {
             record.spoken_for().any(|other| *other == id)
                 || record.counted.as_ref().is_some_and(is_callers)
         };
+        let latest_sheet = self.latest_sheet(is_trusted);
+        let trail = Trail::new(self, entry, labels, latest_sheet.is_some());
         let (mut jobs, mut untraced) = (Vec::new(), 0);
         for (&job, record) in &self.jobs {
             let sources = match self.datasets.get(&output_name(job)) {
@@ -213,6 +230,6 @@ impl MetaState {
             });
         }
         let withdrawn = entry.withdrawals.current.keys().copied().collect();
-        Descendants { latest_sheet: self.latest_sheet(is_trusted), withdrawn, jobs, untraced }
+        Descendants { latest_sheet, withdrawn, jobs, untraced }
     }
 }

@@ -583,7 +583,7 @@ impl MetaState {
                 if let RosterChange::Forget(worker) = change
                     && !self.workers.contains(worker)
                 {
-                    self.places.remove(worker);
+                    self.forget_worker(worker);
                 }
             }
             Change::Delivered(job) => {
@@ -596,10 +596,7 @@ impl MetaState {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
                 self.seen_draining.extend(draining.cloned());
             }
-            Change::Place((worker, Some(place))) => {
-                self.places.insert(worker.clone(), place.clone());
-            }
-            Change::Place((worker, None)) => _ = self.places.remove(worker),
+            Change::Place((worker, place)) => self.set_place(worker, place),
             Change::Holders(moves) => self.record_holders(moves),
             Change::Configure(Setting::Slots(slots)) => self.slots = Some(*slots),
             Change::Configure(Setting::UplinkSlots(rack, slots)) => {

@@ -1,9 +1,9 @@
-//! Revocations and withdrawn shares, which must outlast a restore or a rollback of the schedulers.
+//! Revocations, withdrawn shares and withdrawn labels, which must outlast a restore or a rollback of the schedulers.
 //!
 //! Each is numbered and sent to every worker as a [`Memo`]. A worker shows its copies whenever it joins.
 //! Any that the log has never seen are from a history that it has lost, and are made again before
 //! that worker is let in. One that it has seen is not, so a share that was given back stays. The same
-//! keeps a worker on the roster that has joined, or was undrained, in that history.
+//! keeps a worker on the roster that has joined, or was undrained, in that history, and keeps its rack.
 //!
 //! After a cold start, then, the rights are in [`Doubt`] until the workers have been heard.
 //!
@@ -11,7 +11,7 @@
 //! owner's older withdrawals were summed up, all of her shares go. Workers are believed, as they are
 //! about all else. They can only take rights away.
 
-use super::{Change, MetaState};
+use super::{Change, MetaState, Place};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{Credential, Fact, Memo, Revocation, RevokedHolder, Right, Role, Sharing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,7 +126,16 @@ impl MetaState {
         self.remember(rights.chain(holder.clone().map(Right::Holder)).map(Fact::Withdrawn));
     }
 
+    /// A folder is unshared together with those below it.
     pub(super) fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
+        self.unshare_one(sharing);
+        let shared = self.access.iter().map(|(other, _)| other).filter(|_| !self.replays(6));
+        for resource in Vec::from_iter(shared.filter(|other| resource.covers(other)).cloned()) {
+            self.unshare_one(&Sharing { resource, with: with.clone() });
+        }
+    }
+
+    fn unshare_one(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
         let listed = with.iter().filter(|principal| self.access.lists(resource, principal));
         let owner = self.owner(resource).cloned();
         let rights = BTreeSet::from_iter(listed.cloned()).into_iter().map(|principal| {
@@ -147,15 +156,47 @@ impl MetaState {
         }
     }
 
+    pub(super) fn set_place(&mut self, worker: &str, place: &Option<Place>) {
+        let before = match place {
+            Some(place) => self.places.insert(worker.into(), place.clone()),
+            None => self.places.remove(worker),
+        };
+        let [before, place] = [before, place.clone()]
+            .map(|place| place.and_then(|place| Some((place.machine, place.rack?))));
+        if place != before && !self.replays(6) {
+            self.remember([Fact::InRack { worker: worker.into(), place }]);
+        }
+    }
+
+    /// Follows a worker that is off the roster. If it comes back, that is news again.
+    pub(super) fn forget_worker(&mut self, worker: &str) {
+        self.places.remove(worker);
+        if !self.replays(6) {
+            let joined = Fact::OnRoster(worker.into());
+            self.memos.latest.retain(|memo| memo.fact != joined);
+        }
+    }
+
     pub(super) fn skip_a_number(&mut self) {
         self.memos.seen.next_id(self.id_offset);
     }
 
     pub(super) fn recall(&mut self, held: &[Memo]) {
+        for (dataset, labels) in self.lost_withdrawals(held) {
+            self.withdraw_labels_again(&dataset, labels);
+        }
         for memo in self.memos.forgotten(held) {
             match memo.fact.clone() {
                 Fact::Withdrawn(right) => self.withdraw_again(right),
                 Fact::OnRoster(worker) => self.workers.recall(&worker),
+                Fact::InRack { worker, place: Some((machine, rack)) } => {
+                    let port_rate = self.places.get(&worker).and_then(|place| place.port_rate);
+                    self.places.insert(worker, Place { machine, rack: Some(rack), port_rate });
+                }
+                Fact::InRack { worker, place: None } => {
+                    self.places.entry(worker).and_modify(|place| place.rack = None);
+                }
+                Fact::Consent { .. } => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();
             *highest = memo.id.1.max(*highest);
@@ -199,6 +240,16 @@ mod tests {
         assert!(is_shared(&meta, "ada"), "a share that was given back is gone");
         restored.apply(&Change::Recall(held));
         assert!(!is_shared(&restored, "ada"));
+    }
+
+    #[test]
+    fn a_forgotten_worker_that_comes_back_is_news_again() {
+        let (mut meta, worker) = (sharing(&[]), || String::from("w4"));
+        meta.apply(&Change::RegisterWorker(worker()));
+        meta.apply(&Change::NoteOnRoster(worker()));
+        meta.apply(&Change::WorkersGone(vec![worker()]));
+        meta.apply(&Change::Roster(crate::RosterChange::Forget(worker())));
+        assert!(!meta.memos.has(&Fact::OnRoster(worker())));
     }
 
     fn with_bob(name: &str) -> Sharing {

@@ -297,7 +297,12 @@ impl MetaState {
         let nonce = requested.asker.as_ref().map_or(0, |it| it.1);
         for change in &requested.changes {
             match change {
-                Change::Edit(edit) => self.edit_with_receipt(edit),
+                Change::Edit(edit) => {
+                    let name = &edit.added.name;
+                    let before = self.entry(name).map(|entry| entry.withdrawals.clone());
+                    self.edit_with_receipt(edit);
+                    self.remember_consents(name, &before.unwrap_or_default());
+                }
                 Change::Remove(name) => self.remove_with_attachments(name),
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {
                     self.apply(change);
@@ -324,10 +329,11 @@ impl MetaState {
         }
     }
 
-    fn edit_with_receipt(&mut self, edit: &DatasetEdit) {
+    pub(crate) fn edit_with_receipt(&mut self, edit: &DatasetEdit) {
         if let Ok(sparing) = self.sparing_uploads(edit)
             && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
         {
+            self.trace_former_files(&sparing);
             self.edit(&sparing);
             self.discard_withdrawn_uploads(edit);
             self.receipts.note_edit(edit);

@@ -9,9 +9,10 @@ use crate::cohort::MemberKey;
 use crate::{DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
-    Consent, ContentHash, DataFile, FileLabels, JobId, LabelRules, Marked, Program, Refusal,
-    name_hash,
+    Attachment, Consent, ContentHash, DataFile, Dataset, Edit, Fact, FileKey, FileLabels, JobId,
+    LabelRules, Location, Marked, Memo, Program, Refusal, TracedFile, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 /// Their hashes go to every worker with each job.
 const MAX_WITHDRAWN: usize = 50_000;
+const MAX_FORMER_FILES: usize = 10_000;
 
 /// Those of one data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +29,9 @@ pub(crate) struct Withdrawals {
     pub current: BTreeMap<u64, Withdrawal>,
     /// The latest [`MAX_WITHDRAWN`] that were undone: each label's hash, and the jobs that were accepted meanwhile.
     pub ended: VecDeque<(u64, RangeInclusive<JobId>)>,
+    /// The latest [`MAX_FORMER_FILES`] that any edit has taken out, each after the hashes of the labels that it declared.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub former: VecDeque<(Vec<u64>, TracedFile)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,25 +41,14 @@ pub(crate) struct Withdrawal {
     pub files: Vec<TracedFile>,
 }
 
-/// A file that had a withdrawn label.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TracedFile {
-    /// The [`name_hash`] of its name.
-    name: u64,
-    contents: Vec<ContentHash>,
-    /// Whether all of its labels are withdrawn.
-    is_dropped: bool,
-    /// What cohort stores and ordinary outputs have called it.
-    pub members: Vec<MemberKey>,
-    pub aliases: BTreeSet<ContentHash>,
-}
+type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
 
 /// What an edit does to the withdrawals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConsentChange {
     /// The [`Entry::state`] that it was worked out in.
     state: ContentHash,
-    withdrawn: BTreeMap<u64, Vec<TracedFile>>,
+    withdrawn: FilesByLabel,
     readmitted: Vec<u64>,
 }
 
@@ -76,18 +70,34 @@ fn contents(file: &DataFile) -> impl Iterator<Item = ContentHash> {
     [file.identity()].into_iter().chain(copies)
 }
 
-impl TracedFile {
-    fn of(file: &DataFile, is_dropped: bool, keys: &impl Fn(&[&DataFile]) -> FileKeys) -> Self {
-        let editions = [file, &DataFile { labels: FileLabels::default(), ..file.clone() }];
-        TracedFile {
-            name: name_hash(&file.name),
-            contents: contents(file)
-                .take(if file.hash.is_some() { 1 } else { usize::MAX })
-                .collect(),
-            is_dropped,
-            members: editions.into_iter().filter_map(MemberKey::of).collect(),
-            aliases: keys(&editions).aliases().flatten().copied().collect(),
-        }
+/// What stands for an upload's content. Workers have verified the hashes of its blocks, but that of the whole
+/// file is only its client's claim.
+pub fn identity_of_upload(file: &DataFile) -> Option<ContentHash> {
+    let Location::Blocks(blocks) = &file.location else { return None };
+    let blocks = Vec::from_iter(blocks.iter().map(|block| (block.range.end, block.hash)));
+    Some(crate::hash_of(&(file.hash, blocks)))
+}
+
+fn keys_of(entry: &Entry, file: &DataFile) -> Vec<FileKey> {
+    let uploaded = identity_of_upload(file);
+    let key = |identity| {
+        FileKey::in_catalog(&entry.owner, file.labels.countable(uploaded.unwrap_or(identity)))
+    };
+    file.identities().chain(file.unproved_identities()).map(key).collect()
+}
+
+fn trace(
+    file: &DataFile,
+    is_dropped: bool,
+    keys: &impl Fn(&[&DataFile]) -> FileKeys,
+) -> TracedFile {
+    let editions = [file, &DataFile { labels: FileLabels::default(), ..file.clone() }];
+    TracedFile {
+        name: name_hash(&file.name),
+        contents: contents(file).take(if file.hash.is_some() { 1 } else { usize::MAX }).collect(),
+        is_dropped,
+        members: editions.into_iter().filter_map(MemberKey::of).map(|key| key.0).collect(),
+        aliases: keys(&editions).aliases().flatten().copied().collect(),
     }
 }
 
@@ -144,6 +154,11 @@ impl Withdrawals {
 }
 
 impl Entry {
+    /// The keys by which ordinary outputs know some of its files.
+    pub fn file_keys(&self, files: &[&DataFile]) -> FileKeys {
+        FileKeys::of(files.iter().map(|&file| (file, keys_of(self, file), Default::default())))
+    }
+
     /// Stands for what a job over it would count. A file that was added after a withdrawal has no mark of that.
     pub fn countable_identity(&self) -> ContentHash {
         match Vec::from_iter(self.withdrawals.current.keys()) {
@@ -179,10 +194,10 @@ impl Entry {
             Consent::Withdraw { state, labels, dropped } => {
                 self.check_state(*state)?;
                 let mut files = self.files_named(labels.values().flatten());
-                let trace = |(name, file): (&&String, &&DataFile)| {
-                    ((*name).clone(), TracedFile::of(file, dropped.contains(*name), &keys))
+                let named = |(name, file): (&&String, &&DataFile)| {
+                    ((*name).clone(), trace(file, dropped.contains(*name), &keys))
                 };
-                let traced = BTreeMap::from_iter(files.iter().map(trace));
+                let traced = BTreeMap::from_iter(files.iter().map(named));
                 for (label, names) in labels {
                     let hers = names.iter().filter_map(|name| traced.get(name).cloned());
                     change.withdrawn.insert(name_hash(label), hers.collect());
@@ -250,6 +265,102 @@ impl MetaState {
             }
         }
         rules.into()
+    }
+
+    /// Keeps the keys of the files that an edit is about to drop or replace. A later withdrawal finds by them
+    /// the outputs that have her reads, and do not name her.
+    pub(crate) fn trace_former_files(&mut self, DatasetEdit { added, edit, .. }: &DatasetEdit) {
+        let is_kept = !self.replays(6) && !Attachment::is_dataset(&added.name);
+        let Some(entry) = self.datasets.get_mut(&added.name).filter(|_| is_kept) else { return };
+        let names = added.files.iter().map(|file| &file.name);
+        let mut leaving = entry.files_named(names.chain(&edit.remove));
+        for file in &added.files {
+            if leaving
+                .get(&file.name)
+                .is_some_and(|old| keys_of(entry, old) == keys_of(entry, file))
+            {
+                leaving.remove(&file.name);
+            }
+        }
+        let traced = Vec::from_iter(leaving.into_values().map(|file| {
+            let declared = file.labels.declared.iter().map(|label| name_hash(label));
+            let counted = declared.filter(|label| !file.labels.withdrawn.contains(label));
+            (counted.collect(), trace(file, true, &|files| entry.file_keys(files)))
+        }));
+        if !traced.is_empty() {
+            let former = &mut Arc::make_mut(&mut entry.withdrawals).former;
+            former.extend(traced);
+            former.drain(..former.len().saturating_sub(MAX_FORMER_FILES));
+        }
+    }
+
+    /// Has the workers remember how a data set's withdrawals differ from these.
+    pub(crate) fn remember_consents(&mut self, name: &str, before: &Arc<Withdrawals>) {
+        let has_news =
+            |entry: &&Entry| !Arc::ptr_eq(&entry.withdrawals, before) && !self.replays(6);
+        let Some(entry) = self.datasets.get(name).filter(has_news) else { return };
+        let (before, after) = (&before.current, &entry.withdrawals.current);
+        let labels = BTreeSet::from_iter(before.keys().chain(after.keys())).into_iter();
+        let changed = labels.filter(|label| before.get(label) != after.get(label));
+        let facts = Vec::from_iter(changed.map(|&label| Fact::Consent {
+            owner: entry.owner.clone(),
+            dataset: entry.id(),
+            label,
+            files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
+        }));
+        self.remember(facts);
+    }
+
+    /// The withdrawals that these memos tell of and the log has lost, by the names of their data sets. A lost
+    /// readmission is not made again, but it cancels a lost withdrawal.
+    pub fn lost_withdrawals(&self, held: &[Memo]) -> BTreeMap<String, FilesByLabel> {
+        let mut by_id = BTreeMap::<_, FilesByLabel>::new();
+        for memo in self.memos.forgotten(held) {
+            if let Fact::Consent { dataset, label, files, .. } = memo.fact {
+                let labels = by_id.entry(dataset).or_default();
+                labels.remove(&label);
+                labels.extend(files.map(|files| (label, files)));
+            }
+        }
+        let lost =
+            |(name, entry): (&String, &Entry)| Some((name.clone(), by_id.remove(&entry.id())?));
+        self.datasets.iter().filter_map(lost).filter(|(_, labels)| !labels.is_empty()).collect()
+    }
+
+    /// Makes those of one data set again.
+    pub(crate) fn withdraw_labels_again(&mut self, name: &str, withdrawn: FilesByLabel) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let mut hers = FxHashMap::<_, bool>::default();
+        for file in withdrawn.values().flatten() {
+            for content in &file.contents {
+                *hers.entry((file.name, *content)).or_default() |= file.is_dropped;
+            }
+        }
+        let (mut marked, mut remove) = (Vec::new(), Vec::new());
+        for file in &entry.dataset.files {
+            match contents(file).find_map(|content| hers.get(&(name_hash(&file.name), content))) {
+                Some(true) => remove.push(file.name.clone()),
+                Some(false) => marked.push(file.clone()),
+                None => {}
+            }
+        }
+        let (state, readmitted) = (entry.state(), Default::default());
+        let request = crate::hash_of(&(state, &withdrawn));
+        let edit = DatasetEdit {
+            added: Dataset { name: name.into(), files: marked, copies: entry.dataset.copies },
+            owner: entry.owner.clone(),
+            edit: Edit { remove, replace: true },
+            token: format!("recalled-{:x}", request.id().0),
+            request,
+            absences: Default::default(),
+            consent: Some(ConsentChange { state, withdrawn, readmitted }),
+        };
+        if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
+            self.edit_with_receipt(&edit);
+        } else if let Some(entry) = self.datasets.get_mut(name) {
+            // Its files cannot be edited, but every job still leaves her out.
+            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job);
+        }
     }
 
     /// Has the blocks deleted of the uploads that an edit has left out.

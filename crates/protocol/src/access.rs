@@ -40,6 +40,17 @@ pub enum Resource {
 }
 
 impl Resource {
+    /// Whether a right to it includes one to the other, as for a folder below it.
+    pub fn covers(&self, other: &Resource) -> bool {
+        match (self, other) {
+            (Resource::Folder(above), Resource::Folder(below))
+            | (Resource::Destination(above), Resource::Destination(below)) => {
+                std::path::Path::new(below).starts_with(above)
+            }
+            _ => self == other,
+        }
+    }
+
     /// What governs the entry of the catalog that has this name.
     pub fn in_catalog(name: &str) -> Resource {
         let job = name.strip_prefix("job-").and_then(|number| number.parse().ok());

@@ -1,12 +1,16 @@
 //! What workers remember for the schedulers, whose log may be restored or rolled back: the rights that
-//! were taken away, and who is on the roster. To forget either would be unsafe.
+//! were taken away, the labels that were withdrawn, and who is on the roster and in which rack. To forget
+//! any of those would be unsafe.
 
-use crate::{Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
+use crate::{ContentHash, Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How much is remembered of shares, by the schedulers and by each worker.
 const REMEMBERED_BYTES: u64 = 1 << 20;
+
+/// The same for withdrawn labels.
+const REMEMBERED_LABEL_BYTES: u64 = 16 << 20;
 
 /// How many credentials and holders can be revoked. All of them are remembered.
 pub const MAX_REVOKED: usize = 100_000;
@@ -27,6 +31,39 @@ pub enum Fact {
     Withdrawn(Right),
     /// Adoptions must hear from this worker. It has joined for the first time, or was undrained.
     OnRoster(String),
+    /// A worker has stated another rack than before.
+    InRack {
+        /// Its name.
+        worker: String,
+        /// Its machine and the rack, unless it states none any more.
+        place: Option<(String, String)>,
+    },
+    /// A label has been [withdrawn](crate::Consent) or readmitted.
+    Consent {
+        /// The data set's owner.
+        owner: String,
+        /// The data set's id.
+        dataset: String,
+        /// The label's hash.
+        label: u64,
+        /// All of her files, unless she is readmitted.
+        files: Option<Vec<TracedFile>>,
+    },
+}
+
+/// A file that had a withdrawn label.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TracedFile {
+    /// The [`name_hash`](crate::name_hash) of its name.
+    pub name: u64,
+    /// All by which its content can be recognized.
+    pub contents: Vec<ContentHash>,
+    /// Whether all of its labels are withdrawn.
+    pub is_dropped: bool,
+    /// What cohort stores have called it.
+    pub members: Vec<[u8; 16]>,
+    /// What ordinary outputs have called it.
+    pub aliases: BTreeSet<ContentHash>,
 }
 
 /// What can be taken away.
@@ -61,6 +98,7 @@ impl Memo {
         all.reverse();
         all.retain(|memo| memo.sharer().is_some() || others.insert(memo.fact.clone()));
         all.reverse();
+        Memo::trim_consents(all);
         loop {
             let mut bytes = BTreeMap::<_, u64>::new();
             for memo in all.iter() {
@@ -74,6 +112,31 @@ impl Memo {
             let owner = owner.clone();
             Memo::sum_up(all, &owner, bytes / 2);
         }
+    }
+
+    /// Keeps the latest word on each label. If those are too many, the owner who has the most loses her oldest.
+    fn trim_consents(all: &mut Vec<Memo>) {
+        let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
+        let mut by_owner = BTreeMap::<_, (u64, Vec<_>)>::new();
+        for memo in all.iter().rev() {
+            let Fact::Consent { owner, dataset, label, .. } = &memo.fact else { continue };
+            if labels.insert((memo.id.0, dataset, label)) {
+                let ((bytes, hers), size) =
+                    (by_owner.entry(owner).or_default(), encoded_size(memo));
+                (*bytes, total) = (*bytes + size, total + size);
+                hers.push((memo.id, size));
+            } else {
+                gone.insert(memo.id);
+            }
+        }
+        while total > REMEMBERED_LABEL_BYTES
+            && let Some((bytes, hers)) = by_owner.values_mut().max_by_key(|(bytes, _)| *bytes)
+            && let Some((oldest, size)) = hers.pop()
+        {
+            (*bytes, total) = (*bytes - size, total - size);
+            gone.insert(oldest);
+        }
+        all.retain(|memo| !gone.contains(&memo.id));
     }
 
     /// The owner, if it tells of shares.
@@ -111,6 +174,19 @@ impl Memo {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_of_withdrawn_labels_pushes_out_nobody_elses() {
+        let of = |owner: &str, label| {
+            let (owner, dataset, files) = (owner.into(), "x".repeat(1000), Some(Vec::new()));
+            Memo { id: (0, label), fact: Fact::Consent { owner, dataset, label, files } }
+        };
+        let mut all = vec![of("ada", 0)];
+        all.extend((1..=20_000).map(|label| of("eve", label)));
+        Memo::trim(&mut all);
+        assert!(all.iter().map(encoded_size).sum::<u64>() <= REMEMBERED_LABEL_BYTES);
+        assert_eq!((all.first(), all.last()), (Some(&of("ada", 0)), Some(&of("eve", 20_000))));
+    }
 
     #[test]
     fn a_flood_pushes_out_only_the_older_withdrawals_of_its_author() {

@@ -51,15 +51,32 @@ pub async fn share(global: &Global, SharingArgs { what, whom }: SharingArgs) -> 
 
 pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -> Result<Outcome> {
     let mut client = global.client()?;
-    client.change(Request::Unshare(Sharing { resource: what.clone(), with: whom })).await?;
+    client.change(Request::Unshare(Sharing { resource: what.clone(), with: whom.clone() })).await?;
+    let real = without_links(&what);
+    for Sharing { resource, with } in client.sharings().await? {
+        if real.covers(&without_links(&resource)) && with.iter().any(|one| whom.contains(one)) {
+            client.change(Request::Unshare(Sharing { resource, with: whom.clone() })).await?;
+        }
+    }
     // Someone may still have it through a group, or a name may have been mistyped.
     let covers = |it: &Sharing| {
-        it.resource == what || Path::new(&what.to_string()).starts_with(it.resource.to_string())
+        let other = without_links(&it.resource);
+        it.resource.covers(&what) || other.covers(&real) || real.covers(&other)
     };
     let rest = client.sharings().await?.into_iter().filter(covers);
     let rest = rest.map(|it| format!("{} is still shared with {}", it.resource, names(&it.with)));
     let rest = Vec::from_iter(rest).join("\n");
     Ok(Outcome::done(if rest.is_empty() { format!("{what} is shared with nobody") } else { rest }))
+}
+
+/// A folder by its real path, as far as this machine can tell.
+fn without_links(resource: &Resource) -> Resource {
+    match resource {
+        Resource::Folder(path) if let Ok(real) = Path::new(path).canonicalize() => {
+            Resource::Folder(real.to_string_lossy().into())
+        }
+        _ => resource.clone(),
+    }
 }
 
 pub async fn list(global: &Global) -> Result<Outcome> {

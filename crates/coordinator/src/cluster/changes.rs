@@ -157,6 +157,7 @@ impl Cluster {
             matches!(
                 part,
                 Change::Store(..)
+                    | Change::Recall(_)
                     | Change::Edit(_)
                     | Change::End { .. }
                     | Change::Remove(_)
@@ -167,7 +168,10 @@ impl Cluster {
             self.follow_stores();
             self.suspect_removed_since(removals);
         }
-        self.send_memos(!matches!(change, Change::NoteOnRoster(_)) && seen != self.meta.memos.seen);
+        self.send_memos(
+            !matches!(change, Change::NoteOnRoster(_) | Change::Place(_))
+                && seen != self.meta.memos.seen,
+        );
         change.parts().iter().for_each(|part| self.follow(part, request_id));
         while let Some((node, reply)) = self.log.release() {
             self.send(node, reply);
@@ -176,6 +180,9 @@ impl Cluster {
     }
 
     fn follow(&mut self, change: &Change, request_id: Option<RequestId>) {
+        if let Change::Recall(held) = change {
+            self.follow_recalled_racks(held);
+        }
         if matches!(
             change,
             Change::Add { .. } | Change::Edit(_) | Change::Adoption(_) | Change::Share(_)
@@ -213,6 +220,7 @@ impl Cluster {
         match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
+            Change::Recall(held) => self.meta.lost_withdrawals(held).into_keys().collect(),
             Change::Remove(name) | Change::Expire(name) | Change::Search(name, _) => {
                 vec![name.clone()]
             }

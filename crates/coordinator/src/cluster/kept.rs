@@ -5,7 +5,7 @@
 
 use super::Cluster;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_catalog::{Entry, Origin, hash_of};
+use sluice_catalog::{Entry, Origin};
 use sluice_protocol::*;
 use sluice_slots::NodeId;
 use std::collections::BTreeMap;
@@ -26,21 +26,14 @@ pub(crate) struct KeptFiles {
 pub(crate) struct Keeping {
     /// The data set's owner, unless the file is on shared storage.
     owner: Option<String>,
-    /// For an upload, what stands for its content. Workers have verified the hashes of its blocks, but
-    /// that of the whole file is only its client's claim.
+    /// For an upload, what stands for its content.
     uploaded: Option<ContentHash>,
     pub is_for_all: bool,
 }
 
 impl Keeping {
     pub fn in_catalog(owner: &str, file: &DataFile, is_for_all: bool) -> Keeping {
-        let uploaded = match &file.location {
-            Location::Blocks(blocks) => {
-                let blocks = Vec::from_iter(blocks.iter().map(|it| (it.range.end, it.hash)));
-                Some(hash_of(&(file.hash, blocks)))
-            }
-            _ => None,
-        };
+        let uploaded = sluice_catalog::withdrawals::identity_of_upload(file);
         Keeping { owner: Some(owner.into()), uploaded, is_for_all }
     }
 

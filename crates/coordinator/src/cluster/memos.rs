@@ -6,7 +6,7 @@
 use super::Cluster;
 use crate::tuning::{ROSTER_NEWS_PAUSE_PER_WORKER, WORKERS_TOLD_AT_ONCE};
 use sluice_catalog::{MetaState, Seen};
-use sluice_protocol::{FromLeader, Memo, Time};
+use sluice_protocol::{Fact, FromLeader, Inventory, Memo, Time};
 use sluice_slots::NodeId;
 use std::sync::Arc;
 
@@ -34,6 +34,21 @@ impl Cluster {
         };
         if !memos.is_empty() {
             self.send(worker, FromLeader::Memos(memos));
+        }
+    }
+
+    /// Takes the racks that the log has got back for the word of the workers that are away.
+    pub(super) fn follow_recalled_racks(&mut self, held: &[Memo]) {
+        for memo in held {
+            let Fact::InRack { worker: name, .. } = &memo.fact else { continue };
+            let Some(place) = self.meta.places.get(name).cloned() else { continue };
+            let worker = self.workers.named(name);
+            if !self.workers[worker].up {
+                self.workers[worker].port = self.table.connect(&place.machine);
+                self.workers[worker].machine = place.machine;
+                let (rack, port_rate) = (place.rack, place.port_rate);
+                self.note_place(worker, &Inventory { rack, port_rate, ..Inventory::default() });
+            }
         }
     }
 

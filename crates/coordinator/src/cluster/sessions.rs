@@ -77,7 +77,11 @@ impl Cluster {
     /// operator's credential may be among those, but she can always see which nodes are missing.
     pub fn check_rights_known(&self, id: RequestId, request: &Request) -> Result<(), Refusal> {
         let Some(doubt) = self.meta.memos.doubt() else { return Ok(()) };
-        let has_no_right_to_lose = doubt == Doubt::ColdStart && !self.settings.has_credentials;
+        // A job must not count somebody whose withdrawal has been lost.
+        let reads_dataset = matches!(request, Request::Submit(spec)
+            if sluice_catalog::dataset_names(&spec.inputs).any(|name| self.meta.entry(name).is_ok()));
+        let has_no_right_to_lose =
+            doubt == Doubt::ColdStart && !self.settings.has_credentials && !reads_dataset;
         if self.caller(id).is_operator && (has_no_right_to_lose || *request == Request::Cluster) {
             return Ok(());
         }

@@ -3,22 +3,16 @@
 use super::Leader;
 use super::requests::to_edit;
 use crate::cluster::RequestId;
-use crate::cluster::kept::Keeping;
 use sluice_catalog::access::Caller;
 use sluice_catalog::bases::FileKeys;
 use sluice_catalog::{Change, Entry, output_name};
-use sluice_protocol::{Consent, DataFile, Descendants, Edit, Refusal, Reread};
+use sluice_protocol::{Consent, DataFile, Descendants, Edit, Refusal};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Gives the keys by which ordinary outputs know files of this data set.
 pub(super) fn file_keys(entry: &Entry) -> impl Fn(&[&DataFile]) -> FileKeys {
-    |files| {
-        FileKeys::of(files.iter().map(|&file| {
-            let keeping = Keeping::in_catalog(&entry.owner, file, false);
-            (file, keeping.keys(file), Reread::default())
-        }))
-    }
+    |files| entry.file_keys(files)
 }
 
 impl Leader {

@@ -40,6 +40,7 @@ mod quality;
 mod questions;
 mod reference;
 mod refused_calls;
+mod remembered;
 mod requests;
 mod s3;
 mod same_answer;

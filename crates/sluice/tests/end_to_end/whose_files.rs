@@ -121,3 +121,20 @@ fn a_withdrawal_does_not_wait_for_an_output_that_no_worker_has() {
     let answer = sandbox.ok("data withdraw cohort S4 --outputs");
     assert_eq!(answer["outputs"][0]["removed"], true);
 }
+
+#[test]
+fn a_pooled_output_goes_with_her_though_her_file_was_replaced_or_dropped() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/mixed.sam");
+    let pooled = format!("run {VARIANTS} --pooled data:cohort");
+    sandbox.ok(&pooled);
+    write_file(&sandbox, "lane", &["S1"]);
+    for edit in ["cohort/lane.sam", "cohort/one.sam --remove lane.sam"] {
+        sandbox.ok(&format!("data add cohort {edit}"));
+        sandbox.ok(&pooled);
+    }
+    sandbox.shell("cp cohort/lane.sam one.sam");
+    sandbox.ok("data add cohort --replace one.sam");
+    let outputs = sandbox.ok("data withdraw cohort S1 --outputs")["outputs"].take();
+    assert_eq!([0, 1, 2].map(|job| outputs[job]["removed"] == true), [false, true, true]);
+}

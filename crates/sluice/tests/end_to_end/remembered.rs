@@ -1,0 +1,78 @@
+//! What is taken away stays so, and the workers remember it for a restore or a rollback.
+
+use crate::backup::wipe_and_restore;
+use crate::samples::{columns, write_file};
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use sluice::local_cluster::Signal;
+
+#[test]
+fn a_withdrawal_outlasts_a_restore_and_a_rollback() {
+    for is_rollback in [false, true] {
+        let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+        for (stem, samples) in [("S1", &["S1"][..]), ("S2", &["S2"]), ("mixed", &["S2", "S3"])] {
+            write_file(&sandbox, stem, samples);
+        }
+        let folder = sandbox.path("cohort").display().to_string();
+        sandbox.ok(&format!("data adopt cohort {folder}"));
+        let night = format!("run {VARIANTS} --deliver changes --overwrite -o night data:cohort");
+        sandbox.ok(&night);
+        sandbox.ok("admin backup before");
+        sandbox.signal("scheduler", Signal::KILL);
+        sandbox.shell("mkdir old; cp -a cluster/scheduler-? old");
+        sandbox.restart();
+        sandbox.ok("data withdraw cohort S1 S2");
+        sandbox.ok("data readmit cohort S1");
+        // The workers have heard of both by the time that they have stored this.
+        sandbox.ok("data put later cohort/S1.sam");
+
+        if is_rollback {
+            sandbox.signal("scheduler", Signal::KILL);
+            sandbox.shell("rm -r cluster/scheduler-?/*; cp -a old/* cluster");
+            sandbox.restart();
+        } else {
+            wipe_and_restore(&sandbox, "before");
+        }
+        assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1 S3");
+        assert!(sandbox.shell("cat night/changes.tsv").contains("S2\twithdrawn"));
+        assert!(sandbox.shell("sluice data add cohort cohort/S2.sam 2>&1").contains("stay out"));
+    }
+}
+
+#[test]
+fn a_restore_knows_the_rack_of_a_worker_that_is_away() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 3");
+    sandbox.ok("admin backup before");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox
+        .shell("for n in 1 2 3; do echo \"rack = 'r$((n / 3))'\" >> cluster/worker-$n.toml; done");
+    sandbox.restart();
+    sandbox.write("reads", "genome\n");
+    sandbox.ok("data put --copies 3 first reads");
+
+    sandbox.signal("worker-3", Signal::STOP);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("rm -r cluster/scheduler-?");
+    let _schedulers = [1, 2, 3].map(|id| {
+        sandbox.start(&format!("scheduler --config cluster/scheduler-{id}.toml --restore before"))
+    });
+    until("two workers are back", || sandbox.workers_up() == 2);
+    let away = sandbox.nodes().workers.into_iter().find(|worker| worker.name == "worker-3");
+    assert_eq!(away.and_then(|worker| worker.rack).as_deref(), Some("r1"));
+}
+
+#[test]
+fn a_folder_is_unshared_with_those_below_it_also_by_way_of_a_link() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    sandbox.write("tumours/2026/jane", "genome\n");
+    sandbox.shell("ln -s tumours link");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    let path = |name| sandbox.path(name).display().to_string();
+    let job = "--credential cluster/credentials/client-ada.pem run wordcount tumours/2026/jane";
+    for above in ["tumours", "link"] {
+        sandbox.ok(&format!("share {} ada bob", path("tumours/2026")));
+        sandbox.ok(job);
+        let said = sandbox.shell(&format!("sluice unshare {} ada", path(above)));
+        assert!(said.ends_with("2026 is still shared with bob\n"), "{said}");
+        sandbox.fails(job, "shared");
+    }
+}
