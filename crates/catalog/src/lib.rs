@@ -463,7 +463,11 @@ impl MetaState {
     /// Carries on from a backup. Nothing that the backup had planned is carried out, because it may
     /// have been done or called off since.
     fn restore(&mut self, backup: &MetaState) {
+        let spares_stores = !self.replays(6);
         *self = MetaState { cold_start_term: None, uploads: Vec::new(), ..backup.clone() };
+        if spares_stores {
+            self.restore_stores();
+        }
         // The time to keep outputs may have been raised since.
         self.keep_outputs = Some(None);
         let reason = "it had not ended when the schedulers' backup was taken; submit it again";

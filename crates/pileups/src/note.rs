@@ -45,7 +45,18 @@ impl Note<'_> {
             has_regions: options.regions.is_some(),
             index_chunks: options.index_chunks.checksum(file),
         };
-        postcard::to_stdvec(&note).expect("a vector can grow")
+        note.encode(options, file, &header.samples)
+    }
+
+    /// Its bytes, which do not have the name of anybody who is withdrawn.
+    fn encode(mut self, options: &MapOptions<'_>, file: &str, samples: &Samples) -> Vec<u8> {
+        if let Some(groups) = samples.without_withdrawn_names(options, &self.read_groups)
+            && let Ok(samples) = Samples::name(options, file, &groups)
+        {
+            self.names = names_in_use(&samples, &groups, self.saw_ungrouped);
+            self.read_groups = groups.into();
+        }
+        postcard::to_stdvec(&self).expect("a vector can grow")
     }
 }
 
@@ -84,6 +95,33 @@ impl MapOptions<'_> {
             && !(saw_unlisted && self.sheet.is_some_and(names_others))
             && !(has_undeclared && has_regions != self.regions.is_some())
             && index_chunks == self.index_chunks.checksum(file)
+    }
+
+    /// See [`sluice_mapreduce::cohort::Summarizes::narrow_note`].
+    pub fn narrow_note(
+        &self,
+        file: &str,
+        note: &[u8],
+        had: &[&str],
+        kept: &[&str],
+    ) -> Option<Vec<u8>> {
+        let mut note = postcard::from_bytes::<Note<'_>>(note).ok()?;
+        let (groups, saw_ungrouped) = (&note.read_groups, note.saw_ungrouped);
+        let names_with = |labels| {
+            let samples = Samples::name(self, file, groups).ok()?;
+            Some(names_in_use(
+                &samples.with_only(labels, groups, saw_ungrouped),
+                groups,
+                saw_ungrouped,
+            ))
+        };
+        let samples = Samples::name(self, file, groups).ok()?;
+        let names = names_in_use(&samples, groups, saw_ungrouped);
+        if (names_with(had)?, names_with(kept)?) != (note.names, names) {
+            return None;
+        }
+        note.names = names;
+        Some(note.encode(self, file, &samples))
     }
 
     /// See [`sluice_mapreduce::Reusable::named_by_group`].

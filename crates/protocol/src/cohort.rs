@@ -164,11 +164,39 @@ pub enum CohortStep {
     /// Make a batch of the job's files, which become these members, in order. Their ids ascend.
     Append(Arc<Vec<Member>>),
     /// Make one batch of these members, and leave out all others.
-    Merge(Members),
+    Merge(Members, BatchLabel),
+    /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
+    /// numbered from this one on.
+    Carve(Members, MemberId),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.
     Summarize(SummaryOrder),
+}
+
+/// What each blob of a merged batch says of itself, so that a catalog which has never had it can take it in.
+/// This is a stored format.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BatchLabel {
+    /// The number of its store.
+    pub store: u64,
+    /// For each member, what tells her from one that another history has given the same number.
+    pub marks: Vec<u64>,
+}
+
+/// A blob that has a [`BatchLabel`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LabelledBlob {
+    /// The blob.
+    pub part: BasePart,
+    /// Its range.
+    pub range: Partition,
+    /// The members of its batch.
+    pub members: Members,
+    /// A hash of those and of the label, which all blobs of the batch share.
+    pub batch: ContentHash,
+    /// The label. Its marks are told only for the [`LEDGER`].
+    pub label: BatchLabel,
 }
 
 /// A [`CohortStep::Review`]. It reads all members that it names.

@@ -137,6 +137,8 @@ pub enum Question {
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
     Rewritten(AdoptedCopy),
+    /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
+    Batch(crate::BlobId),
 }
 
 /// The answer to a [`Question`].
@@ -152,8 +154,10 @@ pub enum Finding {
     Soundness(CopyState),
     /// The copy has such records, or has none.
     Undeclared(bool),
-    /// Other content lies there, or else the same or none.
+    /// Other content lies there, or the same. If no file does, the question has failed.
     Rewritten(bool),
+    /// The blob is this one of a merged batch, or is something else.
+    Batch(Option<Box<crate::LabelledBlob>>),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
 }

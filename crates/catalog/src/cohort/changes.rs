@@ -25,7 +25,7 @@ pub enum StoreChange {
     Begin { ids: Range<u64>, members: Members, sources: Vec<Source> },
     /// Adds a batch. Its members supersede any that their files had.
     Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
-    /// Replaces some batches by one, or by none if no member is left. Their other members are erased.
+    /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
     Merge { replaced: Vec<BatchId>, members: Members, blobs: Vec<BasePart> },
     /// Makes a new version the head.
     Head(Arc<Version>),
@@ -37,6 +37,10 @@ pub enum StoreChange {
     Placed(Vec<(Partition, Placement)>),
     /// Removes a store that no version and no job uses.
     Remove,
+    /// Has these members read from a batch that a lost history has made, in which they have these [marks](Store::marks).
+    Found { members: Members, marks: Vec<u64>, blobs: Vec<BasePart> },
+    /// Adds a batch of members that were [carved](Store::to_carve) for these files.
+    Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
 }
 
 impl StoreChange {
@@ -51,7 +55,10 @@ impl Change {
         match self {
             Change::End { ending: Ending::Version(new), .. } => &new.version.summaries,
             Change::Store(_, change) => match &**change {
-                StoreChange::Append { blobs, .. } | StoreChange::Merge { blobs, .. } => blobs,
+                StoreChange::Append { blobs, .. }
+                | StoreChange::Merge { blobs, .. }
+                | StoreChange::Found { blobs, .. }
+                | StoreChange::Carve { blobs, .. } => blobs,
                 StoreChange::Head(version) => &version.summaries,
                 _ => &[],
             },
@@ -98,7 +105,7 @@ fn template(spec: &JobSpec) -> Arc<JobSpec> {
 }
 
 impl Store {
-    fn new_batch(
+    pub(super) fn new_batch(
         &mut self,
         members: &Members,
         files: Vec<MemberKey>,
@@ -109,9 +116,27 @@ impl Store {
         Arc::new(Batch { members: members.clone(), blobs: blobs.to_vec(), bytes, files })
     }
 
+    pub(super) fn add_batch(&mut self, batch: Arc<Batch>) {
+        (self.held, self.used) = (self.held.union(&batch.members), self.used.union(&batch.members));
+        self.reserve(&batch.members);
+        self.batches.push(batch);
+    }
+
     fn reserve(&mut self, members: &Members) {
         let new = members.difference(&Members::from(0..self.next_member));
         self.next_member = new.iter().last().map_or(self.next_member, |last| last + 1);
+    }
+
+    /// Returns the runs of a batch that it no longer has, and what becomes of them. One with members of a lost
+    /// history is set aside again, for a newer backup.
+    pub(super) fn give_up(&mut self, batch: &Batch) -> (Vec<Range<u64>>, Fate) {
+        let fate =
+            if self.has_erased_records(&batch.blobs) { Fate::Removed } else { Fate::Expired };
+        let mut runs = self.traces.give_up(&batch.blobs, fate);
+        if fate == Fate::Expired && batch.files.contains(&MemberKey::FORGOTTEN) {
+            runs.clear();
+        }
+        (runs, fate)
     }
 
     /// Returns the runs of blobs that leave the catalog, and what becomes of them.
@@ -120,22 +145,32 @@ impl Store {
         replaced: &[BatchId],
         members: &Members,
         blobs: &[BasePart],
+        is_of_an_old_log: bool,
     ) -> Vec<(Vec<Range<u64>>, Fate)> {
         let is_replaced = |batch: &Arc<Batch>| replaced.contains(&batch.id());
         let place = self.batches.iter().position(is_replaced).unwrap_or(0);
         let (mut files, mut leaving) = (Vec::new(), Vec::new());
-        for batch in self.batches.extract_if(.., |batch| is_replaced(batch)) {
-            for (member, key) in batch.members.iter().zip(&batch.files) {
+        for batch in Vec::from_iter(self.batches.extract_if(.., |batch| is_replaced(batch))) {
+            for (member, key) in batch.files() {
                 match members.contains(member) {
                     true => files.push((member, *key)),
                     false => self.files.erase(member, key),
                 }
             }
-            let erased = batch.members.difference(members);
-            self.held = self.held.difference(&erased);
-            let fate = if erased.is_empty() { Fate::Expired } else { Fate::Removed };
-            leaving.push((self.traces.give_up(&batch.blobs, fate), fate));
-            leaving.push((self.traces.erase(&erased), Fate::Removed));
+            let left = batch.members.difference(members);
+            self.held = self.held.difference(&left);
+            // Version 6 erased every member that left.
+            if is_of_an_old_log {
+                let fate = if left.is_empty() { Fate::Expired } else { Fate::Removed };
+                leaving.push((self.traces.give_up(&batch.blobs, fate), fate));
+                leaving.push((self.traces.erase(&left), Fate::Removed));
+                continue;
+            }
+            for (member, key) in batch.files().filter(|(member, _)| left.contains(*member)) {
+                self.spare(member, *key);
+            }
+            leaving.push((self.erase_spared(), Fate::Removed));
+            leaving.push(self.give_up(&batch));
         }
         if !members.is_empty() {
             files.sort_unstable();
@@ -166,7 +201,18 @@ impl MetaState {
             StoreChange::Append { .. } | StoreChange::Head(_) if !store.is_attached => {
                 Err(MetaState::no_dataset(&store.dataset))
             }
-            StoreChange::Append { first, files, blobs, .. } => {
+            StoreChange::Carve { files, .. }
+                if store.to_carve().filter(|(key, _)| files.contains(key)).count()
+                    < files.len() =>
+            {
+                Err(Refusal::conflict("a file has been taken in or marked anew meanwhile"))
+            }
+            StoreChange::Found { members, marks, blobs } => {
+                require(store.recognizes(members, marks), "that batch has other members")?;
+                self.check_new_blobs(store, blobs)
+            }
+            StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let is_new = members.len() == files.len() && !members.intersects(&store.used);
                 require(is_new && !files.is_empty(), "a batch needs new members")?;
@@ -237,7 +283,7 @@ impl MetaState {
 
     /// Makes a change that has passed its check.
     pub(crate) fn change_store(&mut self, id: StoreId, change: &StoreChange) {
-        let last_job = self.last_job;
+        let (last_job, is_of_an_old_log) = (self.last_job, self.replays(6));
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
         let Some(store) = self.stores.get_mut(&id) else {
@@ -259,18 +305,34 @@ impl MetaState {
                 });
                 store.reserve(members);
             }
-            StoreChange::Append { first, files, blank, blobs } => {
+            StoreChange::Append { first, files, blobs, .. }
+            | StoreChange::Carve { first, files, blobs } => {
                 let members = numbered(*first, files);
                 let batch = store.new_batch(&members, files.clone(), blobs);
-                store.batches.push(batch);
-                (store.held, store.used) = (store.held.union(&members), store.used.union(&members));
-                store.blank = store.blank.union(&blank.intersection(&members));
-                store.reserve(&members);
+                store.appends.extend((!is_of_an_old_log).then_some((*first, batch.id().0)));
+                store.add_batch(batch);
+                match change {
+                    StoreChange::Append { blank, .. } => {
+                        store.blank = store.blank.union(&blank.intersection(&members))
+                    }
+                    _ => store.carvings.carved = store.carvings.carved.union(&members),
+                }
                 let left = store.files.append(&members, files);
                 store.release(last_job, Release::Members(left));
+                store.prune_originals();
             }
             StoreChange::Merge { replaced, members, blobs } => {
-                for (runs, fate) in store.merge(replaced, members, blobs) {
+                // A store of version 6 has yet to hear of the withdrawals from its data set.
+                let entry = self.datasets.get(&store.dataset);
+                if let Some(entry) = entry.filter(|_| store.is_attached && !is_of_an_old_log) {
+                    store.follow_withdrawals(entry);
+                }
+                for (runs, fate) in store.merge(replaced, members, blobs, is_of_an_old_log) {
+                    self.dispose(runs, fate);
+                }
+            }
+            StoreChange::Found { members, blobs, .. } => {
+                for (runs, fate) in store.take_found(members, blobs) {
                     self.dispose(runs, fate);
                 }
             }
@@ -327,6 +389,9 @@ impl MetaState {
             readers: Default::default(),
             released: Default::default(),
             traces: Default::default(),
+            erasures: Default::default(),
+            appends: Default::default(),
+            carvings: Default::default(),
         };
         self.stores.insert(id, store);
         self.survey_stores(name);

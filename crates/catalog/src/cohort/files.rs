@@ -60,6 +60,23 @@ impl Files {
         self.members.get(&MemberKey::of(file)?).copied()
     }
 
+    pub fn has_member_for(&self, key: &MemberKey) -> bool {
+        self.members.contains_key(key)
+    }
+
+    pub fn lacking_keys(&self) -> FxHashSet<MemberKey> {
+        self.lacking.iter().filter_map(|(_, key)| *key).collect()
+    }
+
+    /// Tells whether the data set has the file of a key.
+    pub fn lister(&self) -> impl Fn(&MemberKey) -> bool {
+        let lacking = self.lacking_keys();
+        move |key| {
+            lacking.contains(key)
+                || self.members.get(key).is_some_and(|member| self.current.contains(*member))
+        }
+    }
+
     /// Goes over all files of the data set.
     pub fn survey(&mut self, files: &[DataFile]) -> Members {
         let before = std::mem::take(&mut self.current);

@@ -47,8 +47,7 @@ impl Store {
 
     pub(super) fn set_head(&mut self, last_job: u64, head: Option<Arc<Version>>) {
         if let Some(old) = std::mem::replace(&mut self.head, head) {
-            // No later erasure would look for a name among its changes.
-            let fate = if old.names_withdrawn { Fate::Removed } else { Fate::Expired };
+            let fate = self.fate_of_head(&old);
             self.release(last_job, Release::Version(old, fate));
         }
     }
@@ -57,6 +56,7 @@ impl Store {
 impl MetaState {
     /// Follows the latest edit of a data set, which can still be undone.
     pub(crate) fn edit_stores(&mut self, name: &str) {
+        let is_of_an_old_log = self.replays(6);
         let Some(entry) = self.datasets.get(name) else { return };
         let Some((removed, added)) = entry.latest_edit() else { return };
         let source = |file| MemberKey::of(file).map(Source::File);
@@ -69,6 +69,28 @@ impl MetaState {
             let left = store.files.edit(removed, added, &entry.dataset.files);
             store.traces.withdraw(|source| dropped.contains(source));
             store.release(self.last_job, Release::Members(left));
+            if !is_of_an_old_log {
+                let files = &entry.dataset.files;
+                store.keep_originals(removed, &files[files.len() - added..]);
+            }
+        }
+        self.erase_for(name);
+    }
+
+    /// Erases what a change to a data set's files has made due.
+    fn erase_for(&mut self, name: &str) {
+        let (mut runs, is_of_an_old_log) = (Vec::new(), self.replays(6));
+        for store in
+            self.stores.values_mut().filter(|store| store.dataset == name && !is_of_an_old_log)
+        {
+            if let Some(entry) = self.datasets.get(name).filter(|_| store.is_attached) {
+                store.follow_withdrawals(entry);
+            }
+            store.prune_originals();
+            runs.extend(store.erase_spared());
+        }
+        if !runs.is_empty() {
+            self.dispose(runs, Fate::Removed);
         }
     }
 
@@ -85,17 +107,21 @@ impl MetaState {
                 store.set_head(self.last_job, None);
             }
         }
+        self.erase_for(name);
     }
 
     /// Follows the removal of a data set or an output. Returns whether it was a version, whose blobs are
     /// its store's to dispose of.
     pub(crate) fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
         self.survey_stores(name);
-        let mut was_version = false;
+        let (mut was_version, is_expiry) = (false, fate == Fate::Expired && !self.replays(6));
         for store in self.stores.values_mut() {
             let Resource::Job(job) = Resource::in_catalog(name) else { break };
             store.traces.withdraw(|source| *source == Source::Output(job));
             if let Some(version) = store.versions.remove(&job) {
+                if is_expiry {
+                    store.note_expiry(&version);
+                }
                 store.release(self.last_job, Release::Version(version, fate));
                 store.readers.remove(&job);
                 was_version = true;

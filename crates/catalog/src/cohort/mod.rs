@@ -6,10 +6,13 @@
 //! - Every member of a kept version, of the head, and of a file of the data set is in a batch.
 //! - What a store lets go of stays until the jobs over its data set that were accepted before have
 //!   ended. So a job may rely on any member or summary that it has seen, without pinning it.
-//! - When a member is erased, every blob that was ever made of her counts as removed by a user.
+//! - When a member is erased, which takes a user's wish, every blob that was ever made of her counts as removed by a user.
 
+mod carving;
 mod changes;
+mod erasure;
 mod files;
+mod found;
 mod lifetime;
 #[cfg(test)]
 mod tests;
@@ -22,6 +25,7 @@ pub use traces::Source;
 
 use crate::MetaState;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
     BasePart, BlobId, CohortSpec, CohortUse, ContentHash, DataFile, Input, JobId, JobSpec,
     MemberId, Members, Partition, PartitionBounds, Resource,
@@ -127,6 +131,13 @@ pub struct Store {
     readers: BTreeMap<JobId, String>,
     released: VecDeque<lifetime::Released>,
     traces: traces::Traces,
+    #[serde(with = "since::Field::<7>")]
+    erasures: erasure::Erasures,
+    /// The first blob of each append since version 7, by its first member.
+    #[serde(with = "since::Field::<7>")]
+    appends: BTreeMap<MemberId, BlobId>,
+    #[serde(with = "since::Field::<7>")]
+    carvings: carving::Carvings,
 }
 
 impl Store {
@@ -207,11 +218,13 @@ impl Store {
         self.batches_of(members).map(|batch| batch.blobs[range as usize]).collect()
     }
 
-    /// The members that a merge may leave out, and so erase.
+    /// The members that a merge may leave out.
     pub fn unneeded(&self) -> Members {
         let released = self.released.iter().map(|released| released.members());
         let needed = released.chain(self.head.iter().map(|head| &head.members));
-        needed.fold(self.without_kept(&self.held), |left, needed| left.difference(needed))
+        needed.fold(self.without_kept(&self.held).difference(&self.originals()), |left, needed| {
+            left.difference(needed)
+        })
     }
 
     /// Whether only the jobs that are still running keep some member from being erased.

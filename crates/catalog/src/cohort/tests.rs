@@ -19,8 +19,8 @@ struct World {
     random: StdRng,
     /// Changes that were right when they were made.
     proposed: Vec<Change>,
-    /// The first blob of all that was committed, with its store and members.
-    committed: BTreeMap<BlobId, (StoreId, Members)>,
+    /// The first blob of all that was committed, with its store and its members' files.
+    committed: BTreeMap<BlobId, (StoreId, Vec<MemberKey>)>,
     counter: u32,
 }
 
@@ -158,7 +158,8 @@ impl World {
             for (blob, members) in layers(store) {
                 assert!(members.difference(store.held()).is_empty());
                 assert!(!meta.was_removed(blob) && !meta.has_expired(blob));
-                self.committed.insert(blob, (store.id, members.clone()));
+                self.committed
+                    .insert(blob, (store.id, store.keys(members).into_values().collect()));
             }
             assert!(store.is_attached() || !store.versions().is_empty() && store.head().is_none());
         }
@@ -181,9 +182,14 @@ impl World {
                 assert_eq!((coverage.files, coverage.input_bytes), (files.len(), bytes));
             }
         }
-        for (blob, (store, members)) in &self.committed {
+        for (blob, (store, files)) in &self.committed {
             let store = meta.stores.get(store);
-            if store.is_none_or(|store| !members.difference(store.held()).is_empty()) {
+            let has_one_that_is_gone = |store: &Store| {
+                let mut wanted = store.files.lacking_keys();
+                wanted.extend(store.keys(store.held()).into_values());
+                files.iter().any(|file| !wanted.contains(file))
+            };
+            if store.is_none_or(has_one_that_is_gone) {
                 assert!(meta.was_removed(*blob), "an erased member may be in a trash");
             } else if store.into_iter().flat_map(layers).all(|(kept, _)| kept != *blob) {
                 assert!(meta.was_removed(*blob) || meta.has_expired(*blob));

@@ -92,6 +92,23 @@ impl Traces {
         }
     }
 
+    /// Takes back every withdrawal of an uncommitted run.
+    pub fn reprieve(&mut self) {
+        for trace in self.runs.values_mut().filter(|trace| trace.state == State::Withdrawn) {
+            trace.state = State::Uncommitted(Vec::new());
+        }
+    }
+
+    /// The members of all runs.
+    pub fn members(&self) -> Members {
+        self.runs.values().fold(Members::default(), |all, trace| all.union(&trace.members))
+    }
+
+    /// Those whose records a blob may have.
+    pub fn members_of(&self, blob: BlobId) -> Members {
+        self.run_of(blob).map(|(_, trace)| trace.members.clone()).unwrap_or_default()
+    }
+
     pub fn is_withdrawn(&self, blob: BlobId) -> bool {
         self.run_of(blob).is_some_and(|(_, trace)| trace.state == State::Withdrawn)
     }

@@ -9,8 +9,9 @@ use super::input::MapStage;
 use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, baseline, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport, LEDGER,
-    Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, Subset, SummaryOrder,
+    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport,
+    LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, Subset,
+    SummaryOrder,
 };
 use std::sync::Arc;
 
@@ -39,7 +40,17 @@ pub(super) enum Sponsor {
 pub(super) enum Work {
     Append(Append),
     Version(Box<NewSummaries>),
-    Merge { replaced: Vec<BatchId>, members: Members },
+    Merge {
+        replaced: Vec<BatchId>,
+        members: Members,
+        label: BatchLabel,
+    },
+    /// These members are copied, in order, to become those of these files.
+    Carve {
+        members: Members,
+        first: MemberId,
+        files: Vec<MemberKey>,
+    },
 }
 
 pub(super) struct Append {
@@ -101,7 +112,9 @@ impl Goal {
         let Some(step) = self.step() else { return Vec::new() };
         match &step.work {
             Work::Append(_) => Vec::new(),
-            Work::Merge { members, .. } => step.blobs_of(meta, members, range),
+            Work::Merge { members, .. } | Work::Carve { members, .. } => {
+                step.blobs_of(meta, members, range)
+            }
             Work::Version(version) if range == LEDGER => {
                 let batches = step.blobs_of(meta, &version.all_members(), range);
                 [&batches, version.order.baseline_blobs()].concat()
@@ -162,7 +175,12 @@ impl Goal {
             Work::Append(append) => {
                 (CohortStep::Append(append.members.clone()), Members::default())
             }
-            Work::Merge { members, .. } => (CohortStep::Merge(members.clone()), members.clone()),
+            Work::Merge { members, label, .. } => {
+                (CohortStep::Merge(members.clone(), label.clone()), members.clone())
+            }
+            Work::Carve { members, first, .. } => {
+                (CohortStep::Carve(members.clone(), *first), members.clone())
+            }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
             }
@@ -202,7 +220,10 @@ impl Step {
                 let blank = blank.map(|file| first + file).collect();
                 StoreChange::Append { first: *first, files: files.clone(), blank, blobs }
             }
-            Work::Merge { replaced, members } => {
+            Work::Carve { first, files, .. } => {
+                StoreChange::Carve { first: *first, files: files.clone(), blobs }
+            }
+            Work::Merge { replaced, members, .. } => {
                 StoreChange::Merge { replaced: replaced.clone(), members: members.clone(), blobs }
             }
             Work::Version(version) => {

@@ -160,7 +160,7 @@ fn write_batch(
         identity: *identity,
         labels: labels.iter().map(String::as_str).collect(),
     });
-    batch.finish(&Vec::from_iter(stored))
+    batch.finish(&Vec::from_iter(stored), None)
 }
 
 fn combine(job: &dyn Job, key: &[u8], value: &mut Vec<u8>, other: &[u8]) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A batch's blob: the records that its members have in one range, by key and then by member.
 //!
 //! ```text
-//! blob      = blocks, index of the blocks, members, trailer
+//! blob      = blocks, index of the blocks, members, the range and the label if it was merged, trailer
 //! block     = directory, values
 //! directory = for each record its key, its member and the length of its value
 //! ```
@@ -12,9 +12,9 @@
 use super::trailer::{BlobWriter, Kind, Section, decode, encode};
 use super::{Members, Schema, Subset, malformed};
 use crate::block::{put_record, put_varint, take_record, take_varint};
-use crate::{KeyRange, Result, unwritable};
+use crate::{ContentHash, KeyRange, PartBytes, ReadAt, Result, unwritable};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::MemberId;
+use sluice_protocol::{BasePart, BatchLabel, LEDGER, LabelledBlob, MemberId, Partition};
 use std::collections::VecDeque;
 use std::io::Write;
 use std::ops::Range;
@@ -105,13 +105,35 @@ impl<'a> BatchWriter<'a> {
     }
 
     /// Ends the blob. It lists all members of the batch, even those that have no record in this range.
-    pub fn finish(mut self, members: &[StoredMember<'_>]) -> Result<()> {
+    pub fn finish(
+        mut self,
+        members: &[StoredMember<'_>],
+        label: Option<(Partition, &BatchLabel)>,
+    ) -> Result<()> {
         if !self.directory.is_empty() {
             self.end_block()?;
         }
         let ids = Members::from_iter(members.iter().map(|member| member.id));
-        self.out.finish(&encode(&self.index), &encode(&(ids, members)), KIND)
+        let mut members = encode(&(ids, members));
+        members.extend(label.iter().flat_map(encode));
+        self.out.finish(&encode(&self.index), &members, KIND)
     }
+}
+
+/// What a blob says of itself, if it is one of a merged batch.
+pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBlob>> {
+    let blob = Section::from(PartBytes { file, bytes: part.bytes }).pop_blob(KIND)?;
+    let Some([.., stored]) = blob else { return Ok(None) };
+    let stored = stored.read_all()?;
+    let ((members, _), rest): ((Members, Vec<StoredMember<'_>>), _) =
+        postcard::take_from_bytes(&stored).map_err(|_| malformed())?;
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let (range, mut label): (Partition, BatchLabel) = decode(rest)?;
+    let batch = ContentHash::of(&encode(&(&members, &label)));
+    label.marks.retain(|_| range == LEDGER);
+    Ok(Some(LabelledBlob { part, range, members, batch, label }))
 }
 
 /// One batch's blob.
@@ -127,12 +149,15 @@ pub struct Batch<'a> {
 pub struct Batches<'a>(Vec<Batch<'a>>);
 
 impl<'a> Batches<'a> {
-    /// Takes all batches off the end of a file.
+    /// Takes all batches off the end of a file. After a restore two may have the same member, who is then
+    /// read from only one.
     pub fn pop(file: &mut Section<'a>) -> Result<Batches<'a>> {
-        let mut batches = Vec::new();
+        let (mut batches, mut seen) = (Vec::new(), Members::default());
         while let Some([blocks, index, members]) = file.pop_blob(KIND)? {
             let members = members.read_all()?;
-            batches.push(Batch { blocks, index, ids: decode(&members)?, members });
+            let ids = decode::<Members>(&members)?.difference(&seen);
+            seen = seen.union(&ids);
+            batches.push(Batch { blocks, index, ids, members });
         }
         Ok(Batches(batches))
     }
@@ -157,6 +182,7 @@ impl<'a> Batches<'a> {
         let mut found = Vec::with_capacity(wanted.len());
         for batch in self.0.iter().filter(|batch| batch.ids.intersects(wanted)) {
             let (_, members): (Members, Vec<StoredMember<'_>>) = decode(&batch.members)?;
+            let wanted = wanted.intersection(&batch.ids);
             found.extend(members.into_iter().filter(|member| wanted.contains(member.id)));
         }
         found.sort_by_key(|member| member.id);
@@ -175,6 +201,7 @@ struct Listed {
 pub struct Cursor<'a> {
     schema: &'a dyn Schema,
     file: Section<'a>,
+    members: Members,
     groups: KeyRange,
     /// Where the directories lie that are still to be read.
     directories: VecDeque<Range<u64>>,
@@ -190,6 +217,7 @@ impl<'a> Cursor<'a> {
     pub fn new(
         schema: &'a dyn Schema,
         batch: &Batch<'a>,
+        members: &Members,
         groups: &KeyRange,
         buffer_bytes: u64,
     ) -> Result<Self> {
@@ -204,22 +232,32 @@ impl<'a> Cursor<'a> {
             start = values.saturating_add(block.values_bytes);
         }
         let ((keys, listed, buffer), groups) = (Default::default(), groups.clone());
-        let file = batch.blocks;
-        Ok(Cursor { schema, file, groups, directories, keys, listed, buffer, buffer_bytes })
+        let (file, members) = (batch.blocks, batch.ids.intersection(members));
+        Ok(Cursor {
+            schema,
+            file,
+            members,
+            groups,
+            directories,
+            keys,
+            listed,
+            buffer,
+            buffer_bytes,
+        })
     }
 
-    /// Moves to the next record of any of these members, and says whether there is one.
-    pub fn advance(&mut self, members: &Members) -> Result<bool> {
+    /// Moves to the next record of any of its members, and says whether there is one.
+    pub fn advance(&mut self) -> Result<bool> {
         self.listed.pop_front();
         while self.listed.is_empty() {
             let Some(place) = self.directories.pop_front() else { return Ok(false) };
             let directory = self.file.read(place.clone())?;
-            self.list(&directory, place.end, members).ok_or_else(malformed)?;
+            self.list(&directory, place.end).ok_or_else(malformed)?;
         }
         Ok(true)
     }
 
-    fn list(&mut self, directory: &[u8], mut offset: u64, members: &Members) -> Option<()> {
+    fn list(&mut self, directory: &[u8], mut offset: u64) -> Option<()> {
         let (mut at, mut key) = (0, Vec::new());
         self.keys.clear();
         while at < directory.len() {
@@ -227,7 +265,7 @@ impl<'a> Cursor<'a> {
             let member = take_varint(directory, &mut at)?.try_into().ok()?;
             let value = offset..offset.checked_add(take_varint(directory, &mut at)?)?;
             offset = value.end;
-            if members.contains(member) && self.groups.contains(self.schema.group(&key)) {
+            if self.members.contains(member) && self.groups.contains(self.schema.group(&key)) {
                 let start = self.keys.len();
                 self.keys.extend_from_slice(&key);
                 self.listed.push_back(Listed { key: start..self.keys.len(), member, value });

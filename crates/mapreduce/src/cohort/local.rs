@@ -88,8 +88,15 @@ impl LocalStore {
 
     /// Merges all batches into one, which has only these members.
     pub fn merge(&mut self, job: &dyn Job, members: &Members) -> Result<()> {
-        let merge =
-            |blobs: &mut Vec<u8>| merge_batches(job, whole(&std::mem::take(blobs)), members, blobs);
+        let merge = |blobs: &mut Vec<u8>| {
+            merge_batches(
+                job,
+                whole(&std::mem::take(blobs)),
+                members,
+                (0, &Default::default()),
+                blobs,
+            )
+        };
         self.ranges.iter_mut().try_for_each(merge)
     }
 

@@ -9,6 +9,7 @@
 //! | `append` | how records keep their file through the shuffle, and become a batch |
 //! | `batch` | the format of a batch's blob |
 //! | `scan` | reading some members of several batches in order, and merging batches |
+//! | `carve` | copying a member without a withdrawn label |
 //! | `ledger` | the record about each member |
 //! | `review` | judging a version as a whole, and comparing it with earlier ones |
 //! | `version` | summaries, and the parts of an output |
@@ -16,6 +17,7 @@
 
 mod append;
 mod batch;
+mod carve;
 mod ledger;
 mod local;
 mod review;
@@ -24,6 +26,8 @@ mod trailer;
 mod version;
 
 pub use append::{FileRecords, append, flush};
+pub use batch::read_label;
+pub use carve::carve;
 pub use ledger::FileFacts;
 pub use local::{LocalStore, LocalVersion};
 pub use review::review;
@@ -65,6 +69,23 @@ pub trait Summarizes: Sync {
 
     /// The only labels that the job's version is to have, if it is a [subset](crate::JobFactory::is_subset).
     fn chosen(&self) -> Option<&BTreeSet<String>> {
+        None
+    }
+
+    /// Whether this label is withdrawn.
+    fn withholds(&self, _label: &str) -> bool {
+        false
+    }
+
+    /// A map of this file has left this note, and given the labels `had`. Returns the note that a map by this job would
+    /// leave, if that would give exactly the same records of the labels `kept`, and no others.
+    fn narrow_note(
+        &self,
+        _file: &str,
+        _note: &[u8],
+        _had: &[&str],
+        _kept: &[&str],
+    ) -> Option<Vec<u8>> {
         None
     }
 

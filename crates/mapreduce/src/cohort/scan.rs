@@ -4,7 +4,7 @@ use super::batch::{BatchWriter, Batches, Cursor};
 use super::{Members, Schema, Subset, summarizer};
 use crate::tasks::write_part;
 use crate::{Job, KeyRange, PartBytes, Records, Result};
-use sluice_protocol::MemberId;
+use sluice_protocol::{BatchLabel, MemberId, Partition};
 use std::cmp::Ordering;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -19,6 +19,7 @@ pub fn merge_batches(
     job: &dyn Job,
     batches: PartBytes<'_>,
     members: &Members,
+    label: (Partition, &BatchLabel),
     out: &mut dyn Write,
 ) -> Result<()> {
     let (schema, batches) = (summarizer(job)?.schema(), Batches::pop(&mut batches.into())?);
@@ -29,13 +30,12 @@ pub fn merge_batches(
             next.clone_into(&mut key);
             scan.take(|value| merged.push(&key, member, value))?;
         }
-        merged.finish(&batches.members(members)?)
+        merged.finish(&batches.members(members)?, Some(label))
     })
 }
 
 /// Each member's own records, by key and then by member.
 pub struct Scan<'a> {
-    members: Members,
     cursors: BinaryHeap<Earliest<'a>>,
 }
 
@@ -49,12 +49,13 @@ impl<'a> Scan<'a> {
         let share = READ_AHEAD_BYTES / batches.iter().len().max(1) as u64;
         let mut cursors = BinaryHeap::new();
         for batch in batches.iter().filter(|batch| batch.ids.intersects(&members)) {
-            let mut cursor = Cursor::new(schema, batch, groups, share.min(MAX_CURSOR_BYTES))?;
-            if cursor.advance(&members)? {
+            let mut cursor =
+                Cursor::new(schema, batch, &members, groups, share.min(MAX_CURSOR_BYTES))?;
+            if cursor.advance()? {
                 cursors.push(Earliest(Box::new(cursor)));
             }
         }
-        Ok(Scan { members, cursors })
+        Ok(Scan { cursors })
     }
 
     /// The key and the member of the next record.
@@ -65,8 +66,7 @@ impl<'a> Scan<'a> {
     /// Visits that record's value, and moves on.
     pub fn take(&mut self, visit: impl FnOnce(&[u8]) -> Result<()>) -> Result<()> {
         let Some(mut cursor) = self.cursors.peek_mut() else { return Ok(()) };
-        let has_more =
-            cursor.0.value().and_then(visit).and_then(|()| cursor.0.advance(&self.members));
+        let has_more = cursor.0.value().and_then(visit).and_then(|()| cursor.0.advance());
         if has_more != Ok(true) {
             PeekMut::pop(cursor);
         }

@@ -3,7 +3,7 @@
 
 use super::Group;
 use crate::selection::SampleChoice;
-use sluice_mapreduce::{Marked, name_hash};
+use sluice_mapreduce::Marked;
 
 /// What one group's sample is called.
 #[derive(Clone, Copy)]
@@ -12,6 +12,18 @@ pub struct Names<'a> {
     pub given: &'a str,
     /// By the file alone.
     pub own: &'a str,
+}
+
+const PSEUDONYM_PREFIX: &str = "\u{1}withdrawn ";
+
+/// What a [note](crate::note) calls a withdrawn sample. It is left out wherever her name would be.
+pub fn pseudonym(name: &str) -> String {
+    format!("{PSEUDONYM_PREFIX}{}", name_hash(name))
+}
+
+fn name_hash(name: &str) -> u64 {
+    let hidden = name.strip_prefix(PSEUDONYM_PREFIX).and_then(|hash| hash.parse().ok());
+    hidden.unwrap_or_else(|| sluice_mapreduce::name_hash(name))
 }
 
 /// Whether each group is left out, by its [number](Group::number). It is empty if none is.
@@ -27,7 +39,8 @@ impl LeftOut {
         names: &[Names<'_>],
         is_all_in_sheet: bool,
     ) -> Result<LeftOut, (String, &'static str)> {
-        let mut groups = Vec::from_iter(names.iter().map(|names| !choice.maps(names.given)));
+        let is_out = |name| !choice.maps(name) || choice.rules.withdrawn.contains(&name_hash(name));
+        let mut groups = Vec::from_iter(names.iter().map(|names| is_out(names.given)));
         let marked = &choice.rules.marked_files;
         for (&withdrawn, mark) in (!marked.is_empty())
             .then(|| marked.get(&name_hash(path)))
@@ -57,7 +70,11 @@ impl LeftOut {
             }
             hers.into_iter().for_each(|group| groups[group] = true);
         }
-        Ok(if groups.contains(&true) { LeftOut(groups) } else { LeftOut::default() })
+        Ok(LeftOut::of(groups))
+    }
+
+    pub fn of(groups: Vec<bool>) -> LeftOut {
+        if groups.contains(&true) { LeftOut(groups) } else { LeftOut::default() }
     }
 
     #[inline(always)]

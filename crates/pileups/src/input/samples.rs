@@ -1,7 +1,7 @@
 //! Whose reads a file has, by its read groups, its name and the job's options.
 
 use super::group_index::GroupIndex;
-use super::left_out::{LeftOut, Names};
+use super::left_out::{LeftOut, Names, pseudonym};
 use crate::options::MapOptions;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -160,6 +160,43 @@ impl Samples {
         }
         let (names, (named_by_group, left_out)) = (vec![String::new()], Default::default());
         Samples { names, by_group, is_named_after_file: false, named_by_group, left_out }
+    }
+
+    /// The same for a map that has given only these labels, and has met reads of the first sample or has not.
+    pub fn with_only(
+        mut self,
+        labels: &[&str],
+        groups: &[ReadGroup],
+        saw_ungrouped: bool,
+    ) -> Samples {
+        let is_out = |name: &String| !labels.contains(&name.as_str());
+        let ungrouped = match saw_ungrouped || self.declares_ungrouped() {
+            true => is_out(&self.names[Samples::UNGROUPED as usize]),
+            false => self.left_out.has(Group::UNKNOWN),
+        };
+        let listed = self.by_group(groups).into_iter().map(is_out);
+        self.left_out = LeftOut::of([ungrouped].into_iter().chain(listed).collect());
+        self
+    }
+
+    /// The header's groups with a pseudonym for each withdrawn sample, if any group is left out.
+    pub fn without_withdrawn_names(
+        &self,
+        options: &MapOptions<'_>,
+        groups: &[ReadGroup],
+    ) -> Option<Vec<ReadGroup>> {
+        let hide = |(group, given): (&ReadGroup, &String)| {
+            let is_out = self.group(&group.id).is_some_and(|group| self.left_out.has(group));
+            let is_hers = |own: &&str| {
+                let rules = &options.choice.rules;
+                is_out && !own.is_empty() && (rules.withholds(own) || rules.withholds(given))
+            };
+            let own = str::from_utf8(&group.sample).ok().filter(is_hers);
+            let sample = own.map_or_else(|| group.sample.clone(), |own| pseudonym(own).into());
+            ReadGroup { id: group.id.clone(), sample }
+        };
+        (!self.left_out.is_empty())
+            .then(|| groups.iter().zip(self.by_group(groups)).map(hide).collect())
     }
 
     /// What is left out of a map that has seen reads of the first sample, or has not.

@@ -194,7 +194,8 @@ impl World {
             CohortStep::Append(members) => {
                 Held::Batch(self.checker.stores.records_of(job, members))
             }
-            CohortStep::Merge(members) => Held::Batch(Rc::new(
+            CohortStep::Carve(..) => unreachable!("no modelled file is marked by a withdrawal"),
+            CohortStep::Merge(members, _) => Held::Batch(Rc::new(
                 members.iter().zip(of(&joined(&batches), members).cloned()).collect(),
             )),
             CohortStep::Review(order) => {

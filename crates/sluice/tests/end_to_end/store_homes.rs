@@ -184,9 +184,13 @@ fn a_backup_finds_its_versions_after_a_merge_and_its_store_heals_after_an_erasur
     first.remove(&sandbox);
     until("she is erased", || store(&sandbox).former_files == 0);
     until_at_rest(&sandbox, 3);
+    // The merged batch that was set aside has her too.
+    sandbox.ok("admin purge");
+    until("that is gone", || files_with(&sandbox, "?", "Later0").is_empty());
     wipe_and_restore(&sandbox, "early");
     sandbox.ok("data drop cohort Bea.sam");
-    until("the store has given the batch up", || store(&sandbox).lacking_files == 1);
+    until("the store has found the rewritten batch", || store(&sandbox).batches == 2);
+    assert_eq!(store(&sandbox).lacking_files, 0);
     let all: Vec<DatasetSummary> =
         serde_json::from_value(sandbox.ok("data ls")["datasets"].take()).unwrap();
     assert_eq!((all[1].name.as_str(), all[1].copies), ("job-1", 0));

@@ -1,8 +1,14 @@
 //! A cohort store gives up nothing that no user has removed, and counts nothing that a user has replaced.
 
+use crate::backup::wipe_and_restore;
+use crate::kept::write_reads;
 use crate::sandbox::{Sandbox, VARIANTS, until};
-use crate::store_homes::{night, store, until_at_rest, write_sample};
+use crate::store_homes::{
+    add, files_with, found, night, store, until_at_rest, withdraw, write_sample,
+};
 use sluice::local_cluster::Signal;
+
+const HER: &str = "Wilhelmina";
 
 fn adopt(sandbox: &Sandbox, samples: &[&str]) {
     samples.iter().for_each(|name| write_sample(sandbox, name));
@@ -58,14 +64,25 @@ fn a_night_refuses_a_rewritten_file_but_not_one_that_is_touched_or_archived() {
 
 #[test]
 fn a_night_commits_only_when_its_old_batches_have_their_copies() {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --slots 1 --port-rate 2Mbit");
-    sandbox.cohort(20_000_000);
-    sandbox.shell("sluice data adopt cohort $PWD/cohort $(cd cohort; ls *.bam)");
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada", "Bea"]);
     sandbox.ok("admin store-copies 2");
-    let night = format!("sluice wait $(sluice submit {VARIANTS} --deliver changes data:cohort)");
-    sandbox.shell(&night);
+    stored_night(&sandbox);
     until_at_rest(&sandbox, 2);
-    sandbox.shell(&format!("sluice admin store-copies 3 && {night}"));
+    // A folder under a blob's name keeps a worker from storing it.
+    sandbox.shell(
+        "for blob in $(basename -a cluster/worker-?/blobs/*); do for folder in cluster/worker-?/blobs; do
+             [ -e $folder/$blob ] || mkdir $folder/$blob
+         done; done",
+    );
+    sandbox.ok("admin store-copies 3");
+    sandbox.ok(&format!("submit {VARIANTS} --deliver changes data:cohort"));
+    until("it waits", || {
+        let status = sandbox.ok("status 2");
+        assert_ne!(status["state"], "committed");
+        status.to_string().contains("a further copy of the cohort store")
+    });
+    sandbox.shell("find cluster/worker-?/blobs -mindepth 1 -type d -delete && sluice wait 2");
     assert_eq!(store(&sandbox).copies, 3);
 }
 
@@ -81,4 +98,123 @@ fn a_night_reads_the_files_again_whose_batches_are_on_workers_that_stay_down() {
     sandbox.shell("for n in 3 4; do sluice admin undrain worker-$n; done");
     until("the store cannot be read", || store(&sandbox).copies == 0);
     night(&sandbox).reads_back(&sandbox);
+}
+
+#[track_caller]
+fn until_only_current_files_are_held(sandbox: &Sandbox) {
+    until("the others have left the store", || {
+        let store = store(sandbox);
+        store.former_files + store.files_to_erase == 0 && !store.summary_to_erase
+    });
+}
+
+fn expire_all_outputs(sandbox: &Sandbox) {
+    sandbox.ok("admin keep-outputs 1s");
+    until("they have expired", || store(sandbox).versions.is_empty());
+    until_only_current_files_are_held(sandbox);
+}
+
+#[test]
+fn versions_that_expire_after_a_drop_and_a_recount_come_back_from_the_trash() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let first = night(&sandbox);
+    sandbox.ok(&format!("run {VARIANTS} --reuse none --deliver changes -o check data:cohort"));
+    withdraw(&sandbox, "Bea");
+    let last = night(&sandbox);
+    sandbox.ok("admin backup backup");
+    expire_all_outputs(&sandbox);
+    wipe_and_restore(&sandbox, "backup");
+    until_at_rest(&sandbox, 3);
+    first.reads_back(&sandbox);
+    last.reads_back(&sandbox);
+}
+
+#[test]
+fn a_withdrawal_erases_what_an_expiry_has_left_of_her_in_the_trash() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    night(&sandbox);
+    sandbox.shell(&format!("sed -i '$d' cohort/{HER}.sam"));
+    sandbox.ok(&format!("data add cohort --replace cohort/{HER}.sam"));
+    night(&sandbox);
+    expire_all_outputs(&sandbox);
+    until("she is in the trash", || files_with(&sandbox, "?", HER).contains("trash"));
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+}
+
+#[test]
+fn a_backups_version_is_read_from_the_batch_that_has_replaced_its_own() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea", HER]);
+    let first = night(&sandbox);
+    withdraw(&sandbox, "Bea");
+    let second = night(&sandbox);
+    sandbox.ok("admin backup older");
+    first.remove(&sandbox);
+    until_only_current_files_are_held(&sandbox);
+    let later = ["Cleo", "Dora", "Edna", "Faye"].map(|name| {
+        add(&sandbox, name);
+        night(&sandbox)
+    });
+    until("batches are merged", || store(&sandbox).batches <= 2);
+    sandbox.ok("admin backup newer");
+
+    wipe_and_restore(&sandbox, "older");
+    until("the store has the files of job 2", || {
+        sandbox.ok("data ls")["datasets"][2]["copies"] == 3
+    });
+    second.reads_back(&sandbox);
+    until("the newer files have left it", || store(&sandbox).files_to_erase == 0);
+    second.reads_back(&sandbox);
+    wipe_and_restore(&sandbox, "newer");
+    until_at_rest(&sandbox, 3);
+    later[3].reads_back(&sandbox);
+}
+
+#[test]
+fn restoring_a_backup_from_the_middle_of_a_night_destroys_nothing_of_its_output() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    night(&sandbox).remove(&sandbox);
+    add(&sandbox, "Cleo");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.ok(&format!("submit {VARIANTS} --deliver changes data:cohort"));
+    sandbox.ok("data drop cohort Bea.sam Cleo.sam");
+    sandbox.ok("admin backup older");
+    sandbox.restart();
+    let before = sandbox.shell("sluice wait 2 >&2 && sluice fetch 2 --regions c");
+    sandbox.ok("admin backup newer");
+    wipe_and_restore(&sandbox, "older");
+    until_only_current_files_are_held(&sandbox);
+    until_at_rest(&sandbox, 3);
+    wipe_and_restore(&sandbox, "newer");
+    until_at_rest(&sandbox, 3);
+    assert_eq!(sandbox.shell("sluice fetch 2 --regions c"), before);
+}
+
+#[test]
+fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let groups = format!("@RG\tID:0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n@RG\tID:2\tSM:Clementine\n");
+    let reads = [(100, "C", "\tRG:Z:0"), (200, "G", "\tRG:Z:1"), (300, "G", "\tRG:Z:2")];
+    write_reads(&sandbox, "cohort/family.sam", &groups, &reads);
+    adopt(&sandbox, &["Ada"]);
+    stored_night(&sandbox);
+    sandbox.shell("mv cohort/family.sam archived");
+    let mut vcf = Vec::new();
+    for name in [HER, "Clementine"] {
+        sandbox.ok(&format!("data withdraw cohort {name} --outputs"));
+        until("she is erased", || files_with(&sandbox, "?", name).is_empty());
+        sandbox.ok(&format!("run {VARIANTS} --overwrite -o night data:cohort"));
+        vcf = sandbox.vcf("night");
+    }
+    sandbox.shell("mv archived cohort/family.sam");
+    let counters = ["all", "none"].map(|reuse| {
+        let mut job = sandbox.ok(&format!("run {VARIANTS} --reuse {reuse} -o {reuse} data:cohort"));
+        assert!(sandbox.vcf(reuse) == vcf);
+        job["report"]["counters"].take()
+    });
+    assert_eq!(counters[0], counters[1]);
 }

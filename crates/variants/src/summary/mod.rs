@@ -107,6 +107,14 @@ impl Summarizes for Counting {
         Ok(sexes(&Summary::open(summary)?.manifest.style))
     }
 
+    fn withholds(&self, label: &str) -> bool {
+        self.options.choice.rules.withholds(label)
+    }
+
+    fn narrow_note(&self, file: &str, note: &[u8], had: &[&str], kept: &[&str]) -> Option<Vec<u8>> {
+        self.options.of_map().narrow_note(file, note, had, kept)
+    }
+
     fn labelling_key(&self) -> ContentHash {
         self.options.labelling_key()
     }

@@ -247,8 +247,15 @@ impl OpenJob {
                         CohortStep::Append(members) => {
                             return cohort::append(code, members, &input.segments, workspace, out);
                         }
-                        CohortStep::Merge(members) => {
-                            cohort::merge_batches(code, blobs, members, out)?
+                        CohortStep::Merge(members, label) => cohort::merge_batches(
+                            code,
+                            blobs,
+                            members,
+                            (input.partition, label),
+                            out,
+                        )?,
+                        CohortStep::Carve(members, first) => {
+                            cohort::carve(code, blobs, members, *first, out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

@@ -2,7 +2,7 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, undeclared, unproved};
+use crate::input::{look, set_aside, undeclared, unproved};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
@@ -73,6 +73,7 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
             }
+            Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
             Question::Rewritten(copy) => {
                 is_rewritten(worker, &copy, &report_if_due).map(Finding::Rewritten)
             }
@@ -98,7 +99,7 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
 fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, beat: &dyn Fn()) -> Result<bool> {
     let path = copy.listed.path.as_ref();
     let host = worker.host.confined_to(&Some(vec![copy.listed.path.clone()]));
-    let Ok((file, metadata)) = open_regular(&host, path) else { return Ok(false) };
+    let (file, metadata) = open_regular(&host, path)?;
     let stamp = Stamp::of(&metadata);
     if metadata.len() != copy.bytes || copy.listed.stamp.stands(stamp) {
         return Ok(metadata.len() != copy.bytes);

@@ -5,6 +5,7 @@ pub(crate) mod examination;
 mod inspections;
 pub(crate) mod list;
 pub(crate) mod look;
+mod set_aside;
 pub(crate) mod shared_input;
 mod undeclared;
 pub(crate) mod unproved;

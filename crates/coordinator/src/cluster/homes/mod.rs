@@ -16,6 +16,7 @@
 //! | `review` | what a range needs next |
 //! | `shipments` | which blobs cross the switch, and when |
 //! | `protection` | which batches are short of copies, or cannot be read |
+//! | `search` | which batches that are set aside take the place of those |
 //! | `room` | whether the stores may grow, and how many copies they keep |
 //! | `status` | what users are told |
 
@@ -25,6 +26,7 @@ mod layers;
 mod protection;
 mod review;
 mod room;
+mod search;
 mod shipments;
 mod status;
 #[cfg(test)]
@@ -48,6 +50,7 @@ pub(super) struct Homes {
     stores: BTreeMap<StoreId, StoreState>,
     jobs: FxHashMap<Flow, jobs::StoreJob>,
     shipments: shipments::Shipments,
+    search: search::Search,
     /// The ranges that wait for something which nothing reports, and when they are next looked at.
     postponed: BTreeSet<RangeId>,
     next_round: Time,

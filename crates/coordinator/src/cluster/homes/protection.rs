@@ -42,6 +42,13 @@ impl Cluster {
         self.unreadable_where(store, |_| true)
     }
 
+    /// Those of them that no worker which is up has in its trash either.
+    pub(super) fn missed_members(&self, store: &Store) -> Members {
+        self.unreadable_where(store, |blob| {
+            self.is_only_on(blob, |worker| !self.workers[worker].up)
+        })
+    }
+
     /// Those of them that are no longer worth waiting for, if their files can be read.
     pub fn absent_members(&self, store: &Store) -> Members {
         let is_long_gone = |worker: NodeId| {
@@ -63,7 +70,16 @@ impl Cluster {
         (0..).zip(&batch.blobs).filter(|(_, part)| self.is_lost(part.blob)).map(|(range, _)| range)
     }
 
-    pub fn is_lost(&self, blob: BlobId) -> bool {
+    /// Whether a blob is lost, and every worker on the roster has said what it holds. After a restore, one
+    /// that has not may have ranges that were moved there since the backup.
+    pub fn is_surely_lost(&self, blob: BlobId) -> bool {
+        let has_joined = |name: &String| {
+            self.workers.find(name).is_some_and(|worker| self.workers[worker].since.is_some())
+        };
+        self.is_lost(blob) && self.meta.workers.iter().all(has_joined)
+    }
+
+    fn is_lost(&self, blob: BlobId) -> bool {
         self.is_only_on(blob, |worker| self.is_off_roster(worker))
     }
 

@@ -18,6 +18,7 @@ pub(super) const BLOBS_PER_RANGE: usize = 16;
 impl Cluster {
     pub(in crate::cluster) fn advance_homes(&mut self) {
         self.end_shipments();
+        self.search_for_batches();
         if self.now >= self.homes.next_round && !self.homes.stores.is_empty() {
             self.homes.next_round = self.now + RECORD_HOLDERS_EVERY;
             self.replicas.holdings.changed.append(&mut self.homes.postponed);

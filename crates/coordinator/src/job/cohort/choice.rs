@@ -85,7 +85,14 @@ pub(in crate::job) fn coverage<'a>(
             entry.owner
         )));
     }
-    if !needs_store(meta, spec) && bytes_of(&coverage.lacking) > coverage.input_bytes / 2 {
+    // No fill would take the file of a carved member in.
+    let is_carved = |file: &&DataFile| {
+        store.is_some_and(|store| {
+            store.member_of(file).is_some_and(|id| store.carved().contains(id))
+        })
+    };
+    let new = Vec::from_iter(coverage.lacking.iter().copied().filter(|file| !is_carved(file)));
+    if !needs_store(meta, spec) && bytes_of(&new) > coverage.input_bytes / 2 {
         return Err(Refusal::conflict(format!(
             "the cohort store of {name} lacks most of the input"
         )));

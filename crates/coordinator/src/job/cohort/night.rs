@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::report::trace::Trace;
 use crate::job::{RunningJob, report};
-use crate::tuning::MAX_TRIES;
+use crate::tuning::{MAX_TRIES, MAX_UPKEEP_DELAY};
 use rustc_hash::FxHashMap;
 use sluice_catalog::bases::FileKeys;
 use sluice_catalog::cohort::{Coverage, NewVersion, Store, StoreChange, StoreId, Version};
@@ -180,6 +180,12 @@ impl Night {
                     return Ok(Next::Wait);
                 }
             }
+            // Only its file has the counters of a carved member.
+            let stale = self.stale.union(&self.rewritten.take_carved_with_files());
+            if stale != self.stale && choice::coverage(cluster, Some(job), spec, &stale).is_ok() {
+                self.stale = stale;
+                return self.next_step(cluster, running);
+            }
             self.order(id).version(cluster, members, baseline)
         } else if let Some(other) = append_to(running, id) {
             if other.core.goal.is_background() && !other.core.is_over() {
@@ -219,7 +225,15 @@ impl Night {
                 "the cohort store has failed it; the leader's log says how",
             ));
         }
-        let store = cluster.meta().store_for(&self.spec).map(|store| store.id);
+        let store = cluster.meta().store_for(&self.spec);
+        // Either gives the store members whose files may be gone.
+        let is_carving = |store: &Store| {
+            store.to_carve().next().is_some() && cluster.now() - self.started < MAX_UPKEEP_DELAY
+        };
+        if store.is_some_and(|store| is_carving(store) || cluster.may_find_members(store)) {
+            return Ok(true);
+        }
+        let store = store.map(|store| store.id);
         Ok(cluster.proposed().any(|change| match change {
             Change::Store(id, change) => match **change {
                 StoreChange::Open(_) => store.is_none() && !self.is_optional(),
@@ -313,9 +327,13 @@ impl Night {
             Box::new(JobReport { remaining_s: None, ..self.progress(cluster, step).1 });
         step.inspect(|step| self.take_leave_of(cluster, step));
         report.warnings.extend(self.warnings.lines());
-        // The counters of a wider store are those of the whole files.
+        // The counters of a wider store are those of the whole files, and a carved member has none.
         let store = step.and_then(|step| cluster.meta().stores.get(&step.core.goal.step()?.store));
-        if store.is_some_and(|store| !store.is_made_by(&self.spec)) {
+        let version = step.and_then(|step| step.core.goal.version());
+        let has_carved = |store: &Store| {
+            version.is_some_and(|version| store.carved().intersects(&version.labels().members))
+        };
+        if store.is_some_and(|store| !store.is_made_by(&self.spec) || has_carved(store)) {
             report.counters.clear();
         }
         let (job, unix_ms) = (self.job, cluster.unix_ms());

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::MAX_LOOK_BYTES;
 use sluice_catalog::cohort::StoreId;
-use sluice_protocol::{AdoptedCopy, Finding, JobId, Members, Question, Refusal};
+use sluice_protocol::{AdoptedCopy, Finding, JobId, MemberId, Members, Question, Refusal};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +19,9 @@ pub(super) struct RewriteCheck {
     met: BTreeSet<NodeId>,
     /// Those of them that have more to say.
     holders: BTreeMap<NodeId, Holder>,
+    /// The carved members that it asks about, by their files' names, and those whose files are there.
+    carved: BTreeMap<String, MemberId>,
+    carved_with_files: Vec<MemberId>,
 }
 
 #[derive(Default)]
@@ -46,11 +49,18 @@ impl RewriteCheck {
                 Some(None) => {}
                 Some(Some(Examined::Done(findings))) => {
                     let names = holder.asked.take().into_iter().flat_map(|(_, names)| names);
-                    let mut answers = names.zip(findings);
-                    match answers.find(|(_, finding)| *finding == Finding::Rewritten(true)) {
-                        Some((file, _)) => return Err(refusal(cluster, store, worker, &file)),
-                        None => holder.ask(cluster, worker),
+                    for (file, finding) in names.zip(findings) {
+                        match finding {
+                            Finding::Rewritten(true) => {
+                                return Err(refusal(cluster, store, worker, &file));
+                            }
+                            Finding::Rewritten(false) => {
+                                self.carved_with_files.extend(self.carved.remove(&file))
+                            }
+                            _ => {}
+                        }
                     }
+                    holder.ask(cluster, worker);
                 }
                 Some(Some(Examined::Stuck)) => continue,
                 Some(Some(Examined::Interrupted)) => {
@@ -61,6 +71,11 @@ impl RewriteCheck {
             self.holders.extend(holder.asked.is_some().then_some((worker, holder)));
         }
         Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none())
+    }
+
+    /// The carved members whose files a holder still has. Each is told once.
+    pub fn take_carved_with_files(&mut self) -> Members {
+        self.carved_with_files.drain(..).collect()
     }
 
     fn unmet<'a>(&self, cluster: &'a Cluster) -> impl Iterator<Item = (&'a String, NodeId)> {
@@ -77,6 +92,8 @@ impl RewriteCheck {
             return;
         }
         for file in meta.files_of_members(store, Some(job), members) {
+            let carved = store.member_of(file).filter(|member| store.carved().contains(*member));
+            self.carved.extend(carved.map(|member| (file.name.clone(), member)));
             for (worker, listed) in file.adopted_copies() {
                 let Some(worker) = new.get(worker) else { continue };
                 let (listed, bytes, hash) = (listed.clone(), file.bytes, file.hash);

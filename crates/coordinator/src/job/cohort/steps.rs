@@ -1,4 +1,4 @@
-//! Begins the three kinds of step, and tells when one no longer fits its store.
+//! Begins each kind of step, and tells when one no longer fits its store.
 
 use super::choice;
 use crate::cluster::Cluster;
@@ -9,10 +9,11 @@ use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
 use sluice_protocol::{
-    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, Members, Refusal, Reuse,
-    ReviewOrder,
+    Baseline, BatchLabel, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, MemberId, Members,
+    Refusal, Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The numbers of steps lie above those of all users' jobs.
@@ -105,7 +106,19 @@ impl Order<'_> {
     ) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             cluster.begin_merge(flow, store, &members, &replaced);
-            Work::Merge { replaced, members }
+            let marks = cluster.meta().stores[&store].marks(&members).into_values().collect();
+            Work::Merge { replaced, members, label: BatchLabel { store: store.0, marks } }
+        })
+    }
+
+    /// Makes a batch for these files, out of the members that they had before a withdrawal.
+    pub fn carve(self, cluster: &mut Cluster, files: BTreeMap<MemberId, MemberKey>) -> RunningJob {
+        let (members, files) =
+            (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
+        self.build(cluster, Vec::new(), |cluster, flow, store| Work::Carve {
+            members,
+            first: cluster.begin_append(flow, store, &files).start,
+            files,
         })
     }
 
@@ -213,7 +226,7 @@ pub(super) fn lost_baseline(
     };
     let (job, store, members) = earlier?;
     let mut batches = store.batches_of(members);
-    batches.any(|batch| cluster.is_lost(batch.blobs[LEDGER as usize].blob)).then_some(*job)
+    batches.any(|batch| cluster.is_surely_lost(batch.blobs[LEDGER as usize].blob)).then_some(*job)
 }
 
 /// Whether something that a step was begun with is gone.
@@ -221,6 +234,9 @@ pub(super) fn is_outdated(cluster: &Cluster, step: &Step, job: &RunningJob) -> b
     let Some(store) = cluster.meta().stores.get(&step.store) else { return true };
     match &step.work {
         Work::Append(_) => !store.is_attached(),
+        Work::Carve { files, .. } => {
+            store.to_carve().filter(|(key, _)| files.contains(key)).count() < files.len()
+        }
         Work::Merge { replaced, .. } => {
             let found = store.batches().iter().filter(|batch| replaced.contains(&batch.id()));
             found.filter(|batch| cluster.lost_ranges(batch).next().is_none()).count()

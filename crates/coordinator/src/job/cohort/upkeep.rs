@@ -2,13 +2,14 @@
 //!
 //! Each store takes one such step at a time, the first of these that is due:
 //!
-//! 1. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
-//! 2. A batch is rewritten without the members that nothing needs, which erases them.
-//! 3. It is *filled* with the files that an ordinary job has counted, and then gets its head.
-//! 4. Small batches are [merged](super::merging).
+//! 1. The members of files that a withdrawal has marked are [carved](Store::to_carve).
+//! 2. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
+//! 3. A batch is rewritten without the members that nothing needs.
+//! 4. It is *filled* with the files that an ordinary job has counted, and then gets its head.
+//! 5. Small batches are [merged](super::merging).
 //!
 //! A step begins when no job has run and no output has been delivered for a moment. A cluster may never be
-//! that idle, so the first two wait for only a few seconds, and only a fill waits for ever. That also lets the
+//! that idle, so the first does not wait, the next two wait for only a few seconds, and only a fill waits for ever. That also lets the
 //! outputs' third copies go first, and stands still whenever a user's job runs.
 //!
 //! The wish for a fill is not replicated. If a leader takes it along, the next ordinary job renews it.
@@ -21,15 +22,15 @@ use crate::job::goal::{Sponsor, Step, Work};
 use crate::job::policy::sites;
 use crate::job::{RunningJob, report};
 use crate::tuning::{
-    FIRST_PAUSE, IDLE_BEFORE_UPKEEP, MAX_ERASURE_DELAY, MAX_SMALL_BATCHES, MAX_TRIES,
-    MAX_UPKEEP_DELAY,
+    FIRST_PAUSE, IDLE_BEFORE_UPKEEP, MAX_BATCH_MEMBERS, MAX_ERASURE_DELAY, MAX_SMALL_BATCHES,
+    MAX_TRIES, MAX_UPKEEP_DELAY,
 };
 use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
-use sluice_catalog::cohort::{Batch, BatchId, Coverage, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
 use sluice_protocol::{
-    BasePart, CohortUse, ErasureWait, JobId, JobReport, JobSpec, Members, Program, Refusal, Reuse,
-    Time,
+    BasePart, CohortUse, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Program,
+    Refusal, Reuse, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -65,6 +66,7 @@ struct Tended {
 
 /// What a store needs, if it is not a fill.
 enum Chore {
+    Carve(BTreeMap<MemberId, MemberKey>),
     MoveHead,
     Merge(Vec<BatchId>, Members),
 }
@@ -157,7 +159,7 @@ impl Upkeep {
         self.stores.entry(step.store).or_default().failures = 0;
         self.look_at = Time(0);
         let what = match (&step.work, &step.sponsor) {
-            (Work::Append(_), _) => "a cohort store has taken in a batch",
+            (Work::Append(_) | Work::Carve { .. }, _) => "a cohort store has taken in a batch",
             (Work::Merge { .. }, _) => "a cohort store has rewritten some batches",
             (Work::Version(_), Sponsor::Fill(job)) => {
                 self.fills.retain(|fill| fill.job != *job);
@@ -273,6 +275,8 @@ impl Upkeep {
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
         let patience = if has_to_erase(store) { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
         let chore = match chore {
+            // A night may be waiting for it.
+            chore @ Chore::Carve(_) => chore,
             chore if is_idle || cluster.now() - since > patience => chore,
             _ if small.count() > MAX_SMALL_BATCHES => merge_of(store, &tier_to_merge(&batches)?),
             _ => return None,
@@ -284,6 +288,7 @@ impl Upkeep {
         let spec = &JobSpec { program, reuse: Reuse::All, ..JobSpec::clone(&store.spec) };
         let order = Order { store: id, spec, sponsor: Sponsor::Upkeep };
         let change = match chore {
+            Chore::Carve(files) => return Some(order.carve(cluster, files)),
             Chore::MoveHead if store.current().is_empty() || !can_move => StoreChange::DropHead,
             Chore::MoveHead => {
                 let members = store.current().clone();
@@ -374,18 +379,27 @@ fn present_folders(cluster: &Cluster, spec: &JobSpec) -> Option<Vec<String>> {
 }
 
 fn has_to_erase(store: &Store) -> bool {
-    store.head_is_stale() || !store.unneeded().is_empty()
+    store.head_is_stale() || !store.unneeded().is_empty() || store.to_carve().next().is_some()
 }
 
 fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
+    let is_readable = |member| readable.iter().any(|batch| batch.members.contains(member));
+    let to_carve = store.to_carve().filter(|(_, member)| is_readable(*member));
+    let to_carve =
+        BTreeMap::from_iter(to_carve.map(|(key, member)| (member, key)).take(MAX_BATCH_MEMBERS));
+    if !to_carve.is_empty() {
+        return Some(Chore::Carve(to_carve));
+    }
     if store.head_is_stale() {
         return Some(Chore::MoveHead);
     }
     let unneeded = store.unneeded();
     let is_void = |batch: &&Batch| batch.members.difference(&unneeded).is_empty();
     let void = store.batches_of(&unneeded).map(|batch| &**batch).find(is_void);
-    let to_erase =
-        void.or_else(|| readable.iter().copied().find(|batch| batch.members.intersects(&unneeded)));
+    let has_too_many = |batch: &&Batch| {
+        batch.members.intersects(&unneeded) || store.has_erased_records(&batch.blobs)
+    };
+    let to_erase = void.or_else(|| readable.iter().copied().find(has_too_many));
     Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
 }
 

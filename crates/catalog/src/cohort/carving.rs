@@ -1,0 +1,75 @@
+//! The members that have the last records of others besides a withdrawn person.
+//!
+//! A withdrawal marks a file that she shares, which then lacks a member. If the file was adopted it may have been
+//! archived, so its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
+
+use super::{MemberKey, Store};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{DataFile, Location, MemberId, Members};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Carvings {
+    /// By the keys of the files that lack a member.
+    originals: BTreeMap<MemberKey, Original>,
+    pub carved: Members,
+}
+
+/// The member that a file had under other marks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Original {
+    member: MemberId,
+    withdrawn: BTreeSet<u64>,
+    /// Whether it has all that the file needs. If not, somebody was readmitted, and it serves again if she is
+    /// withdrawn again.
+    suffices: bool,
+}
+
+impl Store {
+    /// The files whose members are yet to be carved, each with the member that it had.
+    pub fn to_carve(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
+        let originals = self.carvings.originals.iter().filter(|(_, original)| original.suffices);
+        originals.map(|(key, original)| (*key, original.member))
+    }
+
+    /// The members that were made that way. They lack their files' counters.
+    pub fn carved(&self) -> &Members {
+        &self.carvings.carved
+    }
+
+    pub(super) fn originals(&self) -> Members {
+        self.carvings.originals.values().map(|original| original.member).collect()
+    }
+
+    /// Follows an edit, which may have marked some files anew.
+    pub(super) fn keep_originals(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
+        let removed = FxHashMap::from_iter(removed.iter().map(|(_, file)| (&file.name, file)));
+        for file in added.iter().filter(|file| matches!(file.location, Location::Adopted(_))) {
+            let old = removed.get(&file.name).filter(|old| old.hash == file.hash);
+            let original = old.and_then(|old| self.original_of(old, file));
+            self.carvings.originals.extend(MemberKey::of(file).zip(original));
+        }
+    }
+
+    fn original_of(&self, old: &DataFile, new: &DataFile) -> Option<Original> {
+        let marks = |file: &DataFile| BTreeSet::from_iter(file.labels.withdrawn.iter().copied());
+        let earlier = self.carvings.originals.get(&MemberKey::of(old)?);
+        let earlier = earlier.map(|original| (original.member, original.withdrawn.clone()));
+        let (member, withdrawn) = earlier.or_else(|| Some((self.member_of(old)?, marks(old))))?;
+        let suffices = withdrawn.is_subset(&marks(new));
+        (suffices || withdrawn.is_superset(&marks(new))).then_some(Original {
+            member,
+            withdrawn,
+            suffices,
+        })
+    }
+
+    /// Lets go of the originals whose files have a member, or have left the data set.
+    pub(super) fn prune_originals(&mut self) {
+        if !self.carvings.originals.is_empty() {
+            let lacking = self.files.lacking_keys();
+            self.carvings.originals.retain(|key, _| lacking.contains(key));
+        }
+    }
+}

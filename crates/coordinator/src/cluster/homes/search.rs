@@ -1,0 +1,103 @@
+//! Looks among the blobs that are set aside for batches that can take the place of some that cannot be read.
+//!
+//! After a restore or a rollback, the catalog may name batches that were merged or rewritten since. The workers
+//! are then asked for the labels of the blobs that it does not know. A batch that is whole, and has a member who is
+//! missed, is [taken in](StoreChange::Found).
+
+use crate::cluster::Cluster;
+use crate::cluster::examinations::Examined;
+use crate::tuning::RECORD_HOLDERS_EVERY;
+use sluice_catalog::Change;
+use sluice_catalog::cohort::{Store, StoreChange};
+use sluice_protocol::{BlobId, ContentHash, Finding, LEDGER, LabelledBlob, Question, Time};
+use sluice_slots::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// This bounds a worker's answer.
+const BLOBS_ASKED_AT_ONCE: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Search {
+    next_round: Time,
+    /// The blobs that each worker has yet to be asked about, and its present examination.
+    asking: BTreeMap<NodeId, (Vec<BlobId>, u64)>,
+    listed: BTreeMap<NodeId, BTreeSet<BlobId>>,
+    /// By their batches.
+    found: BTreeMap<ContentHash, BTreeMap<BlobId, LabelledBlob>>,
+}
+
+impl Cluster {
+    /// Whether a store may be about to get back members that it cannot read now.
+    pub fn may_find_members(&self, store: &Store) -> bool {
+        !self.homes.search.asking.is_empty() || self.best_find(store).is_some()
+    }
+
+    pub(super) fn search_for_batches(&mut self) {
+        for (worker, (left, number)) in std::mem::take(&mut self.homes.search.asking) {
+            match self.take_examined(number) {
+                None => _ = self.homes.search.asking.insert(worker, (left, number)),
+                Some(Examined::Done(findings)) => {
+                    for finding in findings {
+                        let Finding::Batch(Some(blob)) = finding else { continue };
+                        let batch = self.homes.search.found.entry(blob.batch).or_default();
+                        batch.insert(blob.part.blob, *blob);
+                    }
+                    self.ask_for_labels(worker, left);
+                }
+                Some(_) => _ = self.homes.search.listed.remove(&worker),
+            }
+            self.homes.search.next_round = self.now + RECORD_HOLDERS_EVERY;
+        }
+        // Nothing is set aside before the first cold start.
+        if self.now < self.homes.search.next_round || self.meta.id_offset == 0 {
+            return;
+        }
+        self.homes.search.next_round = self.now + RECORD_HOLDERS_EVERY;
+        if self.meta.stores.values().all(|store| self.unreadable_members(store).is_empty()) {
+            return;
+        }
+        if !self.proposed().any(|change| !change.store_blobs().is_empty())
+            && let Some(change) = self.meta.stores.values().find_map(|store| self.best_find(store))
+        {
+            tracing::info!("a cohort store takes in a batch that was set aside");
+            self.propose(change, None);
+        }
+        for worker in Vec::from_iter(self.workers.ids().filter(|id| self.workers[*id].up)) {
+            let mut blobs = Vec::from_iter(self.set_aside(worker));
+            let listed = self.homes.search.listed.entry(worker).or_default();
+            blobs.retain(|blob| listed.insert(*blob));
+            blobs.sort_unstable();
+            self.ask_for_labels(worker, blobs);
+        }
+    }
+
+    fn ask_for_labels(&mut self, worker: NodeId, mut blobs: Vec<BlobId>) {
+        let asked = blobs.split_off(blobs.len().saturating_sub(BLOBS_ASKED_AT_ONCE));
+        if !asked.is_empty() {
+            let number =
+                self.examine(worker, None, asked.into_iter().map(Question::Batch).collect());
+            self.homes.search.asking.insert(worker, (blobs, number));
+        }
+    }
+
+    /// The change that would bring back most of the members whom a store misses.
+    fn best_find(&self, store: &Store) -> Option<Change> {
+        let found = Some(&self.homes.search.found).filter(|found| !found.is_empty())?;
+        let missed = self.missed_members(store);
+        let whole = |blobs: &BTreeMap<BlobId, LabelledBlob>| {
+            let is_there = |blob: &&LabelledBlob| {
+                blob.label.store == store.id.0
+                    && blob.members.intersects(&missed)
+                    && !self.holders_of_all([blob.part.blob]).is_empty()
+            };
+            let ranges = blobs.values().filter(is_there).map(|blob| (blob.range, blob));
+            let ranges = BTreeMap::from_iter(ranges);
+            let LabelledBlob { members, label, .. } = (*ranges.get(&LEDGER)?).clone();
+            let gain = members.intersection(&missed).len();
+            let blobs = ranges.values().map(|blob| blob.part).collect();
+            let change = StoreChange::Found { members, marks: label.marks, blobs }.of(store.id);
+            self.meta.check(&change).ok().map(|()| (gain, change))
+        };
+        found.values().filter_map(whole).max_by_key(|(gain, _)| *gain).map(|(_, change)| change)
+    }
+}

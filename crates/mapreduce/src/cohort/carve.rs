@@ -1,0 +1,89 @@
+//! Makes the member of a file that a withdrawal has marked, out of the member that it had before.
+//!
+//! Each record has one label, so the others' records are just those that a map of the file would give. The file's
+//! counters cannot be divided among its labels, and are left out. If the job cannot tell which records are hers, the copy has
+//! none, and no job accepts it, so the next night reads the file.
+
+use super::batch::{BatchWriter, Batches, StoredMember};
+use super::ledger::Entry;
+use super::scan::Scan;
+use super::trailer::decode;
+use super::{FileFacts, Members, Summarizes, malformed, summarizer};
+use crate::tasks::{catching_panics, write_part};
+use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
+use sluice_protocol::MemberId;
+use std::collections::BTreeMap;
+use std::io::Write;
+
+/// Writes one range of a batch that has a copy of each of these members, numbered from `first` on.
+pub fn carve(
+    job: &dyn Job,
+    batches: PartBytes<'_>,
+    members: &Members,
+    first: MemberId,
+    out: &mut dyn Write,
+) -> Result<()> {
+    catching_panics(|| {
+        let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
+        let (schema, originals) = (job.schema(), batches.members(members)?);
+        let copies = (first..).zip(&originals).map(|(id, original)| copy_of(job, original, id));
+        let copies = Vec::from_iter(copies);
+        let pairs = BTreeMap::from_iter(members.iter().zip(originals.iter().zip(&copies)));
+        let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
+        write_part(out, |out| {
+            let (mut batch, mut key) = (BatchWriter::new(schema, out), Vec::new());
+            while let Some((next, member)) = scan.peek() {
+                next.clone_into(&mut key);
+                let (original, copy) = pairs.get(&member).ok_or_else(malformed)?;
+                scan.take(|value| {
+                    if key.is_empty() {
+                        return batch.push(&key, copy.id, &entry_of(job, value, original, copy)?);
+                    }
+                    let label = schema.label(&key)?;
+                    let stays = copy.labels.iter().any(|kept| kept.as_bytes() == label);
+                    if stays { batch.push(&key, copy.id, value) } else { Ok(()) }
+                })?;
+            }
+            batch.finish(&copies, None)
+        })
+    })
+}
+
+/// The others have the same records as before, so it keeps the identity. If no label is hers, any may have her records.
+fn copy_of<'a>(
+    job: &dyn Summarizes,
+    original: &StoredMember<'a>,
+    id: MemberId,
+) -> StoredMember<'a> {
+    let mut labels = original.labels.clone();
+    labels.retain(|label| !job.withholds(label));
+    if labels.len() == original.labels.len() {
+        labels.clear();
+    }
+    StoredMember { id, identity: original.identity, labels }
+}
+
+fn entry_of(
+    job: &dyn Summarizes,
+    entry: &[u8],
+    original: &StoredMember<'_>,
+    copy: &StoredMember<'_>,
+) -> Result<Vec<u8>> {
+    let entry: Entry<'_> = decode(entry)?;
+    let mut facts = FileFacts { name: entry.name.into(), ..FileFacts::default() };
+    let narrow = |note| job.narrow_note(entry.name, note, &original.labels, &copy.labels);
+    match entry.notes()?.into_iter().map(narrow).collect() {
+        None => facts.notes = [Vec::new()].into(),
+        Some(notes) => {
+            let FileReads { mut lanes, named_after_file, .. } = entry.reads()?;
+            let stays = |label: &String| copy.labels.contains(&label.as_str());
+            lanes.retain(|label, _| stays(label));
+            let named_after_file = named_after_file.filter(stays);
+            let reads = FileReads { lanes, named_after_file, ..FileReads::default() };
+            facts.accumulators.marks = entry.marks()?.into_iter().collect();
+            (facts.notes, facts.accumulators.reads) = (notes, reads);
+        }
+    }
+    // No job has this labelling key, so each judges the member by its notes.
+    Ok(facts.to_entry(ContentHash::default()))
+}

@@ -1,0 +1,27 @@
+//! Reads the label of a blob that is set aside. No catalog has its hash, so it is checked against its own.
+
+use crate::files::plain::unreadable;
+use crate::lock;
+use sluice_mapreduce::{ReadAt, Result, cohort};
+use sluice_protocol::{BasePart, BlobId, LabelledBlob};
+use sluice_store::{Store, checked};
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+pub fn label_of(store: &Store, blob: BlobId) -> Result<Option<Box<LabelledBlob>>> {
+    let path = store.path(blob);
+    let reader = File::open(&path).and_then(|file| checked::Reader::open(file, blob.0));
+    let reader = reader.map_err(|error| unreadable(&path, error))?;
+    let part = BasePart { blob, bytes: reader.bytes(), hash: reader.hash() };
+    Ok(cohort::read_label(&SetAside(reader.into(), path), part)?.map(Box::new))
+}
+
+struct SetAside(Mutex<checked::Reader>, PathBuf);
+
+impl ReadAt for SetAside {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
+        let read = lock(&self.0).read_exact_at(offset, buffer);
+        read.map(|()| buffer.len()).map_err(|error| unreadable(&self.1, error))
+    }
+}
