@@ -131,6 +131,7 @@ impl<'a> BatchReader<'a> {
                 offset,
                 hash,
                 number,
+                last: own[number + 1..].last(),
                 digest: None,
             };
             slices.extend(own.iter().enumerate().map(placed));

@@ -14,6 +14,9 @@ pub struct CompressionHeader {
     /// can be decoded alone, from the blocks that [have them](CompressionHeader::has_names).
     pub reads_names: bool,
     pub positions_are_deltas: bool,
+    /// Whether the reads are stored as differences from their own consensus, as with `embed_ref=2`. samtools
+    /// then asks for no reference, and gives each read a tag `cF`.
+    pub uses_consensus: bool,
     /// The code of the read's base, indexed by that of the reference's and the substitution code.
     pub substitution_matrix: [[u8; 4]; 16],
     /// The lists of tags that a record may have. A tag is its name and its type. Tags that counting
@@ -69,6 +72,7 @@ impl CompressionHeader {
             preserves_names: true,
             reads_names: true,
             positions_are_deltas: true,
+            uses_consensus: false,
             substitution_matrix: [[code(b'N'); 4]; 16],
             tag_dictionary: Vec::new(),
             tags: FxHashMap::default(),
@@ -83,6 +87,7 @@ impl CompressionHeader {
             match map.bytes(2)? {
                 b"RN" => compression.preserves_names = map.byte()? != 0,
                 b"AP" => compression.positions_are_deltas = map.byte()? != 0,
+                b"RR" => compression.uses_consensus = map.byte()? == 0,
                 b"SM" => compression.substitution_matrix = substitution_matrix(map.bytes(5)?),
                 b"TD" => {
                     let lists = map.length_prefixed()?.0.split(|byte| *byte == 0);
@@ -92,6 +97,8 @@ impl CompressionHeader {
                 _ => _ = map.byte()?,
             }
         }
+        compression.uses_consensus &=
+            compression.tag_dictionary.iter().flatten().any(|tag| tag == b"cFC");
         let series = entries(&mut cursor, |map| Some(Key::Series([map.byte()?, map.byte()?])))?;
         let tags =
             entries(&mut cursor, |map| Some(Key::Tag(*map.itf8()?.to_be_bytes().last_chunk()?)))?;

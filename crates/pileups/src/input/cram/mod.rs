@@ -11,6 +11,7 @@ mod columns;
 mod compression_header;
 mod container;
 mod digests;
+mod embedded;
 mod encoding;
 mod mates;
 mod names;

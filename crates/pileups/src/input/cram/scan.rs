@@ -23,8 +23,15 @@ pub fn scan(mut file: SplitReader<'_>, visit: Visit<'_>) -> Result<()> {
             let (compression, slices) = &parse_body(&container, &body, false, max_bytes)
                 .ok_or_else(|| corrupt(&file, offset))?;
             for (number, slice) in slices.iter().enumerate() {
-                let placed =
-                    PlacedSlice { slice, compression, offset, hash: 0, number, digest: None };
+                let placed = PlacedSlice {
+                    slice,
+                    compression,
+                    offset,
+                    hash: 0,
+                    number,
+                    last: None,
+                    digest: None,
+                };
                 let bytes = placed.needed_blocks().map(|block| block.raw_bytes).sum();
                 file.admit(format_args!("container at byte {offset}"), bytes)?;
                 scan_slice(&header, &placed, max_bytes, visit)

@@ -5,6 +5,7 @@ use super::compression_header::CompressionHeader;
 use super::container::{AlignmentSpan, Block, MULTI_REFERENCE, Slice};
 use super::corrupt;
 use super::digests::Span;
+use super::embedded;
 use super::encoding::Streams;
 use super::mates::{self, DERIVED_FLAGS, FromMate};
 use super::names::LazyNames;
@@ -39,6 +40,8 @@ pub struct PlacedSlice<'a> {
     pub hash: u64,
     /// Its place in the container.
     pub number: usize,
+    /// The container's last slice, if that is another.
+    pub last: Option<&'a Slice<'a>>,
     /// The MD5 of its [span of the reference](SliceCounter::hashed_span), if that is known already.
     pub digest: Option<[u8; 16]>,
 }
@@ -145,6 +148,7 @@ impl<'a> SliceCounter<'a> {
             false => Vec::new(),
         };
         let (mut records, embedded_reference) = (records(), block(slice.embedded_reference));
+        self.check_embedded(file, placed, embedded_reference)?;
         records.proved = self.check_reference(file, placed, embedded_reference, &mut codes)?;
         let names = LazyNames::new(compression, slice, held_bytes + bytes);
         self.count_records(file, placed, (&mut records, names), &mates, embedded_reference)?;
@@ -171,6 +175,26 @@ impl<'a> SliceCounter<'a> {
         let contig =
             self.reference.contig_id(&self.header.contigs.get(slice.span.contig as usize)?.name)?;
         Some((contig, start..end.min(self.reference.contigs()[contig as usize].length)))
+    }
+
+    /// Fails if the slice's writer has [lost](embedded) the bases that it meant to embed.
+    fn check_embedded(
+        &mut self,
+        file: &SplitReader<'_>,
+        &PlacedSlice { slice, compression, offset, last, .. }: &PlacedSlice<'_>,
+        letters: Option<&[u8]>,
+    ) -> Result<()> {
+        let Some((letters, last)) = letters.zip(last) else { return Ok(()) };
+        let mut codes = Vec::new();
+        let letters = &letters[..letters.len().min(MAX_PROVED_BASES)];
+        if let Some((contig, span)) = self.hashed_span(slice) {
+            self.counter.pages().append(contig, span.start, letters.len(), &mut codes)?;
+        }
+        let may_be_anothers = compression.uses_consensus && slice.span.start >= last.span.start;
+        match embedded::resembles(letters, &codes) && !may_be_anothers {
+            true => Ok(()),
+            false => Err(embedded::lost(file, offset)),
+        }
     }
 
     /// Fails unless the slice's MD5, if it has one, is that of the bases which it will be given.
@@ -216,7 +240,7 @@ impl<'a> SliceCounter<'a> {
     fn count_records(
         &mut self,
         file: &SplitReader<'_>,
-        &PlacedSlice { slice, offset, hash, number, .. }: &PlacedSlice<'_>,
+        &PlacedSlice { slice, compression, offset, hash, number, .. }: &PlacedSlice<'_>,
         (records, mut names): (&mut RecordDecoder<'_>, Option<LazyNames<'_>>),
         mates: &[FromMate],
         embedded_reference: Option<&[u8]>,
@@ -271,6 +295,9 @@ impl<'a> SliceCounter<'a> {
                 if let Some(letters) = embedded_reference {
                     let from = position.checked_sub(slice.span.positions().start)? as usize;
                     out.extend(letters.iter().skip(from).take(count).map(|letter| code(*letter)));
+                } else if compression.uses_consensus && count > 0 {
+                    failure = Some(embedded::lost(file, offset));
+                    return None;
                 } else if let Some(contig) = known_contig.1 {
                     if !listed.has_md5() {
                         let end = listed.length.min(position + count as u64);
