@@ -40,6 +40,10 @@ use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Range;
 
+/// A read may begin a little past its contig's end, as on a circular one. One that begins farther out shows that
+/// the header gives the reads other contigs than they were aligned to.
+const MAX_BASES_PAST_THE_END: u64 = 250;
+
 /// Whether a read was counted, or why not.
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
@@ -227,8 +231,16 @@ impl<'a> Counter<'a> {
                         )?;
                     }
                     Outcome::Counted
-                } else {
+                } else if u64::from(position) - listed.length < MAX_BASES_PAST_THE_END {
                     Outcome::PastTheEnd
+                } else {
+                    return Err(bad(format!(
+                        "it begins at {}, though {} has only {} bases, so the header may list the \
+                         contigs in another order than the reads were aligned to; restore the header",
+                        u64::from(position) + 1,
+                        listed.name.escape_ascii(),
+                        listed.length
+                    )));
                 }
             }
         };

@@ -13,6 +13,7 @@ mod genotypes;
 mod htsjdk;
 mod index;
 mod mates;
+mod miswritten;
 mod mpileup;
 mod next_tool;
 mod nothing_dropped;
