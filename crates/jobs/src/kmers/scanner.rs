@@ -57,6 +57,14 @@ impl<'a, R: BufRead> Scanner<'a, R> {
         let consumed = bytes + usize::from(ending.is_some());
         self.text.consume(consumed);
         self.position += consumed as u64;
+        if ending.is_some() && !ends_line && !matches!(self.peek()?, None | Some(b'\n' | b'\r')) {
+            return Err(Failure::Input(format!(
+                "{}: the line at byte {} ends in a carriage return alone; convert the file, as with \
+                 `tr '\\r' '\\n'`",
+                self.name,
+                self.position - 1
+            )));
+        }
         Ok(ScanStep { bytes, ends_line })
     }
 

@@ -227,6 +227,9 @@ fn damage_is_rejected_by_name_wherever_the_splits_fall() {
         ("killed-at-once.fq.gz", "true", "cut short"),
         ("mixed.fq.gz", "gzip < fq; bgzip < fq | head -c -28", "end marker"),
         ("line-lost.fq.bgz", "sed 201d fq | split -b 999 --filter=bgzip", "should begin here"),
+        ("old-mac.fa", "tr '\\n' '\\r' < fa", "carriage return alone"),
+        ("old-mac.fq.gz", "tr '\\n' '\\r' < fq | gzip", "carriage return alone"),
+        ("appended.fa", "cat fa; tr '\\n' '\\r' < fa", "carriage return alone"),
         ("prose.txt", "echo ACGT", "neither FASTA nor FASTQ"),
     ] {
         fixture.write(name, fixture.shell(factory));
