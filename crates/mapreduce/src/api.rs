@@ -58,6 +58,9 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         Ok(())
     }
 
+    /// Runs at the client if the user has named each input file, and no folder or data set.
+    fn note_all_inputs_named(&mut self) {}
+
     /// Looks at the ends of a file of its [kind](JobFactory::file_kind) that is being added to a data set. A
     /// truncated one is then refused. It should read little.
     fn inspect(_file: &InputSplit<'_>) -> Result<crate::Inspection> {

@@ -67,7 +67,7 @@ pub use sluice_protocol::{
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{Inspection, LabelRules, Marked, name_hash};
-pub use sluice_protocol::{ReadContent, ReadPlace, ReadSample, ReadSampler};
+pub use sluice_protocol::{ReadContent, ReadPlace, ReadSample, ReadSampler, SequenceFormat};
 pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

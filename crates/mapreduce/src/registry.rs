@@ -26,7 +26,7 @@ struct Entry {
     preparation: &'static str,
     runs_programs: bool,
     command: fn() -> Command,
-    prepare: fn(&ArgMatches, &[PathBuf]) -> Result<Program>,
+    prepare: fn(&ArgMatches, &[PathBuf], bool) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
     labels_format: Option<&'static str>,
@@ -51,10 +51,13 @@ impl Registry {
             preparation: R::PREPARATION,
             runs_programs: R::RUNS_PROGRAMS,
             command: || R::augment_args(Command::new(R::NAME)).about(R::ABOUT),
-            prepare: |matches, files| {
+            prepare: |matches, files, are_all_named| {
                 let mut factory = R::from_arg_matches(matches).map_err(bad_options::<R>)?;
                 factory.prepare()?;
                 factory.inspect_inputs(files)?;
+                if are_all_named {
+                    factory.note_all_inputs_named();
+                }
                 let options = serde_json::to_string(&factory).map_err(bad_options::<R>)?;
                 let is_subset = factory.is_subset();
                 let names =
@@ -117,14 +120,26 @@ impl Registry {
     pub fn prepare_line(&self, line: &[&str], files: &[PathBuf]) -> Result<Program> {
         let kind = line.first().copied().unwrap_or_default();
         let matches = (self.find(kind)?.command)().try_get_matches_from(line);
-        self.prepare(kind, &matches.map_err(|error| Failure::Fatal(error.to_string()))?, files)
+        self.prepare(
+            kind,
+            &matches.map_err(|error| Failure::Fatal(error.to_string()))?,
+            files,
+            true,
+        )
     }
 
     /// Turns what one of [`Registry::commands`] parsed into what is sent to the workers. The job
-    /// factory may [inspect](JobFactory::inspect_inputs) the files that it will read.
-    pub fn prepare(&self, kind: &str, matches: &ArgMatches, files: &[PathBuf]) -> Result<Program> {
+    /// factory may [inspect](JobFactory::inspect_inputs) the files that it will read, and
+    /// [hears](JobFactory::note_all_inputs_named) if the user has named each of its inputs.
+    pub fn prepare(
+        &self,
+        kind: &str,
+        matches: &ArgMatches,
+        files: &[PathBuf],
+        are_all_named: bool,
+    ) -> Result<Program> {
         let entry = self.find(kind)?;
-        catching_panics(|| (entry.prepare)(matches, files))
+        catching_panics(|| (entry.prepare)(matches, files, are_all_named))
     }
 
     /// Makes the job that a program describes.

@@ -82,6 +82,18 @@ pub struct FileReads {
     /// Some of the reads that count, unless version 6 has mapped them.
     #[serde(with = "since::OptionalField::<7>")]
     pub sample: ReadSample,
+    /// The file's format, if the job is to fail when another file has the other.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub format: Option<SequenceFormat>,
+}
+
+/// FASTA beside FASTQ may be more reads, or the reference that was kept with them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SequenceFormat {
+    /// Names and bases.
+    Fasta,
+    /// Those, and qualities.
+    Fastq,
 }
 
 impl FileReads {
@@ -92,6 +104,7 @@ impl FileReads {
             lanes.iter().for_each(|(group, lane)| *ours.entry(*group).or_default() += *lane);
         }
         self.sample.absorb(&other.sample);
+        self.format = self.format.or(other.format);
         if self.named_by_group.is_empty() {
             self.named_by_group.clone_from(&other.named_by_group);
         }
@@ -105,6 +118,15 @@ impl FileReads {
 pub fn compare_reads(files: &[(&str, FileReads)], refuses_duplicates: bool) -> Result<(), String> {
     if refuses_duplicates {
         refuse_duplicates(files)?;
+    }
+    let first_in = |format| files.iter().find(|(_, reads)| reads.format == Some(format));
+    if let Some(((fasta, _), (fastq, _))) =
+        first_in(SequenceFormat::Fasta).zip(first_in(SequenceFormat::Fastq))
+    {
+        return Err(format!(
+            "{fasta} is FASTA, and may be the reference of the reads in {fastq}; name the files to \
+             count, or give --allow-mixed to count them all"
+        ));
     }
     let (mut namesakes, mut owners) = (HashMap::new(), HashMap::new());
     for (file, reads) in files {

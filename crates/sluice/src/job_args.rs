@@ -275,13 +275,20 @@ impl Submission {
                 "--format is for the whole output, which `sluice fetch` gives, and not for the changes",
             );
         }
-        let (file_kind, inputs) = (registry.file_kind(kind)?, std::mem::take(&mut args.inputs));
+        let (file_kind, mut named) = (registry.file_kind(kind)?, std::mem::take(&mut args.inputs));
+        for list in &args.input_list {
+            named.extend(input_args::read_list(list)?);
+        }
         let [on_s3, on_disk] =
             [Subfolders::Read, Subfolders::Refuse].map(|usual| args.subfolders_or(usual));
         let stamp =
             |paths: &[PathBuf]| Ok(sluice_client::inputs_of_kind(paths, &file_kind, on_s3)?);
-        let (paths, inputs) =
-            input_args::expand(inputs, &args.input_list, &file_kind, on_disk, stamp)?;
+        let (paths, inputs) = input_args::expand(named.clone(), &[], &file_kind, on_disk, stamp)?;
+        let urls = BTreeSet::from_iter(
+            named.iter().map(PathBuf::as_path).filter(|path| sluice_client::is_s3(path)),
+        );
+        let is_named = |input: &Input| matches!(input, Input::File(file) if !sluice_client::is_s3(&file.name) || urls.contains(Path::new(&file.name)));
+        let are_all_named = paths == named && inputs.iter().all(is_named);
         args.inputs = paths;
         let files = inputs.iter().filter_map(|input| match input {
             Input::File(file) if !sluice_client::is_s3(&file.name) => {
@@ -289,7 +296,7 @@ impl Submission {
             }
             _ => None,
         });
-        let prepare = || registry.prepare(kind, matches, &Vec::from_iter(files));
+        let prepare = || registry.prepare(kind, matches, &Vec::from_iter(files), are_all_named);
         let program = progress::preparing(registry.preparation(kind)?, prepare)?;
         let list = matches.try_get_one::<PathBuf>("adopt_list").ok().flatten();
         let listed = list.map(|path| input_args::read_list(path)).transpose()?;

@@ -67,7 +67,8 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let registry = Registry::default().with::<Variants>();
     let arguments = Cohort::augment_args(registry.commands().remove(0)).get_matches();
     let cohort = Cohort::from_arg_matches(&arguments)?;
-    let job = &*registry.open(&registry.prepare("variants", &arguments, &[])?, &Host::of_user())?;
+    let job =
+        &*registry.open(&registry.prepare("variants", &arguments, &[], true)?, &Host::of_user())?;
     let folder = tempfile::tempdir()?;
     let store = &mut LocalStore::new(job, Workspace::new(folder.path().into(), 64 << 20))?;
 

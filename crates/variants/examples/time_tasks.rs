@@ -43,7 +43,7 @@ fn main() -> Result<()> {
     let arguments = Cluster::augment_args(registry.commands().remove(0)).get_matches();
     let cluster = Cluster::from_arg_matches(&arguments).expect("they were parsed");
     let host = Host { roots: vec!["/".into()], cache: Cache::of_user(), ..Host::default() };
-    let job = &*registry.open(&registry.prepare("variants", &arguments, &[])?, &host)?;
+    let job = &*registry.open(&registry.prepare("variants", &arguments, &[], true)?, &host)?;
     let folder = tempfile::tempdir().expect("a temporary folder");
     let workspace = &Workspace::new(folder.path().into(), cluster.memory as usize);
     let hints = job.bound_hints();

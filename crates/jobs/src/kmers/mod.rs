@@ -35,6 +35,12 @@ pub struct Kmers {
     #[arg(long)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_duplicates: bool,
+    /// Count FASTA together with FASTQ, though they come from a folder or a data set
+    // Off by default, since such FASTA is usually the reference. See
+    // journal/bugs/kmers-counts-the-reference-with-the-reads.md.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_mixed: bool,
 }
 
 impl JobFactory for Kmers {
@@ -44,6 +50,10 @@ impl JobFactory for Kmers {
 
     fn file_kind() -> FileKind {
         FileKind::Sequences
+    }
+
+    fn note_all_inputs_named(&mut self) {
+        self.allow_mixed = true;
     }
 
     fn open(self, _: &Host) -> Result<Box<dyn Job>> {
@@ -84,7 +94,8 @@ impl Job for Kmers {
             _ => return Err(unknown_format(split.name)),
         };
         let totals = counter.finish()?;
-        out.reads(sampling.finish(split, totals)?);
+        let reads = sampling.finish(split, totals)?;
+        out.reads(FileReads { format: reads.format.filter(|_| !self.allow_mixed), ..reads });
         Ok(boundaries)
     }
 

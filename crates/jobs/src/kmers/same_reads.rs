@@ -63,22 +63,27 @@ impl Sampling {
 
     /// Describes a split that had these k-mers.
     pub fn finish(self, split: &InputSplit<'_>, totals: RecordTotals) -> Result<FileReads> {
-        let first = if split.range.start == 0 { first_record(split)? } else { None };
+        let (first, format) =
+            if split.range.start == 0 { first_record(split)? } else { None }.unzip();
         let counted = Fingerprint { totals, first };
         let lanes = [(String::new(), [(0, Lane { counted, mapped: counted })].into())].into();
-        Ok(FileReads { lanes, sample: self.0.finish(), ..FileReads::default() })
+        Ok(FileReads { lanes, sample: self.0.finish(), format, ..FileReads::default() })
     }
 }
 
-fn first_record(split: &InputSplit<'_>) -> Result<Option<FirstReads>> {
+fn first_record(split: &InputSplit<'_>) -> Result<Option<(FirstReads, SequenceFormat)>> {
     let head = InputSplit { range: 0..0, ..*split };
     let mut file = Reader::new(&head, 0);
     let text: Box<dyn BufRead> = match file.peek(2)? {
-        [] => return Ok(None),
         [0x1f, 0x8b, ..] => Box::new(BufReader::new(Unzipped::new(file))),
         _ => Box::new(file),
     };
     let (mut text, mut record) = (Scanner::new(text, split.name, 0), Record::default());
+    let format = match text.peek()? {
+        None => return Ok(None),
+        Some(b'@') => SequenceFormat::Fastq,
+        Some(_) => SequenceFormat::Fasta,
+    };
     let anything = ("a line", |_| true);
     text.line(anything, &mut |piece| append(&mut record.title, piece))?;
     while record.bases.len() < MAX_FIELD_BYTES && !matches!(text.peek()?, None | Some(b'>' | b'+'))
@@ -87,5 +92,5 @@ fn first_record(split: &InputSplit<'_>) -> Result<Option<FirstReads>> {
     }
     // Mates that overlap fully have the same names and the same k-mers, but not the same bases.
     let start = xxh3_64_with_seed(&record.bases.to_ascii_uppercase(), record.name().unwrap_or(0));
-    Ok(Some(FirstReads { place: 0, names: Some(start), qualities: 0 }))
+    Ok(Some((FirstReads { place: 0, names: Some(start), qualities: 0 }, format)))
 }

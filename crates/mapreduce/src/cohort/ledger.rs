@@ -33,7 +33,7 @@ impl FileFacts {
     /// The [`Entry`] of a whole file, which a job with this labelling key has mapped.
     pub(super) fn to_entry(&self, labelling_key: ContentHash) -> Vec<u8> {
         let Accumulators { counters, marks, reads, .. } = &self.accumulators;
-        let FileReads { lanes, named_after_file, named_by_group: _, sample } = reads;
+        let FileReads { lanes, named_after_file, named_by_group: _, sample, format: _ } = reads;
         encode(&Entry {
             name: &self.name,
             labelling_key: labelling_key.id().0,

@@ -96,6 +96,24 @@ for name, reads in {"ann": ann, "bob": bob, "part": ann[::3]}.items():
 }
 
 #[test]
+fn a_reference_counts_with_the_reads_only_if_the_user_says_so() {
+    let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
+    sandbox.write("in/reads.fq", "@r\nACGT\n+\nIIII\n");
+    sandbox.write("in/genome.fa", ">c\nACGTACGT\n");
+    sandbox.write("files", "in/reads.fq\nin/genome.fa\n");
+    sandbox.write("folders", "in\n");
+    sandbox.ok("data put both in/reads.fq in/genome.fa");
+    for input in ["--cluster= in", "in", "--input-list folders", "data:both"] {
+        let refusal = said(&sandbox, &format!("kmers -k 3 {input}"));
+        assert!(refusal.contains("genome.fa is FASTA"), "{input}: {refusal}");
+        assert_accepted(&sandbox, &format!("kmers -k 3 --allow-mixed {input}"));
+    }
+    for input in ["in/reads.fq in/genome.fa", "--input-list files"] {
+        assert_accepted(&sandbox, &format!("kmers -k 3 {input}"));
+    }
+}
+
+#[test]
 fn a_file_beside_its_own_gzip_is_refused() {
     let sandbox = Sandbox::with_cluster("--workers 2 --schedulers 1 --threads 1");
     sandbox.write("reads/a.fq", "@r\nACGT\n+\nIIII\n");
