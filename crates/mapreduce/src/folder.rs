@@ -3,10 +3,13 @@
 //! Hidden files, indexes, the markers of other programs and files of another kind are passed over.
 //! Every other file is either read or refused, so no input is left out unless the user has asked.
 
+use crate::packing::{packing, unpacked_name};
 use crate::{Failure, Result};
 use flate2::read::MultiGzDecoder;
-use sluice_protocol::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
-use std::io::Read;
+use sluice_protocol::{FileKind, INDEX_EXTENSIONS, STAGING_PREFIX, Subfolders, has_extension};
+use std::ffi::OsStr;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// So many of a file's first bytes tell its kind.
@@ -14,8 +17,18 @@ pub const HEAD_BYTES: u64 = 4096;
 
 /// Such files can begin as SAM or FASTA does, and have no reads.
 const LOOKALIKES: [&str; 3] = ["dict", "interval_list", "log"];
-/// The ways of packing a file that no job can undo.
-const PACKINGS: [&str; 8] = ["7z", "bz2", "lz4", "ora", "xz", "zip", "zst", "zstd"];
+/// A packed file is passed over only if its name says that it holds one of these, or reads of another kind.
+const OTHER_KINDS: [&str; 31] = [
+    "avro", "bcf", "bed", "bedgraph", "csv", "docx", "err", "gff", "gff3", "gtf", "gvcf", "html",
+    "jar", "json", "log", "md5", "npz", "ods", "odt", "out", "parquet", "pdf", "pptx", "rda",
+    "rdata", "rds", "tsv", "vcf", "wig", "xlsx", "xml",
+];
+/// The same for the archives that FastQC and MultiQC leave beside reads.
+const REPORTS: [&str; 2] = ["_fastqc", "multiqc_data"];
+/// What `--overwrite` leaves in a folder that it puts aside.
+pub const RECEIPT: &str = ".replaced-by-sluice";
+/// The length of the random end that the name of such a folder may have.
+pub const RANDOM_DIGITS: usize = 10;
 /// What Sluice, Hadoop, Spark and file systems keep beside the data.
 const MARKERS: [&str; 8] = [
     "_PUBLISHING",
@@ -35,6 +48,50 @@ pub fn is_hidden(below: &Path) -> bool {
     })
 }
 
+/// Whether a subfolder is an earlier output that `--overwrite` has put aside. That is input only if it is
+/// named. A command that is killed may leave no [`RECEIPT`], so a random name without one is refused.
+pub fn is_left_by_overwrite(
+    folder: &Path,
+    has_receipt: impl FnOnce() -> io::Result<bool>,
+) -> Result<bool> {
+    let ending = folder.extension().and_then(OsStr::to_str).unwrap_or_default();
+    let is_random = matches!(ending.split_once('-'), Some(("previous" | "kept", digits)) if is_random_end(digits.as_bytes()));
+    if ending != "previous" && !is_random {
+        return Ok(false);
+    }
+    let folder = folder.display();
+    match has_receipt().map_err(|error| Failure::Input(format!("{folder}: {error}")))? {
+        false if is_random => Err(Failure::Input(format!(
+            "{folder} seems to be left from an --overwrite; remove it, or rename it if it is input"
+        ))),
+        has_receipt => Ok(has_receipt),
+    }
+}
+
+/// Whether `--overwrite` may have ended a folder's name with these digits.
+pub fn is_random_end(digits: &[u8]) -> bool {
+    digits.len() == RANDOM_DIGITS && digits.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Whether an entry of this name shows that its folder is more than a bare mount point. That often has a
+/// hidden file, such as `.keep`.
+pub fn shows_use(name: &OsStr) -> bool {
+    !name.as_encoded_bytes().starts_with(b".")
+        || name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes())
+}
+
+/// Why a subfolder in which nothing [shows use](shows_use) may lack input, unless a disk is mounted on it.
+pub fn doubt_of_empty(folder: &Path) -> Option<String> {
+    let device = |path: &Path| path.metadata().map(|found| found.dev()).ok();
+    let is_mounted =
+        device(folder).zip(device(&folder.join(".."))).is_some_and(|(own, above)| own != above);
+    (!is_mounted).then(|| format!(
+        "{} holds no file, as if its disk were not mounted (if it is rightly empty, remove it, put an \
+         empty file named _SUCCESS in it, or give --flat)",
+        folder.display()
+    ))
+}
+
 /// Whether the file at the path `below` a `folder` is input of this kind. Only if its name does not say
 /// so are its first [`HEAD_BYTES`] asked for.
 pub fn is_input(
@@ -50,10 +107,12 @@ pub fn is_input(
         return Ok(false);
     }
     let is_named_so = kind.matches(name);
-    let is_packed = !is_named_so
-        && has_extension(name, &PACKINGS)
-        && name.rsplit_once('.').is_some_and(|(unpacked, _)| kind.matches(unpacked));
-    if !is_named_so && !is_packed && (has_extension(name, &LOOKALIKES) || !begins_as(kind, head)?) {
+    let content = match is_named_so {
+        true => Content::OfTheKind,
+        false if has_extension(name, &LOOKALIKES) => Content::Other,
+        false => content_of(kind, name, &head()?),
+    };
+    if content == Content::Other {
         return Ok(false);
     }
     let refuse = |why| Err(Failure::Input(format!("{} {why}", folder.join(below).display())));
@@ -62,10 +121,10 @@ pub fn is_input(
             "lies in a subfolder of the input; give --recursive to read subfolders too, or --flat to \
              leave them out",
         )
-    } else if is_packed {
+    } else if content == Content::Packed {
         refuse(
-            "is compressed in a way that this job cannot read; decompress it, move it away, or name \
-             the files to read, as with --input-list",
+            "may hold input, but is compressed in a way that this job cannot read; decompress it, move \
+             it away, or name the files to read, as with --input-list",
         )
     } else if !is_named_so && *kind == FileKind::Alignments {
         // It may be a sample, or what is left of an earlier or an unfinished alignment.
@@ -78,20 +137,41 @@ pub fn is_input(
     }
 }
 
-/// Whether a file's content, unzipped if need be, begins as that of this kind does.
-fn begins_as(kind: &FileKind, head: impl FnOnce() -> Result<Vec<u8>>) -> Result<bool> {
+/// What a file holds, as far as its start shows.
+#[derive(PartialEq)]
+enum Content {
+    OfTheKind,
+    /// It cannot be looked into, and may be of the kind.
+    Packed,
+    Other,
+}
+
+/// Judges a file whose name is not that of this kind by its first bytes, unzipped if need be.
+fn content_of(kind: &FileKind, name: &str, head: &[u8]) -> Content {
     let beginnings: &[&[u8]] = match kind {
         FileKind::Alignments => &[b"BAM\x01", b"CRAM\x02", b"CRAM\x03", b"@HD\t", b"@SQ\t"],
         FileKind::Sequences => &[b">", b"@"],
-        FileKind::Any | FileKind::Named(_) => return Ok(false),
+        FileKind::Any | FileKind::Named(_) => &[],
     };
-    let (head, mut unzipped) = (head()?, Vec::new());
+    let mut unzipped = Vec::new();
     // Nothing comes of a file that is not gzipped.
-    _ = MultiGzDecoder::new(&head[..]).take(8).read_to_end(&mut unzipped);
-    let content = if unzipped.is_empty() { &head } else { &unzipped };
+    let is_read = MultiGzDecoder::new(head).take(HEAD_BYTES).read_to_end(&mut unzipped).is_ok();
+    let (content, own_name) =
+        if is_read || !unzipped.is_empty() { (&*unzipped, "") } else { (head, name) };
     let begins_with = |any: &[&[u8]]| any.iter().any(|beginning| content.starts_with(beginning));
     let is_sam_for_fastq = *kind == FileKind::Sequences && begins_with(&[b"@HD\t", b"@SQ\t"]);
-    Ok(begins_with(beginnings) && !is_sam_for_fastq)
+    let unpacked = unpacked_name(name);
+    let is_named_otherwise = has_extension(unpacked, &OTHER_KINDS)
+        || REPORTS.iter().any(|report| unpacked.ends_with(report))
+        || [FileKind::Alignments, FileKind::Sequences].iter().any(|other| other.matches(unpacked));
+    let is_packed = packing(own_name, content).is_some_and(|format| format != "CRAM");
+    if kind.matches(unpacked) || is_packed && !is_named_otherwise {
+        Content::Packed
+    } else if begins_with(beginnings) && !is_sam_for_fastq {
+        Content::OfTheKind
+    } else {
+        Content::Other
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! Bytes beyond a split may be slow to come by, so these read in large steps up to the split's end,
 //! and from there in steps that start small.
 
+use crate::packing::packing;
 use crate::{Failure, InputSplit, ReadAt, RecordBoundaries, Result, Workspace};
 use std::fs::File;
 use std::io::{self, BufRead, Read};
@@ -14,19 +15,6 @@ const FIRST_STEP_BEYOND_BYTES: u64 = 4 << 10;
 /// Ends a part that has to be rendered before it is text. It follows a length of eight bytes, in
 /// little-endian order, so the byte before it is zero.
 pub const COMPACT_PART_END: &[u8; 8] = b"SluiceV1";
-/// How compressed files begin. A `?` stands for any byte.
-const COMPRESSED: [(&str, &[u8]); 10] = [
-    ("gzip or BAM", b"\x1f\x8b\x08"),
-    ("CRAM", b"CRAM\x02"),
-    ("CRAM", b"CRAM\x03"),
-    ("zstd", b"\x28\xb5\x2f\xfd"),
-    ("zstd", b"\x50\x2a\x4d\x18"),
-    ("xz", b"\xfd7zXZ\0"),
-    ("bzip2", b"BZh?1AY&SY"),
-    ("LZ4", b"\x04\x22\x4d\x18"),
-    ("ZIP", b"PK\x03\x04"),
-    ("Parquet", b"PAR1\x15"),
-];
 
 impl ReadAt for Vec<u8> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
@@ -81,12 +69,9 @@ impl<'a> Reader<'a> {
     /// Looks at the file's two ends as they pass, so that it costs no read.
     fn check_text(&self) -> Result<()> {
         let (held, name) = (&self.buffer[self.start..self.end], self.split.name);
-        let begins_with = |magic: &[u8]| {
-            held.len() >= magic.len()
-                && magic.iter().zip(held).all(|(wanted, byte)| wanted == byte || *wanted == b'?')
-        };
-        let format = COMPRESSED.iter().find(|(_, magic)| begins_with(magic));
-        if let Some((format, _)) = format.filter(|_| self.position == 0) {
+        if self.position == 0
+            && let Some(format) = packing(name, held)
+        {
             return Err(Failure::Input(format!(
                 "{name} is {format}, and this job reads only plain text; decompress it first, after \
                  `sluice fetch` if it is a job's output"
@@ -167,6 +152,8 @@ impl<'a> Reader<'a> {
             return Ok(false);
         }
         let wanted = match offset.checked_sub(range.end) {
+            // However short the first split is, it sees enough to know a file that is no text.
+            None if offset == 0 && self.expects_text => range.end.max(FIRST_STEP_BEYOND_BYTES),
             None => range.end - offset,
             Some(beyond) => beyond.max(FIRST_STEP_BEYOND_BYTES),
         };

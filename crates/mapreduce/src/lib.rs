@@ -30,6 +30,7 @@ mod local;
 mod look_up;
 mod merge;
 mod output;
+mod packing;
 mod partitioner;
 mod paths;
 mod registry;
@@ -56,7 +57,8 @@ pub use layout::{Layout, Placement, Shards};
 pub use local::{AFTER_A_PAUSE, LocalOptions, LocalOutput, run_locally, run_locally_as};
 pub use look_up::{Answer, Holders, LocalHolders, LookUp};
 pub use output::{
-    OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards, write_indexes,
+    Manifest, OutputFormat, PartBytes, PartFile, PlainParts, assemble, assemble_in_shards,
+    write_indexes,
 };
 pub use registry::Registry;
 pub use run::{DetachedRun, Extent, Run};

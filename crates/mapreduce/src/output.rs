@@ -10,7 +10,7 @@
 use crate::temp_folder::create_folders;
 use crate::{Failure, Job, Layout, Placement, ReadAt, Result, Selection, Shards, disk};
 use rayon::prelude::*;
-use sluice_protocol::{BatchesRead, Reach, SelectionPlan};
+use sluice_protocol::{BatchesRead, ContentHasher, Reach, Rendering, SelectionPlan};
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -213,10 +213,45 @@ impl ReadAt for PartFile {
     }
 }
 
+/// What has been written to an output's folder: each file's pieces in order, each with the file's name.
+pub type Manifest = Vec<(String, Rendering)>;
+
+/// Hashes what passes through it.
+struct Hashing<W> {
+    out: W,
+    bytes: u64,
+    hasher: ContentHasher,
+}
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, content: &[u8]) -> io::Result<usize> {
+        let bytes = self.out.write(content)?;
+        self.hasher.update(&content[..bytes]);
+        self.bytes += bytes as u64;
+        Ok(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+/// Lets `write` fill `out`, and describes what it has written.
+fn described<T>(
+    out: impl Write + Send,
+    write: impl FnOnce(&mut (dyn Write + Send)) -> io::Result<T>,
+) -> io::Result<(T, Rendering)> {
+    let out = Hashing { out, bytes: 0, hasher: ContentHasher::default() };
+    let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
+    let result = write(&mut out)?;
+    let Hashing { bytes, hasher, .. } = out.into_inner().map_err(|failed| failed.into_error())?;
+    Ok((result, Rendering { bytes, hash: hasher.finish() }))
+}
+
 /// Turns the parts, given in order, into the files that the user sees in `folder`. It may move
 /// them, and makes temporary files beside them.
 pub fn assemble(format: &dyn OutputFormat, parts: &[PathBuf], folder: &Path) -> Result<()> {
-    assemble_in_shards(format, parts, None, folder)
+    assemble_in_shards(format, parts, None, folder).map(drop)
 }
 
 /// Like [`assemble`], but with `shard_bytes` a format that allows it is cut into [`Shards`].
@@ -225,7 +260,7 @@ pub fn assemble_in_shards(
     parts: &[PathBuf],
     shard_bytes: Option<u64>,
     folder: &Path,
-) -> Result<()> {
+) -> Result<Manifest> {
     let header = match parts.first().filter(|_| format.needs_header()) {
         Some(first) => format.read_header(PartFile::open(first)?.bytes()).map_err(disk(first))?,
         None => Vec::new(),
@@ -239,21 +274,20 @@ pub fn assemble_in_shards(
     }
     let render = |part: &PathBuf| {
         if format.is_verbatim() {
-            return Ok((part.clone(), Vec::new()));
+            let read = described(io::sink(), |out| io::copy(&mut File::open(part)?, out));
+            return Ok(((part.clone(), read.map_err(disk(part))?.1), Vec::new()));
         }
         let (path, part) = (part.with_extension("rendered"), PartFile::open(part)?);
-        let mut out =
-            BufWriter::with_capacity(BUFFER_BYTES, File::create(&path).map_err(disk(&path))?);
-        let piece = format.write_part(part.bytes(), &header, &mut out);
-        let piece = piece.and_then(|piece| out.flush().map(|()| piece)).map_err(disk(&path))?;
-        Ok((path, piece))
+        let file = File::create(&path).map_err(disk(&path))?;
+        let written = described(file, |out| format.write_part(part.bytes(), &header, out));
+        let (piece, content) = written.map_err(disk(&path))?;
+        Ok(((path, content), piece))
     };
-    let (rendered, mut pieces): (Vec<_>, Vec<_>) =
+    let ((rendered, contents), mut pieces): ((Vec<_>, Vec<_>), Vec<_>) =
         parts.par_iter().map(render).collect::<Result<_>>()?;
 
-    let length = |path: &PathBuf| Ok(path.metadata().map_err(disk(path))?.len());
     let layout = format.layout();
-    let lengths = rendered.iter().map(length).collect::<Result<Vec<_>>>()?;
+    let lengths = Vec::from_iter(contents.iter().map(|content| content.bytes));
     let places = layout.place(&lengths, shards.as_ref());
     let Shards { prologue, prologue_index, .. } = shards.unwrap_or_default();
     let write = |place: &Placement| {
@@ -273,11 +307,18 @@ pub fn assemble_in_shards(
         write().map_err(disk(&path))
     };
     places.par_iter().try_for_each(write)?;
+    let mut manifest = Manifest::new();
+    for Placement { name, part, ends_file, .. } in &places {
+        let content = part.map_or_else(|| Rendering::of(&prologue), |part| contents[part]);
+        manifest.push((name.clone(), content));
+        manifest.extend(ends_file.then(|| (name.clone(), Rendering::of(layout.trailer()))));
+    }
     let with_piece = |place: Placement| {
         let of_part = place.part.map(|part| std::mem::take(&mut pieces[part]));
         (place, of_part.unwrap_or_else(|| prologue_index.clone()))
     };
-    write_indexes(format, places.into_iter().map(with_piece), folder)
+    manifest.extend(write_indexes(format, places.into_iter().map(with_piece), folder)?);
+    Ok(manifest)
 }
 
 /// Writes the indexes of each file that has any, given all places in order, each with its piece of those.
@@ -285,22 +326,25 @@ pub fn write_indexes(
     format: &dyn OutputFormat,
     places: impl IntoIterator<Item = (Placement, Vec<u8>)>,
     folder: &Path,
-) -> Result<()> {
-    let mut pieces = Vec::new();
+) -> Result<Manifest> {
+    let (mut pieces, mut manifest) = (Vec::new(), Manifest::new());
     for (Placement { index, ends_file, .. }, piece) in places {
         let Some(index) = index else { continue };
         pieces.push(piece);
         if ends_file {
-            let (path, pieces) = (folder.join(index), std::mem::take(&mut pieces));
+            let (path, pieces) = (folder.join(&index), std::mem::take(&mut pieces));
             if let Some((extension, second)) = format.second_index(&pieces).map_err(disk(&path))? {
                 let path = path.with_extension(extension);
-                fs::write(&path, second).map_err(disk(&path))?;
+                fs::write(&path, &second).map_err(disk(&path))?;
+                let name = Path::new(&index).with_extension(extension).display().to_string();
+                manifest.push((name, Rendering::of(&second)));
             }
-            let file = File::create(&path);
-            file.and_then(|mut file| format.write_index(pieces, &mut file)).map_err(disk(&path))?;
+            let file = File::create(&path).map_err(disk(&path))?;
+            let written = described(file, |out| format.write_index(pieces, out));
+            manifest.push((index, written.map_err(disk(&path))?.1));
         }
     }
-    Ok(())
+    Ok(manifest)
 }
 
 impl dyn Job + '_ {

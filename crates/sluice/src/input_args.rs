@@ -1,9 +1,11 @@
 //! Expands the folders and the lists among a job's inputs into the files that they stand for.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sluice_mapreduce::Failure;
-use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
-use sluice_protocol::{FileKind, Subfolders};
+use sluice_mapreduce::folder::{
+    HEAD_BYTES, RECEIPT, doubt_of_empty, is_hidden, is_input, is_left_by_overwrite, shows_use,
+};
+use sluice_protocol::{FileKind, INDEX_EXTENSIONS, Subfolders, has_extension};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -37,10 +39,11 @@ fn expand_folders(
 ) -> Result<Vec<PathBuf>> {
     let mut expanded = Vec::new();
     for input in inputs {
-        if input.is_dir() {
+        let name = input.to_string_lossy();
+        let is_path = !sluice_client::is_s3(input) && !name.starts_with("data:");
+        if is_path && input.is_dir() {
             expanded.extend(files_in(input, kind, subfolders)?);
         } else {
-            let name = input.to_string_lossy();
             ensure!(
                 name.contains(['/', '.', ':']) || input.symlink_metadata().is_ok(),
                 "{name}: No such file or directory; check the path, or write data:{name} for a data set"
@@ -73,7 +76,7 @@ pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
 /// The input in a folder, sorted. A broken link stays in, so that it is reported instead of silently
 /// costing a sample.
 fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<PathBuf>> {
-    let (mut files, mut folders) = (Vec::new(), vec![PathBuf::new()]);
+    let (mut files, mut folders, mut doubt) = (Vec::new(), vec![PathBuf::new()], None);
     while let Some(folder) = folders.pop() {
         let (here, is_top) = (top.join(&folder), folder.as_os_str().is_empty());
         let advice = if is_top { "" } else { " (--flat leaves subfolders out)" };
@@ -81,12 +84,18 @@ fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<P
             .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
             .with_context(|| format!("cannot list the folder {}{advice}", here.display()))?;
         names.sort();
+        if !is_top && !names.iter().any(|name| shows_use(name)) {
+            doubt = doubt.or_else(|| doubt_of_empty(&here));
+        }
         for below in names.iter().map(|name| folder.join(name)).filter(|below| !is_hidden(below)) {
             let path = top.join(&below);
-            if !path.is_dir() {
-                let is_taken = is_input(kind, subfolders, top, &below, || head(&path, subfolders))?;
+            if !is_folder(&path, subfolders)? {
+                let is_taken = is_input(kind, subfolders, top, &below, || head(&path, kind))?;
                 files.extend(is_taken.then_some(path));
-            } else if subfolders != Subfolders::Skip && !leads_back(&path, top) {
+            } else if subfolders != Subfolders::Skip
+                && !leads_back(&path, top)
+                && !is_left_by_overwrite(&path, || path.join(RECEIPT).try_exists())?
+            {
                 folders.push(below);
             }
         }
@@ -96,8 +105,26 @@ fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<P
         endings => format!(" named *.{endings}"),
     };
     ensure!(!files.is_empty(), "{} holds no file{endings}", top.display());
+    if let Some(doubt) = doubt {
+        bail!(doubt);
+    }
     files.sort();
     Ok(files)
+}
+
+/// Whether an entry is a folder, or a link to one. It fails if that cannot be told, and matters.
+fn is_folder(path: &Path, subfolders: Subfolders) -> Result<bool> {
+    let name = path.to_string_lossy();
+    match path.metadata() {
+        Ok(found) => Ok(found.is_dir()),
+        Err(_) if subfolders == Subfolders::Skip || has_extension(&name, &INDEX_EXTENSIONS) => {
+            Ok(false)
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => bail!(
+            "{name} is a broken link, perhaps to a folder of input; mend or remove it, or give --flat"
+        ),
+        Err(error) => bail!("{name}: {error}"),
+    }
 }
 
 /// Whether a subfolder is a link to a folder through which it was reached from `top`.
@@ -107,28 +134,23 @@ fn leads_back(folder: &Path, top: &Path) -> bool {
     above.any(|above| above.canonicalize().is_ok_and(|above| above == real))
 }
 
-/// The first bytes of a file whose name is not that of input. What is no file, or is not the user's to
-/// read, has none.
-fn head(path: &Path, subfolders: Subfolders) -> Result<Vec<u8>, Failure> {
+/// The first bytes of a file whose name is not that of input. What is no file has none.
+fn head(path: &Path, kind: &FileKind) -> Result<Vec<u8>, Failure> {
     let mut head = Vec::new();
     let read = path.metadata().and_then(|metadata| match metadata.is_file() {
         true => File::open(path)?.take(HEAD_BYTES).read_to_end(&mut head),
         false => Ok(0),
     });
-    let may_be_subfolder = path.extension().is_none() && subfolders != Subfolders::Skip;
     match read {
-        Err(error) if error.kind() == ErrorKind::NotFound && may_be_subfolder => {
-            Err(Failure::Input(format!(
-                "{} is a broken link, perhaps to a folder of input; mend or remove it, or give --flat",
-                path.display()
-            )))
+        // It is a broken link, and subfolders are left out. Only sequences are read under any name.
+        Err(error) if error.kind() == ErrorKind::NotFound && *kind != FileKind::Sequences => {
+            Ok(head)
         }
-        Err(error)
-            if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
-        {
-            Err(Failure::Input(format!("{}: {error}", path.display())))
-        }
-        _ => Ok(head),
+        Err(error) => Err(Failure::Input(format!(
+            "{}: {error}, and it may hold input; mend it, move it away, or name the files to read",
+            path.display()
+        ))),
+        Ok(_) => Ok(head),
     }
 }
 

@@ -73,9 +73,10 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let pool =
             pool.map_err(|error| Failure::Fatal(format!("cannot start threads: {error}")))?;
-        pool.install(|| assemble_in_shards(&*format, &output.parts, shard_bytes, folder))?;
+        let manifest =
+            pool.install(|| assemble_in_shards(&*format, &output.parts, shard_bytes, folder))?;
         let _ = sender.send(output);
-        Ok(())
+        Ok(manifest)
     });
     let _clear = Clear(progress);
     published.await?;

@@ -2,6 +2,7 @@
 //! of request, and patience with a long write.
 
 use crate::lease::UNDER_LEASE;
+use crate::listing_pages;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -155,6 +156,9 @@ impl HttpService for Service {
         {
             return self.substitute(&substitute).await;
         }
+        if listing_pages::is_asked_by(&request) {
+            return listing_pages::checked(self.send(request).await?).await;
+        }
         // The task's other requests are for credentials.
         let is_of_upload = request.method() == "POST"
             && request.uri().query().is_some_and(|query| query.starts_with("upload"));
@@ -177,6 +181,6 @@ impl HttpService for Service {
     }
 }
 
-fn unsent(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+pub fn unsent(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, error)
 }

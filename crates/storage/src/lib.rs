@@ -7,6 +7,7 @@
 mod aws_settings;
 mod if_match;
 mod lease;
+mod listing_pages;
 mod outage;
 mod read_back;
 mod renderings;

@@ -114,7 +114,15 @@ pub fn check(
     threads: usize,
 ) -> Result<Exported> {
     let file = &open_staged(file.0.as_ref(), reader.host, StorageAccess::Read)?;
-    WrittenRange { file, start, expected }.check(reader.gate, threads).map(Exported::Checked)
+    let found = WrittenRange { file, start, expected }.check(reader.gate, threads)?;
+    // The next check is to read the storage, and not this machine's memory of it.
+    let _ = rustix::fs::fadvise(
+        file,
+        start,
+        expected.bytes.try_into().ok(),
+        rustix::fs::Advice::DontNeed,
+    );
+    Ok(Exported::Checked(found))
 }
 
 /// The failure of a part whose rendering is not the one for which its place was chosen.

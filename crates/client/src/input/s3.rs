@@ -2,13 +2,14 @@
 
 use crate::error::{Error, Result, at};
 use crate::local_file::text;
-use crate::output::read_back::holds;
+use crate::output::read_back::{holds, read_in_steps};
+use crate::output::s3::success::check_listed_whole;
 use crate::output::s3::{
-    changed_between, check_listed_whole, half_published, is_being_published, success_of,
+    changed_between, half_published, is_being_published, success_of, unless_refused,
 };
-use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
+use sluice_mapreduce::folder::{HEAD_BYTES, RECEIPT, is_hidden, is_input, is_left_by_overwrite};
 use sluice_protocol::{
-    ContentHash, ContentHasher, DataFile, FileKind, Location, PlainFile, Rendering, Subfolders,
+    ContentHash, DataFile, FileKind, Location, PlainFile, Rendering, Subfolders,
 };
 use sluice_storage::{Object, ObjectInfo, is_s3};
 use std::collections::HashSet;
@@ -20,7 +21,6 @@ use tempfile::NamedTempFile;
 
 /// As many as a job may read.
 const MAX_OBJECTS: usize = 500_000;
-const STEP_BYTES: u64 = 32 << 20;
 
 /// The objects that some URLs name. One that ends in a slash, or names no object, stands for the
 /// objects below it that are [input](is_input).
@@ -31,14 +31,24 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
         let object = Object::parse(url)?;
         let may_be_object = !url.ends_with('/') && !object.is_bucket();
         let named = if may_be_object { object.find()? } else { None };
+        let prefix = format!("{}/", url.trim_end_matches('/'));
         // Consoles, and some servers, show a folder as an empty object.
         if let Some(named) = named.clone().filter(|it| it.bytes > 0) {
+            let below = unless_refused(object.list(2))?.unwrap_or_default();
+            if let Some(other) = below.iter().find(|other| other.url.starts_with(&prefix)) {
+                return Err(Error::Local(format!(
+                    "{url} is both an object and the prefix of {}; write {prefix} for the objects \
+                     below it, or give that one another name",
+                    other.url
+                )));
+            }
             return Ok(vec![named]);
         }
-        let prefix = format!("{}/", url.trim_end_matches('/'));
         // An output may have a folder of its own, as that of Parquet has.
         let above = url.trim_end_matches('/').rsplit_once('/').map(|(above, _)| above);
-        let success_above = above.and_then(success_of);
+        let above = above.filter(|_| !object.is_bucket());
+        let find_success_above = || above.map_or(Ok(None), success_of);
+        let success_above = find_success_above()?;
         let mut found = object.list(MAX_OBJECTS + 1)?;
         if found.len() > MAX_OBJECTS {
             return Err(Error::Local(format!("{url} has over {MAX_OBJECTS} objects; name fewer")));
@@ -47,16 +57,17 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
         let again = object.list(MAX_OBJECTS + 1)?;
         let is_read =
             |url: &str| url.strip_prefix(&prefix).is_none_or(|below| !is_hidden(below.as_ref()));
-        let claimed = || above.filter(|it| !found.is_empty() && is_being_published(it));
+        let is_claimed = !found.is_empty() && above.map_or(Ok(false), is_being_published)?;
         let unended = half_published(&found).chain(half_published(&again)).find(|it| is_read(it));
-        if let Some(folder) = unended.or_else(claimed) {
+        if let Some(folder) = unended.or(above.filter(|_| is_claimed)) {
             return Err(Error::Local(format!(
                 "{folder} holds an output whose delivery has not ended; wait for that, or deliver it again with --overwrite. \
                  If the objects there are your own, remove {folder}/.sluice-* and {folder}/_PUBLISHING"
             )));
         }
         let tag = |success: &Option<ObjectInfo>| success.as_ref().map(ObjectInfo::stamp);
-        let replaced = || above.filter(|above| tag(&success_of(above)) != tag(&success_above));
+        let is_replaced = tag(&find_success_above()?) != tag(&success_above);
+        let replaced = || above.filter(|_| is_replaced);
         if let Some(folder) = changed_between([&found, &again], is_read).or_else(replaced) {
             return Err(Error::Local(format!(
                 "{folder} changed while it was listed; run again once it is complete"
@@ -64,6 +75,9 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
         }
         if let Some(success) = success_above.filter(|_| !found.is_empty()) {
             check_listed_whole(&success, None)?;
+        }
+        if subfolders != Subfolders::Skip {
+            found = without_previous_outputs(found, &prefix)?;
         }
         let is_wanted = |object: &&ObjectInfo| {
             let folder = Path::new(&object.url).parent().unwrap_or(prefix.as_ref());
@@ -105,6 +119,21 @@ fn list(urls: &[&Path], kind: &FileKind, subfolders: Subfolders) -> Result<Vec<O
         Some(twice) => Err(Error::Local(format!("{} is given twice; give it once", twice.url))),
         None => Ok(found),
     }
+}
+
+/// Leaves out the folders below a `prefix` that were [put aside](is_left_by_overwrite) before they were
+/// copied to S3.
+fn without_previous_outputs(mut objects: Vec<ObjectInfo>, prefix: &str) -> Result<Vec<ObjectInfo>> {
+    let urls = HashSet::<&Path>::from_iter(objects.iter().map(|object| object.url.as_ref()));
+    let folders = HashSet::<_>::from_iter(urls.iter().flat_map(|url| url.ancestors().skip(1)));
+    let mut left = HashSet::new();
+    for folder in folders.into_iter().filter(|folder| folder.as_os_str().len() > prefix.len()) {
+        if is_left_by_overwrite(folder, || Ok(urls.contains(&*folder.join(RECEIPT))))? {
+            left.insert(folder.to_owned());
+        }
+    }
+    objects.retain(|object| !Path::new(&object.url).ancestors().any(|above| left.contains(above)));
+    Ok(objects)
 }
 
 /// The objects that some URLs name, as a job's input.
@@ -157,15 +186,10 @@ fn copy(object: &ObjectInfo, folder: &Path) -> Result<PathBuf> {
         return Ok(path);
     }
     let made = fs::create_dir_all(&folder).and_then(|()| NamedTempFile::new_in(&folder));
-    let (mut file, source) = (made.map_err(at(&folder))?, Object::parse(&object.url)?);
-    let mut hasher = ContentHasher::default();
-    for start in (0..object.bytes).step_by(STEP_BYTES as usize) {
-        let range = start..object.bytes.min(start + STEP_BYTES);
-        let content = source.read(Some(range), object.etag.clone())?;
-        hasher.update(&content);
-        file.write_all(&content).map_err(at(&path))?;
-    }
-    let content = Rendering { bytes: object.bytes, hash: hasher.finish() };
+    let mut file = made.map_err(at(&folder))?;
+    let hash =
+        read_in_steps(object, 0..object.bytes, |step| file.write_all(step).map_err(at(&path)))?;
+    let content = Rendering { bytes: object.bytes, hash };
     fs::write(&hash_path, content.hash.0).map_err(at(&hash_path))?;
     put_in_place(file, &path, content).map_err(at(&path))?;
     Ok(path)

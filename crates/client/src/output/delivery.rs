@@ -85,11 +85,13 @@ impl Delivery {
             self.write(client, 0).await?;
             let formats = Vec::from_iter(self.formats.iter_mut().map(Files::take));
             let add_indexes = move |folder: &Path| {
-                let mut formats = formats.into_iter();
-                formats.try_for_each(|files| write_indexes(&*files.format, files.written, folder))
+                let write = |files: Files| write_indexes(&*files.format, files.written, folder);
+                let indexes: sluice_mapreduce::Result<Vec<_>> =
+                    formats.into_iter().map(write).collect();
+                Ok(indexes?.concat())
             };
-            let paths = self.staging.fill(add_indexes).await?;
-            if self.staging.try_to_publish(paths, &mut Some((client, job))).await? {
+            let filled = self.staging.fill(add_indexes).await?;
+            if self.staging.try_to_publish(filled, &mut Some((client, job))).await? {
                 return Ok(());
             }
         }

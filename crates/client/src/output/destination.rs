@@ -11,17 +11,20 @@
 //! can be entered but not listed, and holds one folder with a random name. The files in that are
 //! open to everyone until they are published, but only the workers are told where they are.
 //! What they have written is [read back](crate::output::read_back) before it is published.
+//!
+//! Whoever writes a file says what it has written. Exactly those files are published, so one that has
+//! gone meanwhile is an error.
 
 use crate::blocking;
 use crate::error::{Error, Result, at};
 use crate::output::folder::marks::{self, not_ours};
 use crate::output::folder::previous::{Label, Replaced};
-use crate::output::read_back::{Piece, crc_if_intact};
+use crate::output::read_back::{self, LastCheck, Piece};
 use crate::output::s3::{S3Output, object_size};
 use crate::output::takeover::{DeliveryLog, Intent, hash_of};
 use crate::{Client, LocalFile, output::folder::adoption_notes};
 use rayon::prelude::*;
-use sluice_mapreduce::{Host, OutputFormat, remove_tree};
+use sluice_mapreduce::{Host, Manifest, OutputFormat, remove_tree};
 use sluice_protocol::{
     Dataset, FileStamp, JobId, JobStatus, MultipartUpload, STAGING_PREFIX, Secret, Target, UploadAs,
 };
@@ -31,6 +34,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Once its output is published, a command waits so long to hear whether an older one is input.
@@ -362,6 +366,7 @@ impl Destination {
             root,
             opened: BTreeMap::new(),
             expected: BTreeMap::new(),
+            last_checks: Vec::new(),
             s3,
             label: Label::new(hash_of(&crate::new_token())),
             uploads: 0,
@@ -399,6 +404,7 @@ pub struct StagingFolder {
     opened: BTreeMap<PathBuf, Permissions>,
     /// What each file that was made for the workers must consist of.
     expected: BTreeMap<String, Vec<Piece>>,
+    last_checks: Vec<LastCheck>,
     s3: Option<S3Output>,
     label: Label,
     /// How often it has been uploaded to S3.
@@ -511,16 +517,21 @@ impl StagingFolder {
     /// Notes that the next pieces of a file have been written, and on S3 as which chunks.
     pub(crate) fn record(&mut self, name: &str, pieces: &[Piece], chunks: Vec<(u32, String)>) {
         match &mut self.s3 {
-            Some(s3) => s3.record(name, chunks),
+            Some(s3) => s3.record(name, pieces, chunks),
             None => self.expected.entry(name.into()).or_default().extend(pieces),
         }
+    }
+
+    /// Has the workers read some pieces again, just before they are published.
+    pub(crate) fn check_at_last(&mut self, check: LastCheck) {
+        self.last_checks.extend((!check.steps.is_empty()).then_some(check));
     }
 
     /// Lets `fill` finish the folder, on a thread that may block, and publishes it. If this future
     /// is dropped before it is ready, nothing is published, even though `fill` runs on.
     pub async fn publish(
         self,
-        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<Manifest> + Send + 'static,
     ) -> Result<()> {
         self.publish_if(fill, None).await
     }
@@ -528,45 +539,68 @@ impl StagingFolder {
     /// The same, for a command that has a cluster to ask which files are input.
     pub(crate) async fn publish_if(
         mut self,
-        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<Manifest> + Send + 'static,
+        cluster: Option<(&mut Client, Option<JobId>)>,
+    ) -> Result<()> {
+        let filled = self.fill(fill).await?;
+        self.publish_filled(filled, cluster).await
+    }
+
+    /// Publishes files that were all made on this machine.
+    pub(crate) async fn publish_filled(
+        mut self,
+        filled: Arc<Filled>,
         mut cluster: Option<(&mut Client, Option<JobId>)>,
     ) -> Result<()> {
-        let paths = self.fill(fill).await?;
-        while !self.try_to_publish(paths.clone(), &mut cluster).await? {}
+        while !self.try_to_publish(filled.clone(), &mut cluster).await? {}
         Ok(())
     }
 
     /// Lets `fill` finish the folder, and checks it.
     pub(crate) async fn fill(
         &mut self,
-        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<()> + Send + 'static,
-    ) -> Result<Vec<PathBuf>> {
-        let label = self.label.text();
-        let (folder, opened) = (self.folder(), std::mem::take(&mut self.opened));
-        let (expected, is_local) = (std::mem::take(&mut self.expected), self.s3.is_none());
+        fill: impl FnOnce(&Path) -> sluice_mapreduce::Result<Manifest> + Send + 'static,
+    ) -> Result<Arc<Filled>> {
+        let (folder, mut files) = (self.folder(), std::mem::take(&mut self.expected));
+        blocking(move || {
+            for (name, content) in fill(&folder)? {
+                files.entry(name).or_default().push(content.into());
+            }
+            let check = |(name, pieces): (&String, &Vec<Piece>)| {
+                let path = folder.join(name);
+                read_back::check(&path, pieces).map(|crc| (path, crc))
+            };
+            let crcs = files.par_iter().map(check).collect::<Result<_>>()?;
+            Ok(Arc::new(Filled { files, crcs }))
+        })
+        .await
+    }
+
+    /// Closes the folder to the workers after their last check, marks it and syncs it.
+    async fn close(&mut self, filled: Arc<Filled>, client: Option<&mut Client>) -> Result<()> {
+        if let Some(client) = client {
+            for check in std::mem::take(&mut self.last_checks) {
+                check.run(client).await?;
+            }
+        }
+        let (folder, opened, label) =
+            (self.folder(), std::mem::take(&mut self.opened), self.label.text());
         let (destination, clock) = (self.destination.clone(), self.secret.join("clock"));
         blocking(move || {
             for (path, permissions) in opened {
                 fs::set_permissions(&path, permissions).map_err(at(&path))?;
             }
-            let check = |(name, pieces): (String, Vec<Piece>)| {
-                let path = folder.join(name);
-                let crc = crc_if_intact(&path, &pieces).map_err(at(&folder))?;
-                Ok((path, crc.ok_or_else(|| Error::Local(LOST_WRITE.into()))?))
-            };
-            let crcs = expected.into_par_iter().map(check).collect::<Result<_>>()?;
-            fill(&folder)?;
             let mut paths = walk(&folder).map_err(at(&folder))?;
-            if is_local {
-                paths.extend(marks::mark(&folder, &paths, &crcs, &label).map_err(at(&folder))?);
-                let old = &destination.path;
-                crate::output::folder::permissions::inherit(old, &folder, &paths)
-                    .map_err(at(old))?;
-                sync_all(&paths).map_err(at(&folder))?;
-                marks::seal(&folder, &clock).map_err(at(&folder))?;
-                destination.check_old_folder()?;
+            let files = files_among(&paths).map_err(at(&folder))?;
+            if let Some(stray) = files.iter().find(|path| !filled.crcs.contains_key(**path)) {
+                return Err(Error::Local(format!("{} is no file of the output", stray.display())));
             }
-            Ok(paths)
+            paths.extend(marks::mark(&folder, &paths, &filled.crcs, &label).map_err(at(&folder))?);
+            let old = &destination.path;
+            crate::output::folder::permissions::inherit(old, &folder, &paths).map_err(at(old))?;
+            sync_all(&paths).map_err(at(&folder))?;
+            marks::seal(&folder, &clock).map_err(at(&folder))?;
+            destination.check_old_folder()
         })
         .await
     }
@@ -574,12 +608,12 @@ impl StagingFolder {
     /// Returns false if S3 has discarded an upload. All files must then be written again.
     pub(crate) async fn try_to_publish(
         &mut self,
-        paths: Vec<PathBuf>,
+        filled: Arc<Filled>,
         cluster: &mut Option<(&mut Client, Option<JobId>)>,
     ) -> Result<bool> {
         // What it replaces may have become input on the way.
         if let Some(mut s3) = self.s3.take() {
-            let indexes = self.upload(&mut s3, paths).await?;
+            let indexes = self.upload(&mut s3, filled).await?;
             check_is_unused(&self.destination, cluster).await?;
             self.uploads += 1;
             match s3.publish(&indexes) {
@@ -590,7 +624,10 @@ impl StagingFolder {
             }
             return Ok(self.s3.is_none());
         }
+        self.close(filled.clone(), cluster.as_mut().map(|(client, _)| &mut **client)).await?;
         check_is_unused(&self.destination, cluster).await?;
+        // The leader may have taken long to answer.
+        filled.check_lengths(&self.folder())?;
         let Some(replaced) = self.rename()? else { return Ok(true) };
 
         let mut uses = Vec::new();
@@ -609,24 +646,21 @@ impl StagingFolder {
     }
 
     /// Adds the files that were made on this machine to those on S3, and names the indexes among them.
-    async fn upload(&self, s3: &mut S3Output, paths: Vec<PathBuf>) -> Result<BTreeSet<String>> {
-        let folder = self.folder();
-        let describe = |path: &PathBuf| {
-            let name = crate::local_file::text(path.strip_prefix(&folder).unwrap_or(path))?;
-            Ok(name.to_owned())
-        };
-        let files = files_among(&paths).map_err(at(&folder))?.into_iter().map(describe);
-        let uploads = s3.begin(files.collect::<Result<_>>()?)?;
+    async fn upload(&self, s3: &mut S3Output, filled: Arc<Filled>) -> Result<BTreeSet<String>> {
+        let (folder, uploads) = (self.folder(), s3.begin(filled.files.keys().cloned().collect())?);
         let send = move |(name, upload): (String, _)| {
-            let file = File::open(folder.join(&name)).map_err(at(&folder))?;
-            let bytes = file.metadata().map_err(at(&folder))?.len();
-            Ok((name, sluice_storage::upload(file, bytes, upload)?.chunks))
+            let (path, pieces) = (folder.join(&name), filled.files[&name].clone());
+            let file = File::open(&path).map_err(at(&path))?;
+            let chunks = sluice_storage::upload(file, length_of(&pieces), upload)?.chunks;
+            // It may have been damaged while it waited for its turn.
+            read_back::check(&path, &pieces)?;
+            Ok((name, (pieces, chunks)))
         };
         let sent: Vec<_> = blocking(move || uploads.into_par_iter().map(send).collect()).await?;
         // An index goes first, so that a file which exists can be queried.
         let mut indexes = BTreeSet::from_iter(sent.iter().map(|(name, _)| name.clone()));
         indexes.retain(|name| s3.has(&Path::new(name).with_extension("").to_string_lossy()));
-        sent.into_iter().for_each(|(name, chunks)| s3.record(&name, chunks));
+        sent.into_iter().for_each(|(name, (pieces, chunks))| s3.record(&name, &pieces, chunks));
         Ok(indexes)
     }
 
@@ -669,6 +703,33 @@ impl StagingFolder {
             (synced, replaced) => synced.map(|()| replaced).map_err(at(path)),
         }
     }
+}
+
+/// The files of a staging folder, which have been found to hold what was written to them.
+pub(crate) struct Filled {
+    files: BTreeMap<String, Vec<Piece>>,
+    crcs: BTreeMap<PathBuf, u64>,
+}
+
+impl Filled {
+    pub fn manifest(&self) -> Manifest {
+        let files = self.files.iter();
+        files
+            .flat_map(|(name, pieces)| pieces.iter().map(|piece| (name.clone(), piece.expected)))
+            .collect()
+    }
+
+    fn check_lengths(&self, folder: &Path) -> Result<()> {
+        self.files.iter().try_for_each(|(name, pieces)| {
+            let path = folder.join(name);
+            let is_whole = path.metadata().map_err(at(&path))?.len() == length_of(pieces);
+            is_whole.then_some(()).ok_or_else(|| Error::Local(LOST_WRITE.into()))
+        })
+    }
+}
+
+fn length_of(pieces: &[Piece]) -> u64 {
+    pieces.iter().map(|piece| piece.expected.bytes).fold(0, u64::saturating_add)
 }
 
 /// Refuses a folder in which a data set or a job names a file, as far as the `cluster` or a note tells.
@@ -745,7 +806,7 @@ fn sync_all(paths: &[PathBuf]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::output::folder::previous::RECEIPT;
+    use sluice_mapreduce::folder::RECEIPT;
     use sluice_mapreduce::{Failure, disk};
 
     fn names(folder: &Path) -> Vec<String> {
@@ -755,7 +816,32 @@ mod tests {
     }
 
     async fn publish(staging: StagingFolder, name: &'static str) -> Result<()> {
-        staging.publish(move |folder| fs::write(folder.join(name), "").map_err(disk(folder))).await
+        staging.publish(move |folder| write(folder, &[name], b"")).await
+    }
+
+    fn write(folder: &Path, names: &[&str], content: &[u8]) -> sluice_mapreduce::Result<Manifest> {
+        let written = names.iter().try_for_each(|name| fs::write(folder.join(name), content));
+        written.map_err(disk(folder))?;
+        let content = sluice_protocol::Rendering::of(content);
+        Ok(names.iter().map(|name| (name.to_string(), content)).collect())
+    }
+
+    #[tokio::test]
+    async fn exactly_the_files_that_were_written_are_published_or_none() {
+        let harms: [fn(&Path) -> io::Result<()>; 3] = [
+            |folder| fs::remove_file(folder.join("b")),
+            |folder| fs::write(folder.join("b"), "harm"),
+            |folder| fs::write(folder.join("c"), "ours"),
+        ];
+        for harm in harms {
+            let parent = tempfile::tempdir().unwrap();
+            let destination = Destination::new(&parent.path().join("out"), false).await.unwrap();
+            let fill = move |folder: &Path| {
+                write(folder, &["a", "b"], b"ours").inspect(|_| harm(folder).unwrap())
+            };
+            destination.stage().unwrap().publish(fill).await.unwrap_err();
+            assert!(names(parent.path()).is_empty());
+        }
     }
 
     #[tokio::test]
@@ -794,7 +880,7 @@ mod tests {
         let path = parent.path().join("out");
         let stage = async || Destination::new(&path, true).await.unwrap().stage().unwrap();
         let mut content = vec![0; 9 << 20];
-        let fill = |content| |it: &Path| fs::write(it.join("part"), content).map_err(disk(it));
+        let fill = |content: Vec<u8>| move |folder: &Path| write(folder, &["part"], &content);
         stage().await.publish(fill(content.clone())).await.unwrap();
         let staging = stage().await;
         content[5 << 20] = 1;
@@ -806,11 +892,7 @@ mod tests {
     /// Overwrites `path` with an output of these files.
     async fn overwrite(path: &Path, files: &'static [&str]) {
         let staging = Destination::new(path, true).await.unwrap().stage().unwrap();
-        let write = |folder: &Path| {
-            let written = files.iter().try_for_each(|name| fs::write(folder.join(name), "ours"));
-            written.map_err(disk(folder))
-        };
-        staging.publish(write).await.unwrap();
+        staging.publish(|folder| write(folder, files, b"ours")).await.unwrap();
     }
 
     /// The names in each folder of `parent`, in the order of the folders' names.

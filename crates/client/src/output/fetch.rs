@@ -4,9 +4,10 @@ use crate::error::{Error, Result, at};
 use crate::output::delivery::Delivery;
 use crate::output::destination::LOST_WRITE;
 use crate::output::export::Output;
+use crate::output::files::verbatim;
 use crate::transfer::download::below;
 use crate::{Client, Destination, Notice, StagingFolder};
-use sluice_mapreduce::{Host, Registry};
+use sluice_mapreduce::{Host, Manifest, Registry};
 use sluice_protocol::{Dataset, JobId, JobStatus, Program, Request};
 use sluice_storage::rendered_differently;
 use std::time::Duration;
@@ -26,11 +27,15 @@ impl Client {
         self.spare_inputs(job_of(name), destination).await?;
         let Some(program) = program else {
             destination.check_files(&dataset)?;
-            let staging = destination.stage()?;
+            let mut staging = destination.stage()?;
             dataset.files.iter().try_for_each(|file| staging.check_name(&file.name))?;
             let paths = dataset.files.iter().map(|file| below(&staging.folder(), &file.name));
             self.download(&dataset, &paths.collect::<Result<Vec<_>>>()?).await?;
-            return self.publish(name, staging, |_| Ok(())).await;
+            let manifest =
+                dataset.files.iter().map(|file| Ok((file.name.clone(), verbatim(file)?)));
+            let manifest = manifest.collect::<Result<Manifest>>()?;
+            staging.identify(&(self.cluster, name, &manifest));
+            return self.publish(name, staging, |_| Ok(manifest)).await;
         };
         let status = self.status_of_output(name).await?;
         destination.check_job(&status)?;
@@ -108,7 +113,7 @@ impl Client {
         &mut self,
         name: &str,
         staging: StagingFolder,
-        fill: impl FnOnce(&std::path::Path) -> sluice_mapreduce::Result<()> + Send + 'static,
+        fill: impl FnOnce(&std::path::Path) -> sluice_mapreduce::Result<Manifest> + Send + 'static,
     ) -> Result<()> {
         staging.publish_if(fill, Some((self, job_of(name)))).await
     }

@@ -6,7 +6,7 @@
 
 use crate::error::{Error, Result};
 use crate::output::export::{Output, Watcher};
-use crate::output::read_back::Piece;
+use crate::output::read_back::{LastCheck, Piece};
 use crate::output::s3::object_size::{self, SizeForecast};
 use crate::output::takeover::{DeliveryLog, Entry, key_of};
 use crate::{Client, Notice, StagingFolder, blocking, is_s3};
@@ -92,7 +92,7 @@ impl Files {
         let mut of_prologues = write_prologues(shards, of_prologues).await?.into_iter();
 
         // On S3 the chunks that lie across parts are made next, from the fragments of those.
-        let (mut names, mut gatherings) = (Vec::new(), Vec::new());
+        let (mut names, mut gatherings, mut checks) = (Vec::new(), Vec::new(), Vec::new());
         let trailer = Piece::from(Rendering::of(self.format.layout().trailer()));
         for place in places {
             let results = if place.part.is_some() { &mut of_parts } else { &mut of_prologues };
@@ -117,10 +117,17 @@ impl Files {
             }
             let expected = place.part.map_or(prologue, |part| self.renderings[part]);
             let piece = Piece { expected, read_back: written.read_back };
+            if let (Target::File(file), Some(part), Some(_)) =
+                (&self.targets[&place.name], place.part, piece.read_back)
+            {
+                let (file, offset) = (file.clone(), place.offset);
+                checks.push((part as u32, ExportStep::Check { file, offset, expected }));
+            }
             let pieces: &[_] = if place.ends_file { &[piece, trailer] } else { &[piece] };
             round.staging.record(&place.name, pieces, written.chunks);
             self.written.push((place, written.index));
         }
+        round.staging.check_at_last(LastCheck { output: round.output.clone(), steps: checks });
         round.header.clear();
         for (name, gathered) in names.into_iter().zip(round.write(gatherings).await?) {
             round.staging.record(&name, &[], gathered.chunks);
@@ -294,7 +301,7 @@ async fn write_prologues(shards: Shards, targets: Vec<Target>) -> Result<Vec<Wri
 }
 
 /// What the user gets of a part that is delivered as it is.
-fn verbatim(part: &DataFile) -> Result<Rendering> {
+pub(crate) fn verbatim(part: &DataFile) -> Result<Rendering> {
     let hash =
         part.hash.ok_or_else(|| Error::InvalidReply(format!("{} has no hash", part.name)))?;
     Ok(Rendering { bytes: part.bytes, hash })

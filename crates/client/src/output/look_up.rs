@@ -5,6 +5,8 @@
 
 use crate::error::{Error, Result, at};
 use crate::output::export::Output;
+use crate::output::files::verbatim;
+use crate::output::read_back::check_download;
 use crate::session::requests::expect_reply;
 use crate::{Client, Destination, Notice, blocking};
 use sluice_mapreduce::{Answer, Holders, Host, LookUp, OutputFormat, Registry, assemble_in_shards};
@@ -46,12 +48,14 @@ impl Client {
         destination: &Destination,
     ) -> Result<()> {
         self.spare_inputs(Some(inquiry.job), destination).await?;
-        let (staging, name) = (destination.stage()?, inquiry.output.parts.dataset.name.clone());
+        let (mut staging, job) = (destination.stage()?, inquiry.job);
         let Answer { format, parts } = self.answer(inquiry, staging.host(), false).await?;
         destination.check_shards([&*format])?;
         let shard_bytes = destination.shard_bytes();
         let assemble = move |folder: &_| assemble_in_shards(&*format, &parts, shard_bytes, folder);
-        self.publish(&name, staging, assemble).await
+        let filled = staging.fill(assemble).await?;
+        staging.identify(&(self.cluster, job, filled.manifest()));
+        staging.publish_filled(filled, Some((self, Some(job)))).await
     }
 
     /// Writes an answer to `out`. A reader that goes away early is no error.
@@ -177,6 +181,11 @@ impl Asking {
         let mut context = None;
         if selection == Selection::default() && !is_version {
             client.download(&output.dataset, &paths).await?;
+            let contents = output.dataset.files.iter().map(verbatim);
+            paths
+                .iter()
+                .zip(contents)
+                .try_for_each(|(path, content)| check_download(path, content?))?;
         } else {
             let plan = client.plan_selection(output, selection).await?;
             plan.warnings.iter().for_each(|warning| crate::warn(warning));
@@ -185,11 +194,13 @@ impl Asking {
             context = Some(plan.context.clone());
             client.select(output, plan, asked).await?;
         }
-        paths.retain(|path| match path.metadata() {
-            Ok(file) => file.len() > 0,
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        });
-        Ok(Answers { parts: paths, context })
+        let mut parts = Vec::new();
+        for path in paths {
+            if path.metadata().map_err(at(&path))?.len() > 0 {
+                parts.push(path);
+            }
+        }
+        Ok(Answers { parts, context })
     }
 }
 

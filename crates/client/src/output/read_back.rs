@@ -3,13 +3,23 @@
 //! Every byte has been read back and hashed before it is published. Where another machine has done that
 //! for a piece, this one reads only the piece's two ends. It reads any other piece itself, and also one
 //! whose ends differ.
+//!
+//! The first piece may have been written hours before the last. So once all are there, the workers read
+//! those again that this machine has not.
 
+use crate::error::{Error, Result, at};
+use crate::output::destination::LOST_WRITE;
+use crate::output::export::Output;
+use crate::{Client, blocking};
 use rayon::prelude::*;
-use sluice_protocol::{ReadBack, Rendering};
-use sluice_storage::{OpenGate, WrittenRange, crc_of_joined};
+use sluice_protocol::{ContentHash, ContentHasher, ExportStep, Exported, ReadBack, Rendering};
+use sluice_storage::{Object, ObjectInfo, OpenGate, WrittenRange, crc_of_joined};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+
+const STEP_BYTES: u64 = 32 << 20;
 
 /// A range that was written in one go.
 #[derive(Clone, Copy)]
@@ -25,13 +35,65 @@ impl From<Rendering> for Piece {
     }
 }
 
+/// The steps by which the workers read an output's pieces back, each with its part.
+pub(crate) struct LastCheck {
+    pub output: Output,
+    pub steps: Vec<(u32, ExportStep)>,
+}
+
+impl LastCheck {
+    /// Fails unless all pieces are intact. This machine reads those that no worker finds so.
+    pub async fn run(self, client: &mut Client) -> Result<()> {
+        let findings = client.export(&self.output, Vec::new(), self.steps.clone()).await?;
+        let confirm = |((_, step), found)| match (step, found) {
+            (_, Exported::Checked(Some(_))) => Ok(()),
+            (ExportStep::Check { file: path, offset: start, expected }, _) => {
+                let file = &File::open(&path.0).map_err(at(path.0.as_ref()))?;
+                let found = read_whole(WrittenRange { file, start, expected })?;
+                found.map(drop).ok_or_else(|| Error::Local(LOST_WRITE.into()))
+            }
+            _ => Err(Error::Local(LOST_WRITE.into())),
+        };
+        blocking(move || self.steps.into_par_iter().zip(findings).try_for_each(confirm)).await
+    }
+}
+
+/// The CRC of a file. It fails unless the file is exactly these pieces.
+pub(crate) fn check(path: &Path, pieces: &[Piece]) -> Result<u64> {
+    crc_if_intact(path, pieces).map_err(at(path))?.ok_or_else(|| Error::Local(LOST_WRITE.into()))
+}
+
+/// Fails unless a file that was downloaded is still there, with this content.
+pub(crate) fn check_download(path: &Path, content: Rendering) -> Result<()> {
+    let why = "is gone or has changed since it was downloaded; try again";
+    holds(path, content)
+        .then_some(())
+        .ok_or_else(|| Error::Local(format!("{} {why}", path.display())))
+}
+
+/// Passes a range of an object to `take`, and returns its hash.
+pub(crate) fn read_in_steps(
+    object: &ObjectInfo,
+    range: Range<u64>,
+    mut take: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<ContentHash> {
+    let (source, mut hasher) = (Object::parse(&object.url)?, ContentHasher::default());
+    for start in range.clone().step_by(STEP_BYTES as usize) {
+        let step = start..range.end.min(start + STEP_BYTES);
+        let content = source.read(Some(step), object.etag.clone())?;
+        hasher.update(&content);
+        take(&content)?;
+    }
+    Ok(hasher.finish())
+}
+
 /// Whether a file has exactly this content.
 pub(crate) fn holds(path: &Path, content: Rendering) -> bool {
     matches!(crc_if_intact(path, &[content.into()]), Ok(Some(_)))
 }
 
 /// The CRC of a file, if it is exactly these pieces, one after another.
-pub(crate) fn crc_if_intact(path: &Path, pieces: &[Piece]) -> io::Result<Option<u64>> {
+fn crc_if_intact(path: &Path, pieces: &[Piece]) -> io::Result<Option<u64>> {
     // Opening the file makes an NFS client ask the server for its length.
     let (file, for_ends) = (File::open(path)?, File::open(path)?);
     // The kernel would otherwise read far beyond each end.
@@ -67,7 +129,6 @@ fn read_whole(range: WrittenRange<'_>) -> sluice_mapreduce::Result<Option<ReadBa
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sluice_protocol::ContentHash;
     use sluice_storage::crc_of;
 
     const STRETCH: usize = 4 << 20;

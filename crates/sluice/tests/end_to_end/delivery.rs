@@ -152,6 +152,56 @@ fn other_machines_read_the_output_back_so_that_the_client_reads_next_to_nothing(
     sandbox.fails("fetch 1 -o out --overwrite", "not as Sluice delivered it");
 }
 
+/// Loaded into a client, this runs the script `harm` once, when it first calls `HOOK`.
+const HARM: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+int rename(const char *, const char *), system(const char *);
+
+long HOOK(long a, long b, long c, long d) {
+    if (!rename("harm", "harmed")) system("LD_PRELOAD= sh -e harmed");
+    return ((long (*)(long, long, long, long))dlsym(RTLD_NEXT, __func__))(a, b, c, d);
+}"#;
+
+/// A command before whose first call of a function a script is run.
+fn harmed(sandbox: &Sandbox, function: &str, script: &str, command: &str) -> String {
+    sandbox.write("harm.c", HARM);
+    sandbox.write("harm", script);
+    sandbox.shell(&format!("cc -w -shared -fPIC -DHOOK={function} -o harm.so harm.c -ldl"));
+    format!("LD_PRELOAD=$PWD/harm.so sluice {command} 2>&1")
+}
+
+#[test]
+fn damage_inside_a_part_that_was_read_back_is_found_before_it_is_published() {
+    if !has_tool("cc --version") {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 1");
+    sandbox.shell("seq 100000 >text; sluice run wordcount --reducers 1 text -o right");
+    let zeros =
+        "dd if=/dev/zero of=$(echo .sluice-*/*/output/*0.tsv) bs=4k seek=9 count=1 conv=notrunc";
+    let said = sandbox.shell(&harmed(&sandbox, "pread64", zeros, "fetch 1 -o out"));
+    sandbox.shell("diff -r right out >/dev/null");
+    assert!(said.contains("has not reached the output's folder"), "{said}");
+}
+
+#[test]
+fn a_file_that_goes_during_a_download_is_not_taken_for_no_output() {
+    if !has_tool("cc --version") {
+        return;
+    }
+    let sandbox = Sandbox::with_cluster("--schedulers 1 --threads 1");
+    sandbox
+        .shell("echo word >text; sluice run wordcount text; sluice data put texts text; mkdir tmp");
+    for (command, file) in [("fetch 1", "selected-0"), ("data get texts -o out", "text")] {
+        let remove = format!("find tmp .sluice-* -name {file} -delete");
+        let command = harmed(&sandbox, "pwrite64", &remove, command);
+        let said = sandbox.shell(&format!("TMPDIR=$PWD/tmp {command} || echo failed"));
+        assert!(said.ends_with("failed\n") && said.contains(file), "{said}");
+        assert!(!sandbox.path("out").exists());
+    }
+}
+
 #[test]
 fn a_new_try_takes_over_what_a_killed_client_has_delivered_as_far_as_it_is_intact() {
     if !has_tool("cc --version") {

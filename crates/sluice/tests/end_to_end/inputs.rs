@@ -31,6 +31,7 @@ fn mistakes_in_folders_and_lists_are_refused() {
     let sandbox = Sandbox::new();
     fs::create_dir_all(sandbox.path("texts/deeper")).unwrap();
     sandbox.fails("run wordcount -o out texts", "holds no file");
+    fs::remove_dir(sandbox.path("texts/deeper")).unwrap();
     sandbox.write("texts/one", "word");
     sandbox.write("list", "# Nothing yet.\n\n");
     sandbox.fails("run wordcount -o out --input-list list", "names no input");
@@ -51,7 +52,7 @@ pub fn write_untidy_sample(sandbox: &Sandbox, folder: &str, name: &str) {
     sandbox.write(&format!("{folder}/logs/align.log"), format!("aligned {name}"));
     sandbox.shell(&format!(
         "samtools view -b -o {folder}/{name}.bam sample.sam; cd {folder}; samtools index {name}.bam
-        md5sum *.bam >MD5SUMS; printf '@{name}\\nACGT\\n+\\nIIII\\n' | gzip >{name}.fq.gz; mkdir -p tmp"
+        md5sum *.bam >MD5SUMS; printf '@{name}\\nACGT\\n+\\nIIII\\n' | gzip >{name}.fq.gz; mkdir -p tmp; touch tmp/_SUCCESS"
     ));
 }
 

@@ -52,6 +52,7 @@ mod stand_ins;
 mod store_homes;
 mod store_losses;
 mod thinned_lists;
+mod unread_input;
 mod unread_losses;
 mod verdicts;
 mod whose_files;

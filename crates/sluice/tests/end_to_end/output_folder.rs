@@ -493,17 +493,20 @@ fn a_large_output_is_not_read_again_and_is_kept_if_anything_was_done_to_it() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.shell(
         "truncate -s 65M large; echo small >small; sluice data put set large small
-        sluice data put little small; sluice data get set -o out",
+        sluice data put little small; sluice data put other small; sluice data get set -o out",
     );
     let get = "sluice data get little -o out --overwrite 2>&1";
     let traced = format!("strace -f -y -A -o trace -e trace=read,pread64,mmap {get}");
-    sandbox.shell(&format!("{traced}; test -e out.previous/large; {traced}; ! grep /large trace"));
+    let [next, traced_next] = [get, &traced].map(|command| command.replace("little", "other"));
+    sandbox.shell(&format!(
+        "{traced}; {traced}; test -e out.previous/large; {traced_next}; ! grep /large trace"
+    ));
     assert_eq!(sandbox.shell("ls out*/*"), "out.previous/small\nout/small\n");
 
     let said = sandbox.shell(&format!(
         "sluice data get set -o out --overwrite; touch -r out/large then
         printf mine | dd of=out/large bs=1 seek=40000000 conv=notrunc status=none
-        touch -r then out/*; {get}; {get}"
+        touch -r then out/*; {get}; {next}"
     ));
     assert!(said.contains("until you remove it: large\n"), "{said}");
     sandbox.shell("grep -q mine out.kept-*/large");

@@ -114,6 +114,8 @@ fn an_owner_shares_and_unshares_and_the_audit_log_outlives_the_leader() {
         "ada write job-1",
         "ada share job-1",
         "ada share data:notes",
+        // The workers write the output, and then check it once more.
+        "eve read job-1",
         "eve read job-1",
         "eve read data:notes",
         "ada unshare job-1",

@@ -1213,6 +1213,93 @@ fn a_prefix_gives_what_the_same_folder_gives_and_an_output_must_be_whole() {
 }
 
 #[test]
+fn a_copy_of_an_output_is_read_only_if_it_is_shown_to_be_whole() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    // Each part has several chunks, so its copy's ETag shows nothing. Both have one length.
+    s3(
+        &sandbox,
+        "for night in 1 2; do
+            seq ${night}000000 ${night}600000 >text; sluice run wordcount --threads 1 text -o s3://lab/n$night
+        done",
+    );
+    let copy = |from: &str, to: &str| {
+        s3(&sandbox, &format!("s3 /{from} >object; s3 /copy/{to} -T object"))
+    };
+    let run = "run wordcount s3://lab/copy -o out --overwrite";
+    let copy_all = |night| keys(&sandbox, night).iter().for_each(|key| _ = copy(key, &key[3..]));
+    copy_all("n1");
+    s3(&sandbox, "echo mirror >README; s3 /copy/README -T README");
+    sandbox.ok(run);
+    copy("n2/_SUCCESS", "_SUCCESS");
+    sandbox.fails(run, "of the objects that were delivered");
+    copy_all("n2");
+    sandbox.ok(run);
+    copy("n1/part-00000.tsv", "part-00099.tsv");
+    sandbox.fails(run, "without part-00099.tsv");
+}
+
+#[test]
+fn an_output_with_a_hidden_file_is_whole_and_no_local_folder_stands_for_its_prefix() {
+    let mut sandbox = Sandbox::new();
+    let _server = Server::start(&mut sandbox);
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
+    sandbox.shell("for name in a b .c; do echo $name >$name; done; sluice data put texts a b .c");
+    sandbox.ok("data get texts -o s3://lab/texts");
+    for scene in ["true", "mkdir -p s3://lab/texts; cp a s3://lab/texts"] {
+        sandbox.shell(scene);
+        sandbox.ok("run wordcount s3://lab/texts -o out --overwrite");
+        assert_eq!(sandbox.parts("out"), b"a\t1\nb\t1\n");
+    }
+}
+
+#[test]
+fn a_listing_that_may_be_cut_short_is_not_believed() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    s3(&sandbox, "echo word >text; for name in a b c; do s3 /in/$name -T text; done");
+    let port = server.ports[6];
+    let run = "run wordcount s3://lab/in -o out";
+    for (page, refusal) in [
+        (
+            "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+            "cuts its listing short",
+        ),
+        ("<html></html>", "no listing"),
+        ("<Error><Code>AccessDenied</Code></Error>", "AccessDenied"),
+        ("<Error><Code>InternalError</Code></Error>", ""),
+    ] {
+        let is_due = AtomicBool::new(true);
+        gateway(&mut sandbox, &server, move |request, _| {
+            if request.contains("continuation-token") && is_due.fetch_not(SeqCst) {
+                return format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{page}");
+            }
+            ask(port, &request.replacen("list-type=2", "list-type=2&max-keys=2", 1))
+        });
+        if refusal.is_empty() {
+            sandbox.ok(run)
+        } else {
+            sandbox.fails(run, refusal)
+        };
+    }
+    assert_eq!(sandbox.parts("out"), b"word\t3\n");
+}
+
+#[test]
+fn a_name_that_is_both_an_object_and_a_prefix_is_refused() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    s3(&sandbox, "echo word >text; s3 /in/a -T text; s3 /flat -T text");
+    let port = server.ports[6];
+    // This store cannot hold both, as Amazon's can.
+    gateway(&mut sandbox, &server, move |request, _| {
+        ask(port, &request.replacen("/lab/in ", "/lab/flat ", 1))
+    });
+    sandbox.fails("run wordcount s3://lab/in -o out", "both an object and the prefix");
+    sandbox.ok("run wordcount s3://lab/in/ s3://lab/flat -o out");
+}
+
+#[test]
 fn a_write_of_over_two_minutes_behind_the_switch_is_finished() {
     if !has_tool(&format!("{WEED} version")) {
         return;

@@ -11,7 +11,9 @@ use crate::worker::Worker;
 use crate::{files::mounts, lock};
 use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, statx};
 use rustix::io::Errno;
-use sluice_mapreduce::folder::{HEAD_BYTES, is_hidden, is_input};
+use sluice_mapreduce::folder::{
+    HEAD_BYTES, RECEIPT, doubt_of_empty, is_hidden, is_input, is_left_by_overwrite, shows_use,
+};
 use sluice_mapreduce::{Host, Result, hidden_content};
 use sluice_protocol::{
     AdoptOptions, ContentHash, Failure, FileId, FileKind, FoundFile, HashProgress, PlainFile,
@@ -153,8 +155,11 @@ impl Listing {
                 .map(|point| format!("what is mounted at {} keeps changing", point.display()));
             let has_changed = covered.is_some() || mounts::mounted() != mounted;
             let has_files = !walked.files.is_empty() || walked.has_skipped_some;
-            let doubt =
-                worker.mounts.doubt(host, folder, &walked.linked, has_files, &mounted).or(covered);
+            let doubt = worker
+                .mounts
+                .doubt(host, folder, &walked.linked, has_files, &mounted)
+                .or(covered)
+                .or(walked.doubt);
             if (files.is_ok() && doubt.is_none()) || !has_changed || repeats.next().is_none() {
                 return Ok((files?, doubt));
             }
@@ -292,6 +297,8 @@ struct Walked {
     /// The folders that were read.
     folders: Vec<(PathBuf, Mount)>,
     has_skipped_some: bool,
+    /// Why an empty subfolder may lack files.
+    doubt: Option<String>,
 }
 
 fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
@@ -304,10 +311,13 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
             host.open_to_list(&top.join(&below), OFlags::RDONLY | OFlags::DIRECTORY)?;
         walked.folders.extend(mount_of(&opened).map(|mount| (here.clone(), mount)));
         let failed = |error: Errno| unreadable(&here, error.into());
+        // A file that is named is missed anyway.
+        let mut may_be_bare = wanted.is_empty() && !below.as_os_str().is_empty();
         for entry in Dir::new(opened).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = OsStr::from_bytes(entry.file_name().to_bytes());
             let below = below.join(name);
+            may_be_bare &= !shows_use(name);
             if is_hidden(name.as_ref()) {
                 continue;
             } else if !wanted.is_empty() && !wanted.contains(&*below) {
@@ -329,6 +339,11 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
             }
             match host.open_to_list(&path, OFlags::PATH | OFlags::DIRECTORY) {
                 Ok(_) if options.is_flat => walked.has_skipped_some = true,
+                Ok((real, _))
+                    if wanted.is_empty() && is_left_by_overwrite(&path, || has_receipt(&real))? =>
+                {
+                    walked.has_skipped_some = true
+                }
                 Ok((real, _)) => {
                     walked.linked.extend((real != path).then_some(real));
                     folders.push(below);
@@ -340,8 +355,19 @@ fn walk(host: &Host, top: &Path, options: &AdoptOptions) -> Result<Walked> {
                 }
             }
         }
+        if may_be_bare && walked.doubt.is_none() {
+            walked.doubt = doubt_of_empty(&here);
+        }
     }
     Ok(walked)
+}
+
+/// It follows no link, which might lead where the user may not look.
+fn has_receipt(folder: &Path) -> std::io::Result<bool> {
+    match folder.join(RECEIPT).symlink_metadata() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
 }
 
 /// Where `folder` is on this worker. It is absolute, or below the one root that has it. Roots in which

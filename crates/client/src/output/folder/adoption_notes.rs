@@ -16,6 +16,7 @@ use crate::error::{Error, Result, at};
 use crate::output::destination::is_absent;
 use crate::output::folder::marks::with_write_permission;
 use crate::{Client, delivered_among};
+use sluice_mapreduce::folder::{RECEIPT, is_left_by_overwrite};
 use sluice_protocol::{AdoptOptions, DataFile, DatasetSummary, RefusalCode};
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
@@ -316,11 +317,14 @@ fn files_to_adopt(top: PathBuf, AdoptOptions { only, is_flat, .. }: &AdoptOption
     if top.is_relative() || !only.is_empty() {
         return only.iter().map(|name| top.join(name)).filter(|path| path.is_absolute()).collect();
     }
+    let is_previous = |folder: &Path| {
+        is_left_by_overwrite(folder, || folder.join(RECEIPT).try_exists()).unwrap_or(false)
+    };
     let (mut unread, mut seen, mut files, mut entries) = (vec![top], HashSet::new(), Vec::new(), 0);
     while let Some(path) = unread.pop().filter(|_| entries < MAX_ENTRIES) {
         if !path.is_dir() {
             files.push(path);
-        } else if (seen.is_empty() || !is_flat)
+        } else if (seen.is_empty() || !is_flat && !is_previous(&path))
             && path.canonicalize().is_ok_and(|real| seen.insert(real))
         {
             let listed =

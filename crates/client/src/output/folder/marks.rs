@@ -14,12 +14,12 @@
 
 use crate::output::destination::{files_among, is_absent};
 use crate::output::folder::adoption_notes;
-use crate::output::folder::previous::RECEIPT;
 use crate::output::folder::writers::Writers;
 use crate::output::s3::success_of;
 use rayon::prelude::*;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr, setxattr};
 use rustix::io::Errno;
+use sluice_mapreduce::folder::RECEIPT;
 use sluice_mapreduce::remove_tree;
 use sluice_protocol::{ContentHash, STAGING_PREFIX};
 use sluice_storage::{Object, crc_of, crc_of_joined, is_s3};
@@ -206,7 +206,7 @@ pub fn delivered_among(paths: impl IntoIterator<Item: AsRef<Path>>) -> Vec<Strin
         if is_s3(first) {
             // Each look takes a request, so `_SUCCESS` answers for the objects after the first.
             let has_mark = Object::parse(first).and_then(|object| object.has_any_mark());
-            let has_success = || success_of(&folder.to_string_lossy()).is_some();
+            let has_success = || !matches!(success_of(&folder.to_string_lossy()), Ok(None));
             return (has_mark.unwrap_or(true) || has_success()).then(|| first.clone());
         }
         let has_list = folder.ancestors().any(|above| above.join(LIST).exists());

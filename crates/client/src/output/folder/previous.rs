@@ -20,6 +20,7 @@ use crate::output::folder::marks::{self, Contents, changed_ns};
 use crate::output::folder::writers::Writers;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
+use sluice_mapreduce::folder::{RANDOM_DIGITS, RECEIPT, is_random_end};
 use sluice_protocol::ContentHash;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -28,10 +29,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// It has one hash on a line: first that of `DIR`, and then that of each file.
-pub(crate) const RECEIPT: &str = ".replaced-by-sluice";
-/// The length of the random end of a name.
-const RANDOM_DIGITS: usize = 10;
 /// A warning names so many of the files that are kept.
 const MAX_NAMED: usize = 20;
 
@@ -56,7 +53,7 @@ impl Label {
     /// The label of the output at `path`, if an earlier try of the same delivery has made that.
     pub fn of_first_try(&self, path: &Path) -> io::Result<Option<Label>> {
         let random = marks::label_after(path, &self.identity)?;
-        let random = random.filter(|digits| is_random(digits.as_bytes()));
+        let random = random.filter(|digits| is_random_end(digits.as_bytes()));
         Ok(random.map(|random| Label { random, ..self.clone() }))
     }
 }
@@ -147,8 +144,11 @@ impl Replaced {
                 Err(why) => warnings.push(format!("{} is kept: {why}", folder.display())),
             }
         }
-        if fs::rename(&self.old, previous(&self.path)).is_err() && self.old.exists() {
-            let (path, old) = (self.path.display(), self.old.display());
+        let (path, old) = (self.path.display(), self.old.display());
+        if self.old.exists() && !self.old.join(RECEIPT).exists() {
+            // Under the usual name it would pass for the user's own, and so for input.
+            warnings.push(format!("the old {path} is now {old}, until you remove it"));
+        } else if fs::rename(&self.old, previous(&self.path)).is_err() && self.old.exists() {
             warnings.push(format!("{path}.previous is taken, so the old {path} is now {old}"));
         }
         for (folder, listed) in doomed {
@@ -170,6 +170,7 @@ impl Replaced {
             };
             let kept = fresh_name(&self.path, "kept");
             let kept = if fs::rename(&folder, &kept).is_ok() { kept } else { folder };
+            let _ = write_receipt(&self.path, &kept);
             warnings.push(format!(
                 "{} keeps what {why}, until you remove it: {}",
                 kept.display(),
@@ -192,10 +193,6 @@ fn random_digits() -> String {
     crate::new_token()[..RANDOM_DIGITS].into()
 }
 
-fn is_random(digits: &[u8]) -> bool {
-    digits.len() == RANDOM_DIGITS && digits.iter().all(u8::is_ascii_hexdigit)
-}
-
 /// Why this user cannot tell whether a file in the folder is open for writing, if she cannot.
 fn hidden_writers(folder: &Path) -> Option<String> {
     let (files, writers) = (Contents::of(folder).ok()?.files, Writers::default());
@@ -213,7 +210,7 @@ fn hidden_writers(folder: &Path) -> Option<String> {
 fn is_spare_name(path: &Path, name: &Path) -> bool {
     let start = path.with_added_extension("previous-");
     let end = name.as_os_str().as_bytes().strip_prefix(start.as_os_str().as_bytes());
-    end.is_some_and(is_random)
+    end.is_some_and(is_random_end)
 }
 
 /// Stands for the folder at `path`, under every mount of its file system.
@@ -229,6 +226,7 @@ fn line_of_file(name: &Path, found: &fs::Metadata) -> String {
     ContentHash::of(&described).to_string()
 }
 
+/// A receipt has one hash on a line: first that of `DIR`, and then that of each file.
 fn write_receipt(path: &Path, folder: &Path) -> io::Result<()> {
     let (contents, mut text) = (Contents::of(folder)?, line_of_folder(path)? + "\n");
     for name in &contents.files {

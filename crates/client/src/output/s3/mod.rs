@@ -26,12 +26,13 @@ pub(crate) mod claim;
 pub(crate) mod deletion;
 pub(crate) mod early_upload;
 pub(crate) mod object_size;
+pub(crate) mod success;
 
 use crate::error::{Error, Result};
 use crate::output::folder::marks::not_ours;
+use crate::output::read_back::Piece;
 use crate::output::s3::claim::Claim;
 use rayon::prelude::*;
-use sluice_mapreduce::folder::is_hidden;
 use sluice_protocol::{ContentHash, Failure, MultipartUpload, STAGING_PREFIX, Secret};
 use sluice_storage::{Object, ObjectInfo, etag_of_chunks};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,6 +84,7 @@ struct Upload {
     object: Object,
     id: Secret,
     etags: BTreeMap<u32, String>,
+    pieces: Vec<Piece>,
 }
 
 /// What lies under the prefix.
@@ -203,7 +205,10 @@ impl S3Output {
             let id = upload.id.clone();
             record.insert(name.clone(), id.0.clone());
             self.inherited.insert(id.0.clone(), chunks);
-            self.uploads.insert(name.clone(), Upload { object, id, etags: BTreeMap::new() });
+            self.uploads.insert(
+                name.clone(),
+                Upload { object, id, etags: BTreeMap::new(), pieces: Vec::new() },
+            );
             taken.push((name, upload));
         }
         self.write_record(&format!("{RECORD_PREFIX}{round}"), record).map(|()| taken)
@@ -232,7 +237,7 @@ impl S3Output {
             let object = self.prefix.join(&name)?;
             let begun = object.begin_upload(&mark(&name));
             is_in_doubt.fetch_or(!matches!(begun, Ok((_, false))), SeqCst);
-            Ok((name, Upload { object, id: begun?.0, etags: BTreeMap::new() }))
+            Ok((name, Upload { object, id: begun?.0, etags: BTreeMap::new(), pieces: Vec::new() }))
         };
         let begun: Vec<Result<_>> = files.into_par_iter().map(begin).collect();
         let is_open = is_in_doubt.into_inner();
@@ -271,9 +276,12 @@ impl S3Output {
         self.uploads.contains_key(name)
     }
 
-    /// Notes the ETags of some of a file's chunks.
-    pub fn record(&mut self, name: &str, chunks: Vec<(u32, String)>) {
-        self.uploads.entry(name.into()).and_modify(|upload| upload.etags.extend(chunks));
+    /// Notes a file's next pieces, and the ETags of some of its chunks.
+    pub fn record(&mut self, name: &str, pieces: &[Piece], chunks: Vec<(u32, String)>) {
+        if let Some(upload) = self.uploads.get_mut(name) {
+            upload.pieces.extend(pieces);
+            upload.etags.extend(chunks);
+        }
     }
 
     /// Makes the output appear. The files in `first`, such as an index, appear before the others.
@@ -412,7 +420,7 @@ impl S3Output {
                 // A user need not have the right to do this.
                 let _ = upload.object.set_tag(&voucher);
             }
-            Ok(voucher + "\n")
+            Ok(success::line(&voucher, name, &upload.pieces))
         };
         let mut text = String::new();
         for is_first in [true, false] {
@@ -609,10 +617,12 @@ impl S3Output {
         if let Some(success) = contents.files.get(SUCCESS) {
             let text = read_text(&success.url)?;
             let is_hash = |it: &str| it.len() >= 32 && it.bytes().all(|it| it.is_ascii_hexdigit());
-            if !text.lines().all(is_hash) {
+            if !text.lines().map(success::voucher_in).all(is_hash) {
                 return Err(self.refuse(&not_ours(&success.url)));
             }
-            contents.vouchers.extend(text.lines().skip(1).map(String::from));
+            contents
+                .vouchers
+                .extend(text.lines().skip(1).map(success::voucher_in).map(String::from));
             contents.vouchers.insert(voucher(SUCCESS, success.etag.clone()));
             contents.success = text.split_once('\n').map(|(_, lines)| lines.into());
         }
@@ -682,43 +692,24 @@ pub(crate) fn changed_between(
 }
 
 /// The same as [`half_published`] for a prefix that is not listed, as far as its claim shows it to someone who may read that.
-pub(crate) fn is_being_published(prefix: &str) -> bool {
-    let has = |name| Some(Object::parse(prefix).ok()?.join(name).ok()?.find().ok()?.is_some());
-    has(CLAIM) == Some(true) && has(SUCCESS) == Some(false)
+pub(crate) fn is_being_published(prefix: &str) -> Result<bool> {
+    Ok(marker(prefix, CLAIM)?.is_some() && success_of(prefix)?.is_none())
 }
 
 /// The `_SUCCESS` of a prefix, if it has one that the user may see.
-pub(crate) fn success_of(prefix: &str) -> Option<ObjectInfo> {
-    Object::parse(prefix).ok()?.join(SUCCESS).ok()?.find().ok()?
+pub(crate) fn success_of(prefix: &str) -> Result<Option<ObjectInfo>> {
+    marker(prefix, SUCCESS)
 }
 
-/// Refuses an output that lacks an object which its `_SUCCESS` vouches for. If no listing that covers
-/// the output is given, it is listed.
-pub(crate) fn check_listed_whole(
-    success: &ObjectInfo,
-    listed: Option<&[ObjectInfo]>,
-) -> Result<()> {
-    let text = if success.bytes > 0 { read_text(&success.url)? } else { String::new() };
-    let (mut lines, prefix) = (text.lines(), success.url.trim_end_matches(SUCCESS));
-    // Other programs write one too.
-    if !lines.next().is_some_and(crate::is_token) {
-        return Ok(());
-    }
-    let own = listed.is_none().then(|| Object::parse(prefix)?.list(MAX_OBJECTS)).transpose()?;
-    let objects = listed.or(own.as_deref()).unwrap_or_default().iter().filter_map(|object| {
-        let name = object.url.strip_prefix(prefix).filter(|name| !is_hidden(name.as_ref()))?;
-        Some(voucher(name, object.etag.clone()))
-    });
-    let (present, vouched) = (BTreeSet::from_iter(objects), Vec::from_iter(lines));
-    let found = vouched.iter().filter(|voucher| present.contains(**voucher)).count();
-    // A copy of an output has other ETags, so its objects can only be counted.
-    match vouched.len().saturating_sub(if found == 0 { present.len() } else { found }) {
-        0 => Ok(()),
-        lacking => Err(Error::Local(format!(
-            "{prefix} is an output that lacks {lacking} of the objects that were delivered; deliver it \
-             again, or remove {} to read it as it is",
-            success.url
-        ))),
+fn marker(prefix: &str, name: &str) -> Result<Option<ObjectInfo>> {
+    Ok(unless_refused(Object::parse(prefix)?.join(name)?.find())?.flatten())
+}
+
+/// The answer to a request that a user need not have the right to make. Any passing error fails it.
+pub(crate) fn unless_refused<T>(answer: sluice_mapreduce::Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(Failure::Fatal(_)) => Ok(None),
+        answer => Ok(Some(answer?)),
     }
 }
 
