@@ -461,6 +461,27 @@ fn a_delivery_that_has_lost_its_claim_can_neither_write_nor_delete() {
 }
 
 #[test]
+fn a_winner_whose_uploads_a_paused_rival_discards_makes_them_again() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo old >old; echo new >new");
+    sandbox.ok("run wordcount old -o s3://lab/out");
+    let run = "run wordcount new --overwrite -o s3://lab/out";
+    let (winner, resume) = held_at(&mut sandbox, &server, run, ["POST", "_SUCCESS?uploads"]);
+    // These are the requests of a rival that had the claim when it was paused.
+    s3(
+        &sandbox,
+        r#"s3 /$(s3 '?list-type=2&prefix=out' | grep -oP '(?<=<Key>)[^<]*/intact') -X DELETE
+        id=$(s3 '?uploads=' | grep -oP '(?<=tsv</Key><UploadId>)[^<]*')
+        s3 "/out/part-00000.tsv?uploadId=$id" -X DELETE"#,
+    );
+    drop(resume);
+    winner.ends_with(0);
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "new\t1\n");
+}
+
+#[test]
 fn a_late_deletion_spares_the_winners_object_that_has_the_same_bytes() {
     if !has_tool(&format!("{WEED} version")) {
         return;

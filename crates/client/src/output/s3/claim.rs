@@ -15,12 +15,14 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Claim {
     object: Object,
     holder: String,
+    /// Whether it was taken from a command that is dead or paused.
+    pub is_taken_over: bool,
 }
 
 impl Claim {
     /// Takes the claim if it is free. A command that `waits` also takes one that is not renewed.
     pub fn take(object: Object, waits: bool) -> Result<Option<Claim>> {
-        let claim = Claim { object, holder: crate::new_token() };
+        let mut claim = Claim { object, holder: crate::new_token(), is_taken_over: false };
         let (mut seen, mut since) = (None, Instant::now());
         loop {
             let found = claim.object.read_if_there()?;
@@ -29,6 +31,7 @@ impl Claim {
                 return Ok(Some(claim));
             }
             let etag = found.map(|(about, _)| about.etag);
+            claim.is_taken_over = etag.is_some();
             if etag != seen {
                 (seen, since) = (etag.clone(), Instant::now());
             }

@@ -134,8 +134,8 @@ impl S3Output {
         Ok(output)
     }
 
-    /// Whether publishing has failed because the store has discarded an upload, as Amazon does if its
-    /// name is deleted meanwhile.
+    /// Whether publishing has failed only because an upload was discarded: by a rival that has lost,
+    /// or by the store, as Amazon does if its name is deleted meanwhile.
     pub fn is_spoiled(&self) -> bool {
         self.is_spoiled.load(SeqCst)
     }
@@ -298,7 +298,18 @@ impl S3Output {
                  prefix, or pass --overwrite",
             )
         })?;
-        claim.hold(|| self.replace_objects(&claim, first))?;
+        claim.hold(|| {
+            let replaced = self.replace_objects(&claim, first);
+            // A rival has discarded these uploads without winning, since it was paused or died.
+            if replaced.is_err()
+                && (claim.is_taken_over || self.keeps_vouchers)
+                && matches!(self.scratch.join(INTACT)?.find(), Ok(None))
+                && claim.is_held()?
+            {
+                self.is_spoiled.store(true, SeqCst);
+            }
+            replaced
+        })?;
         self.uploads.clear();
         self.open_plans.clear();
         Ok(())
