@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each object that is named. A store without ListObjectsV2 serves only prefixes of one page.
 
-**Left.** A user who may read an object but not list below it gets that object.
+**Left.** A user who may read an object but not list below it gets that object. So it is on a store that lists nothing.

@@ -3,11 +3,14 @@
 //! S3's library takes whatever has status 200 and no continuation token for the last page.
 
 use crate::if_match::unsent;
+use futures_util::TryStreamExt;
 use object_store::client::{HttpError, HttpRequest, HttpResponse};
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+/// What is said of a store that serves objects, and lists none.
+pub const NO_LISTING: &str = "the store's answer is no listing";
 /// A store that does not say whether more follows may have ended a page of this length.
 const FULL_PAGE: usize = 1000;
 /// The errors that S3 asks its clients to try again after.
@@ -37,12 +40,22 @@ pub fn is_asked_by(request: &HttpRequest) -> bool {
 
 /// Passes an answer on, unless a listing could end early by it.
 pub async fn checked(answer: HttpResponse) -> Result<HttpResponse, HttpError> {
-    if !answer.status().is_success() {
+    let refuse = |why: &str| Err(unsent(std::io::Error::other(why)));
+    if matches!(answer.status(), StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED) {
+        return refuse(NO_LISTING);
+    } else if !answer.status().is_success() {
         return Ok(answer);
     }
     let (mut head, body) = answer.into_parts();
-    let body = body.bytes().await?;
-    let refuse = |why: &str| Err(unsent(std::io::Error::other(why)));
+    let (mut pieces, mut body) = (body.bytes_stream(), Vec::new());
+    while let Some(piece) = pieces.try_next().await? {
+        body.extend_from_slice(&piece);
+        // What is no XML may have any length, so it is not read on.
+        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_start();
+        if text.first().is_some_and(|first| *first != b'<') {
+            return refuse(NO_LISTING);
+        }
+    }
     match quick_xml::de::from_reader(&*body) {
         Ok(Answer::ListBucketResult { is_truncated, next_continuation_token, contents }) => {
             if is_truncated.unwrap_or(contents.len() >= FULL_PAGE)
@@ -57,7 +70,7 @@ pub async fn checked(answer: HttpResponse) -> Result<HttpResponse, HttpError> {
             head.status = StatusCode::SERVICE_UNAVAILABLE
         }
         Ok(Answer::Error { .. }) => head.status = StatusCode::BAD_REQUEST,
-        Err(_) => return refuse("the store's answer is no listing"),
+        Err(_) => return refuse(NO_LISTING),
     }
     Ok(HttpResponse::from_parts(head, body.into()))
 }

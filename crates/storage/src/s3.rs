@@ -1,6 +1,7 @@
 //! Objects on S3, through calls that block and errors that hold no secrets.
 
 use crate::if_match::{CONDITION, Condition, SUBSTITUTE, Substitute};
+use crate::listing_pages::NO_LISTING;
 use crate::{Lease, aws_settings, outage};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -639,6 +640,9 @@ fn explain(url: &str, error: &Error) -> Failure {
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => Failure::Fatal(format!(
             "{url}: S3 refused ({cause}); check the AWS credentials and the bucket's policy"
         )),
+        _ if cause.contains(NO_LISTING) => {
+            Failure::Fatal(format!("{url}: {NO_LISTING}; check the AWS settings"))
+        }
         _ => Failure::Retryable(format!("{url}: {cause}; check the AWS settings")),
     }
 }
