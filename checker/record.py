@@ -241,6 +241,7 @@ class Night:
     options: str
     sheet: dict[str, str]
     tells_changes: bool
+    # The job that `--since` names, or 0 for none.
     since: int | None
     start: float
     accepted: float = 0

@@ -124,12 +124,22 @@ class Cohort:
                 self.run(night, flags + random_route(random))
             else:
                 self.run_and_be_killed(random, night, flags)
+            self.answer(night)
 
     def plain_night(self, tells_changes: bool) -> Night:
         night = Night(self.name, self.owner, "usual", {}, tells_changes, None, self.lab.now())
         with self.lab.acting_as(self.owner):
             self.run(night, [])
+            self.answer(night)
         return night
+
+    def answer(self, night: Night) -> None:
+        """Repeats a night that has asked what to count from: first from the job that it names, and then from none."""
+        named = [int(job) for job in re.findall(r"give --since (\d+)", night.error or "")]
+        for since in [*named, 0]:
+            if "give --since" in (night.error or ""):
+                night = Night(self.name, night.user, night.options, night.sheet, True, since, self.lab.now())
+                self.run(night, [])
 
     def words(self, night: Night) -> list:
         folder, token = self.lab.folder / "input", self.lab.unique("night")
@@ -144,7 +154,7 @@ class Cohort:
             lines = [f"{file}\tg{sample}\t{night.sheet.get(file, sample)}\n" for file, sample in groups]
             sheet.write_text("file\tread_group\tsample\n" + "".join(lines))
             words += ["--sample-sheet", sheet, "--allow-unused-lines"]
-        return words + [f"--since={night.since}"] * bool(night.since)
+        return words + [f"--since={night.since or 'none'}"] * (night.since is not None)
 
     def run(self, night: Night, flags: list[str]) -> None:
         output = new_output(self.lab)

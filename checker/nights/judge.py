@@ -95,12 +95,30 @@ class Case:
             new = {name: lanes for name, lanes in samples.items() if before.get(name) != now[name]}
             changes = {name: "changed" if name in before else "added" for name in new}
             changes |= {name: "withdrawn" for name in before if name not in samples}
+            # One who was otherwise in an unconfirmed delivery may be listed too.
+            for name, change in listed(delivery).items():
+                if since and self.may_have_had_otherwise(night, since, name, now.get(name)):
+                    if (change == "withdrawn") == (name not in samples):
+                        changes[name] = change
+            new = {name: lanes for name, lanes in samples.items() if name in changes}
             lines = [("#since", f"job-{since}" if since else "none"), ("sample", "change"), *sorted(changes.items())]
             yield {
                 "changes": "".join(f"{left}\t{right}\n" for left, right in lines),
                 "sites": self.truth.digest(samples, options, columns=[]),
                 "new-samples": self.truth.digest(new, options),
             }
+
+    def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
+        """Whether its user has tried to get changes after that job in which the sample had other files."""
+        tried = [one.job for one in self.own_deliveries(night) if one.of_changes and since < one.job < night.job]
+        had = (files_of(held.files, self.nights[job].sheet) for job in tried for held in self.possible[job])
+        return night.since is None and any(then.get(sample) != files for then in had)
+
+    def own_deliveries(self, night: Night) -> list[Delivery]:
+        """Its user's tries to get all of an output of her own over its cohort, in the order of their jobs."""
+        own = [one for one in self.deliveries if one.user == night.user and not one.region and not one.samples]
+        nights = {job for job, other in self.nights.items() if (other.cohort, other.user) == (night.cohort, night.user)}
+        return sorted((one for one in own if one.job in nights), key=lambda one: one.job)
 
     def is_removed(self, job: int | None, by: float) -> bool:
         return self.removed.get(f"job-{job}", math.inf) < by
@@ -134,24 +152,46 @@ def all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted(case
 
 @promise
 def changes_are_told_since_the_last_output_that_their_user_got(case: Case) -> Iterator[str]:
-    """With the promise above, this means that whoever applies each night's changes loses nobody."""
+    """A whole output counts only until she has had changes."""
     for delivery in case.deliveries:
         if not (delivery.of_changes and delivery.found):
             continue
         night, since = case.nights[delivery.job], named_baseline(delivery)
         # A client that was killed after it had published may or may not have told the cluster.
-        published, confirmed = {0}, {0}
+        published, confirmed = {(False, 0)}, {(False, 0)}
         for got in case.deliveries:
             earlier = case.nights[got.job]
             is_alike = (earlier.cohort, earlier.user, earlier.options) == (night.cohort, night.user, night.options)
             is_whole = got.found and not got.region and not got.samples and not earlier.subset
+            is_alike &= got.of_changes == earlier.tells_changes
             if is_alike and is_whole and got.user == night.user and got.job < night.job and got.start < night.end:
-                published.add(got.job)
-                if got.status == 0 and got.end < night.start and not case.is_removed(got.job, night.end):
-                    confirmed.add(got.job)
-        allowed = {night.since} if night.since else {job for job in published if job >= max(confirmed)}
+                published.add((got.of_changes, got.job))
+                if got.status == 0 and got.end < night.start:
+                    confirmed.add((got.of_changes, got.job))
+        allowed = {one[1] for one in published if one >= max(confirmed)} if night.since is None else {night.since}
         if since not in allowed:
             yield f"{describe(delivery)} tells the changes since job {since}, and not one of {sorted(allowed)}"
+
+
+@promise
+def whoever_applies_her_changes_in_order_has_the_cohort(case: Case) -> Iterator[str]:
+    """She applies every folder that appears, whatever its options. With `--since` she says herself what she has."""
+    for any_night in {(night.cohort, night.user): night for night in case.nights.values()}.values():
+        has: set[str] | None = None
+        folders = {one.job: one for one in case.own_deliveries(any_night) if one.of_changes and one.found}
+        for job, delivery in folders.items():
+            night, changes = case.nights[job], listed(delivery)
+            cohorts = [set(counted_by(night, held)) for held in case.possible[job]]
+            if has is None:
+                # Her first changes may follow a whole output.
+                first = named_baseline(delivery)
+                starts = [set(counted_by(case.nights[first], held)) for held in case.possible.get(first, [])]
+                has = min(starts, key=lambda start: applied(start, changes) not in cohorts, default=set())
+            has = applied(has, changes)
+            if has not in cohorts:
+                if night.since is None:
+                    yield f"after {describe(delivery)} she is wrong about {sorted(has ^ cohorts[-1])}"
+                has = cohorts[-1]
 
 
 @promise
@@ -189,6 +229,8 @@ def no_night_fails_without_a_cause(case: Case) -> Iterator[str]:
         # Or it may take away a sample that was chosen.
         lacks_one = not all(has_subset(night, held) for held in case.holdings(night.cohort, night.start, night.accepted))
         is_overtaken |= lacks_one and any(name in night.error for name in night.subset)
+        if "give --since" in night.error and night.since is None and has_cause_to_ask(case, night):
+            continue
         if not is_readers and not is_overtaken and not (is_repeat and "token" in night.error):
             yield f"the night of {night.user} at {night.start:.1f} s, job {night.job}, failed: {night.error}"
 
@@ -270,6 +312,25 @@ def a_withdrawn_sample_is_erased_once_no_output_has_her(case: Case) -> Iterator[
         yield from (f"{trace} is left" for trace in erasure.traces)
 
 
+def has_cause_to_ask(case: Case, night: Night) -> bool:
+    """Whether the job that its changes would count from may be gone, or its user may have had something after that."""
+    tried = [one for one in case.own_deliveries(night) if one.start < night.end and one.job != night.job]
+    alike = [one for one in tried if case.nights[one.job].options == night.options and not case.nights[one.job].subset]
+    confirmed = [(one.of_changes, one.job) for one in alike if one.status == 0 and one.end < night.start]
+    _, last = max(confirmed, default=(False, 0))
+    return case.is_removed(last, night.end) or any(one.job > last and (one.of_changes or one in alike) for one in tried)
+
+
+def applied(samples: set[str], changes: dict[str, str]) -> set[str]:
+    return {name for name in samples | set(changes) if changes.get(name) != "withdrawn"}
+
+
+def listed(delivery: Delivery) -> dict[str, str]:
+    """What `changes.tsv` says of each sample."""
+    rows = (line.partition("\t") for line in delivery.found.get("changes", "").splitlines()[2:])
+    return {name: change for name, _, change in rows}
+
+
 def named_baseline(delivery: Delivery) -> int:
     """The job that `changes.tsv` names, or 0."""
     number = delivery.found.get("changes", "").partition("\n")[0].removeprefix("#since\tjob-")
@@ -311,7 +372,7 @@ def chances(case: Case) -> dict[str, int]:
     of_alleles = [asked for asked in answered if asked.question["alleles"]]
     of_guests = [asked for asked in case.look_ups if asked.user == "guest" and asked.job]
     moved = [call.get("bytes", {}) for call in case.record.calls("nodes")]
-    listed = [dataset for call in case.record.calls("ls") for dataset in call.get("datasets", [])]
+    datasets = [dataset for call in case.record.calls("ls") for dataset in call.get("datasets", [])]
     return dict(Counter(f"look-ups of {asked.question['kind']}" for asked in answered)) | {
         "look-ups of alleles without a row": sum(all(case.needs_pileups(asked)) for asked in of_alleles),
         "look-ups of what is new": sum(bool(asked.question["new_since"]) for asked in answered),
@@ -322,7 +383,7 @@ def chances(case: Case) -> dict[str, int]:
         "look-ups of guests": sum(bool(asked.found) for asked in of_guests),
         "guests who asked for pileups": sum(all(case.needs_pileups(asked)) for asked in of_guests),
         "most bytes of spare runs in a term": max((sent.get("spare_run", 0) for sent in moved), default=0),
-        "most stand-ins of a cohort": max((dataset.get("stand_ins", 0) for dataset in listed), default=0),
+        "most stand-ins of a cohort": max((dataset.get("stand_ins", 0) for dataset in datasets), default=0),
         "lost disks": sum(fault.words[0] == "lose-disk" for fault in case.record.all(Fault)),
         "pieces": sum(bool(delivery.region or delivery.samples) for delivery in folders),
         "folders of guests": sum(delivery.user == "guest" for delivery in folders),

@@ -56,7 +56,7 @@ CHANGES = changes("job-1", "al\twithdrawn\nbo\tadded\ncy\tchanged\n", bo="b", cy
 # The second night's client is killed, so the third tells its changes again.
 HONEST = [
     Holding("cohort", 0, 1, {"1": {"al": "a"}, "2": {"cy": "c"}}),
-    night(1, 10),
+    night(1, 10, tells_changes=False),
     delivery(1, 12, FIRST),
     Holding("cohort", 20, 21, {"2": {"cy": "c"}, "3": {"bo": "b", "cy": "d"}}),
     night(2, 30),
@@ -84,6 +84,7 @@ HONEST = [
     delivery(6, 65, {"variants": table(cy="cd")}),
     night(7, 63, subset=["al"], error="the input lacks al"),
 ]
+WITHOUT_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}})
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
         [delivery(1, 50, SECOND)],
@@ -108,6 +109,11 @@ FORGERIES = {
         [night(4, 50), delivery(4, 52, CHANGES)],
         [night(4, 50, since=1), delivery(4, 52, changes("job-3", ""))],
     ],
+    judge.whoever_applies_her_changes_in_order_has_the_cohort: [
+        # Nothing says that `bo` has left, after a night that starts from nothing or counts from a whole output.
+        [WITHOUT_BO, night(8, 72, options="fraction"), delivery(8, 74, changes("none", "cy\tadded\n"))],
+        [WITHOUT_BO, night(8, 72), delivery(8, 74, SECOND), night(9, 76), delivery(9, 78, changes("job-8", ""))],
+    ],
     judge.a_folder_and_status_0_come_together_and_nothing_else_stays: [
         [delivery(3, 50, None)],
         [delivery(3, 50, SECOND, status=1)],
@@ -119,6 +125,7 @@ FORGERIES = {
     ],
     judge.no_night_fails_without_a_cause: [
         [night(4, 50, error="a blob is missing")],
+        [night(4, 50, error="give --since none")],
         [night(4, 50, subset=["bo"], error="the input lacks bo")],
         [night(None, 50, error="only its owner may")],
         [night(4, 50, error="the sample sheet lacks a file")],

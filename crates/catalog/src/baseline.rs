@@ -1,6 +1,6 @@
 //! The earlier job since which a job tells its [changes](sluice_protocol::Changes).
 //!
-//! A version of the same cohort store is compared by its members, and one of a wider store by its ledger. An ordinary output is compared by its
+//! A version of the same cohort store is compared by its members, and one of another store by its ledger. An ordinary output is compared by its
 //! [provenance](crate::Provenance), from which each label gets the digest that a store would give her.
 
 use crate::access::Caller;
@@ -8,8 +8,8 @@ use crate::bases::FileKeys;
 use crate::cohort::{MemberKey, Version, cohort_of};
 use crate::{MetaState, Provenance, hash_of};
 use sluice_protocol::{
-    Action, BasePart, Baseline, CohortUse, ContentHash, Input, JobId, JobSpec, LEDGER, Labelling,
-    Refusal, Resource, Since,
+    Action, BasePart, Baseline, CohortUse, ContentHash, DataFile, FileKey, Input, JobId, JobSpec,
+    LEDGER, Labelling, Members, Refusal, Resource, Since,
 };
 use std::collections::BTreeMap;
 
@@ -53,7 +53,9 @@ impl MetaState {
             store.versions().get(&earlier).or(store.head().filter(|head| head.job == Some(earlier)))
         });
         let wider = || {
-            self.version_of(earlier).filter(|(store, _)| store.is_wider_than(spec))?;
+            let (store, _) = self.version_of(earlier)?;
+            let is_alike = store.is_attached() && store.spec.program.kind == spec.program.kind;
+            (is_alike && spec.inputs == [Input::Dataset(store.dataset.clone())]).then_some(())?;
             self.ledger_of(earlier).map(Known::Wider)
         };
         version
@@ -62,60 +64,68 @@ impl MetaState {
             .or_else(|| Some(Known::Provenance(self.base(earlier)?.1)))
     }
 
-    /// Refuses a job that names an earlier one with which it cannot be compared.
+    /// Refuses a job that names an earlier one with which it cannot be compared, or that must name one.
     pub fn check_since(&self, spec: &JobSpec) -> Result<(), Refusal> {
-        let Some(Since::Job(earlier)) = spec.changes else { return Ok(()) };
+        let earlier = match spec.changes {
+            Some(Since::Job(earlier)) => earlier,
+            Some(Since::LastDelivered) => return self.check_start(spec, JobId(u64::MAX)),
+            Some(Since::Start) | None => return Ok(()),
+        };
         let caller =
             Caller { user: spec.user.clone(), is_operator: spec.program.folders.is_none() };
         caller.check(self, Action::Read, &Resource::Job(earlier))?;
         self.jobs.get(&earlier).ok_or_else(|| MetaState::no_job(earlier))?;
-        self.known_of(earlier, spec).map(drop).ok_or_else(|| {
+        let is_known = self.known_of(earlier, spec).is_some() || self.remembers_version(earlier);
+        is_known.then_some(()).ok_or_else(|| {
             Refusal::invalid(format!(
                 "the samples of job {earlier} cannot be compared with this job's; give --since a job \
-                 over the same data set, with the same filters, whose output is kept"
+                 over the same data set whose output is kept, or --since none"
             ))
         })
     }
 
     /// What an unfinished job's changes are counted from, if it tells them, and a warning if that is not
-    /// the job that its user expects. `keys` are those of its files.
+    /// the job that its user expects. `members` and `keys` are those of its files.
     pub fn baseline(
         &self,
         job: JobId,
         spec: &JobSpec,
+        members: &Members,
         keys: impl FnOnce() -> FileKeys,
     ) -> Result<(Option<Baseline>, Option<String>), Refusal> {
-        let candidates = match spec.changes {
+        let (since, amended) = match spec.changes {
             None => return Ok((None, None)),
-            Some(Since::Job(earlier)) => self.check_since(spec).map(|()| vec![earlier])?,
-            Some(Since::LastDelivered) => self.delivered_before(job, spec),
+            Some(Since::Start) => return Ok((Some(Baseline::Empty), None)),
+            Some(Since::Job(earlier)) => self.check_since(spec).map(|()| (Some(earlier), None))?,
+            Some(Since::LastDelivered) => self.default_since(job, spec, members)?,
         };
-        let found =
-            candidates.iter().find_map(|&earlier| Some((earlier, self.known_of(earlier, spec)?)));
-        let since = found.as_ref().map(|(earlier, _)| earlier);
-        let warning = candidates.first().filter(|last| Some(*last) != since).map(|last| {
-            let instead = since.map_or("every sample is new".into(), |job| format!("the changes are those since job {job}"));
-            format!("the samples of job {last}, which was delivered last, are no longer known, so {instead}")
-        });
-        let lineage = |job| self.jobs.get(job).map(|record| record.lineage);
-        let unlike = since.filter(|earlier| lineage(*earlier) != lineage(&job)).map(|earlier| {
-            let had = self.had_other_options(*earlier);
+        let Some(earlier) = since else {
+            return Ok((Some(Baseline::Empty), self.passed_over(job, spec)));
+        };
+        let lineage = |job| self.jobs.get(&job).map(|record| record.lineage);
+        let unlike = (lineage(earlier) != lineage(job)).then(|| {
+            let had = self.had_other_options(earlier);
             format!("{had}, so the cells of unchanged samples may differ from its own too")
         });
-        let passed_over = candidates.is_empty().then(|| self.passed_over(job, spec)).flatten();
-        let baseline = match found {
-            None => Baseline::Empty,
-            Some((earlier, Known::Version(version))) => {
+        let baseline = match self.known_of(earlier, spec) {
+            None => self.remembered_baseline(earlier, job, members)?,
+            Some(Known::Version(version)) => {
                 let remarks = cohort_of(spec).map(|cohort| hash_of(&cohort.remarks));
                 let summary =
                     version.summaries.first().filter(|_| remarks != Some(version.remarks));
-                Baseline::Version(earlier, version.members.clone(), summary.copied())
+                let members = amended.unwrap_or_else(|| version.members.clone());
+                Baseline::Version(earlier, members, summary.copied())
             }
-            Some((earlier, Known::Wider(blobs))) => Baseline::Wider(earlier, blobs),
-            Some((earlier, Known::Provenance(provenance))) => {
+            Some(Known::Wider(blobs)) => Baseline::Wider(earlier, blobs),
+            Some(Known::Provenance(provenance)) => {
                 let (files, mut digests) = (self.input_of(job, spec)?, BTreeMap::<_, u64>::new());
-                for (place, old_key, labelling) in provenance.files_among(&keys()) {
+                let among = provenance.files_among(&keys()).into_iter();
+                let as_adopted = provenance.files_among(&self.keys_if_adopted(job, &files));
+                for ((place, old_key, labelling), (other_place, ..)) in among.zip(as_adopted) {
+                    let place = place.or(other_place);
                     let key = place.and_then(|place| MemberKey::of(files[place]));
+                    // The copy that was sent has been hashed since, with the stamp that it had then.
+                    let labelling = &labelling.without_premises_of_sent_copies();
                     let identity =
                         identity(key.as_ref().map_or(&old_key.0[..], |key| &key.0), labelling);
                     for label in &labelling.labels {
@@ -126,7 +136,16 @@ impl MetaState {
                 Baseline::Output(earlier, digests.into(), provenance.remarks.clone())
             }
         };
-        Ok((Some(baseline), warning.or(unlike).or(passed_over)))
+        Ok((Some(baseline), unlike))
+    }
+
+    /// The keys that a job's uploads had, if they were adopted at first.
+    fn keys_if_adopted(&self, job: JobId, files: &[&DataFile]) -> FileKeys {
+        let owner = self.dataset_counted_by(job).map_or("", |entry| &entry.owner);
+        FileKeys::of(files.iter().map(|&file| {
+            let key = FileKey::in_catalog(owner, file.labels.countable(file.identity()));
+            (file, vec![key], Default::default())
+        }))
     }
 
     /// A job of an earlier release has no lineage, so its options cannot be compared.
@@ -152,14 +171,5 @@ impl MetaState {
             "every sample is new, since {}; for the changes since that job, give --since {earlier}",
             self.had_other_options(earlier)
         ))
-    }
-
-    /// The user's jobs of the same lineage whose outputs were delivered, the newest first.
-    fn delivered_before(&self, job: JobId, spec: &JobSpec) -> Vec<JobId> {
-        let lineage = self.lineage(spec);
-        let earlier = self.jobs.range(..job).rev();
-        let alike = earlier
-            .filter(|(_, record)| record.lineage == lineage && record.spec.user == spec.user);
-        alike.map(|(job, _)| *job).filter(|job| self.was_delivered(*job)).collect()
     }
 }

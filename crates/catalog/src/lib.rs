@@ -15,6 +15,7 @@ pub mod bases;
 mod blob_ranges;
 pub mod checkpoint;
 pub mod cohort;
+mod deliveries;
 mod descendants;
 pub mod duplicates;
 mod edits;
@@ -138,11 +139,14 @@ pub struct JobRecord {
     pub plan: Option<Arc<JobPlan>>,
     pub checkpoint: checkpoint::Checkpoint,
     pub end: Option<(JobState, Option<String>, JobReport)>,
-    /// See [`MetaState::was_delivered`].
+    /// Whether its own user is known to have got what it was submitted for: its changes, or else its whole
+    /// output. Only such a job is [`Since::LastDelivered`], so a delivery that fails loses no sample.
     pub is_delivered: bool,
     /// The [ids](Entry::id) of those of its data sets that its user owns, or of all if she is an operator.
     #[serde(with = "encoding::since::OptionalField::<7>")]
     pub speaks_for: BTreeSet<String>,
+    #[serde(with = "encoding::since::OptionalField::<7>")]
+    pub handover: deliveries::Handover,
 }
 
 /// What decides a job's output. The rest of what its token stands for stays in its spec.
@@ -320,6 +324,8 @@ pub enum Change {
     StandIns { added: Vec<StandIn>, dropped: BTreeSet<BlobId> },
     /// Takes a step of a search for further copies of this data set's files.
     Search(String, Arc<SearchStep>),
+    /// Notes that a committed job's user begins to have its changes delivered, unless it is too late for them.
+    Delivering(JobId),
 }
 
 impl Change {
@@ -590,11 +596,8 @@ impl MetaState {
                     self.forget_worker(worker);
                 }
             }
-            Change::Delivered(job) => {
-                if let Some(record) = self.jobs.get_mut(job) {
-                    record.is_delivered = matches!(record.end, Some((JobState::Committed, ..)));
-                }
-            }
+            Change::Delivering(job) => self.begin_handover(*job),
+            Change::Delivered(job) => self.note_delivered(*job),
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
             Change::SeenDraining(workers) => {
                 let draining = workers.iter().filter(|(name, _)| self.draining.contains(name));
@@ -651,6 +654,7 @@ impl MetaState {
                 Err(Refusal::conflict(format!("job {job} reads {name}; wait for it or cancel it")))
             }
             Change::Edit(edit) => self.check_edit(edit),
+            Change::Delivering(job) => self.check_handover(*job),
             Change::Store(store, change) => self.check_store_change(*store, change),
             Change::Adoption(step) => self.check_step(step),
             Change::Share(sharing) => match &sharing.resource {
@@ -673,12 +677,6 @@ impl MetaState {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Whether a job's own user is known to have got its whole output, or its changes. Only such a job is
-    /// [`Since::LastDelivered`], so a delivery that fails, or that nobody begins, loses no sample.
-    pub fn was_delivered(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|record| record.is_delivered)
     }
 
     /// The job that an earlier submission of this spec became.
@@ -879,6 +877,7 @@ impl MetaState {
             checkpoint: Default::default(),
             end: None,
             is_delivered: false,
+            handover: self.new_handover(spec),
             speaks_for: self.spoken_for_by(spec),
         };
         self.jobs.insert(JobId(self.last_job), record);
@@ -892,7 +891,8 @@ impl MetaState {
         // A log from before there were receipts made no difference between users.
         let tells_users = !self.replays(5) || self.receipts.are_kept();
         let mut by_user = BTreeMap::new();
-        let needed = BTreeSet::from_iter(self.naming_jobs().filter(|_| !self.replays(6)));
+        let needed = self.naming_jobs().chain(self.last_deliveries());
+        let needed = BTreeSet::from_iter(needed.filter(|_| !self.replays(6)));
         for (job, record) in self.jobs.iter().filter(|(job, _)| !needed.contains(job)) {
             if record.end.is_some() && !self.datasets.contains_key(&output_name(*job)) {
                 let user = tells_users.then_some(&record.spec.user);

@@ -196,6 +196,7 @@ impl MetaState {
                 Fact::InRack { worker, place: None } => {
                     self.places.entry(worker).and_modify(|place| place.rack = None);
                 }
+                Fact::Delivery { job, .. } => self.note_begun(job),
                 Fact::Consent { .. } => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();

@@ -335,6 +335,7 @@ impl MetaState {
         {
             self.trace_former_files(&sparing);
             self.edit(&sparing);
+            self.remember_former_labels(edit);
             self.discard_withdrawn_uploads(edit);
             self.receipts.note_edit(edit);
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{
     Attachment, Consent, ContentHash, DataFile, Dataset, Edit, Fact, FileKey, FileLabels, JobId,
-    LabelRules, Location, Marked, Memo, Program, Refusal, TracedFile, name_hash,
+    LabelRules, Location, Marked, Memo, NamedBy, Program, Refusal, TracedFile, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -50,6 +50,9 @@ pub struct ConsentChange {
     state: ContentHash,
     withdrawn: FilesByLabel,
     readmitted: Vec<u64>,
+    /// All labels of the files that it drops or marks, and which jobs give them those.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub(crate) taken: (NamedBy, BTreeMap<MemberKey, Vec<String>>),
 }
 
 impl ConsentChange {
@@ -189,9 +192,10 @@ impl Entry {
             state: self.state(),
             withdrawn: BTreeMap::new(),
             readmitted: Vec::new(),
+            taken: Default::default(),
         };
         let marked = match consent {
-            Consent::Withdraw { state, labels, dropped } => {
+            Consent::Withdraw { state, labels, dropped, taken: (names, taken) } => {
                 self.check_state(*state)?;
                 let mut files = self.files_named(labels.values().flatten());
                 let named = |(name, file): (&&String, &&DataFile)| {
@@ -201,6 +205,26 @@ impl Entry {
                 for (label, names) in labels {
                     let hers = names.iter().filter_map(|name| traced.get(name).cloned());
                     change.withdrawn.insert(name_hash(label), hers.collect());
+                }
+                // A file that came during somebody's absence must be let in again when she is readmitted.
+                for (name, file) in files.iter().filter(|(name, _)| dropped.contains(**name)) {
+                    let declared = &file.labels.declared;
+                    let is_renamed = taken
+                        .get(*name)
+                        .is_none_or(|own| own.iter().any(|label| !declared.contains(label)));
+                    let absent =
+                        declared.iter().filter(|label| !is_renamed && !labels.contains_key(*label));
+                    for label in absent.map(|label| name_hash(label)) {
+                        if self.withdrawals.current.contains_key(&label) {
+                            change.withdrawn.entry(label).or_default().push(traced[*name].clone());
+                        }
+                    }
+                }
+                let labelled = |(name, file): (&&String, &&DataFile)| {
+                    MemberKey::of(file).zip(taken.get(*name).cloned())
+                };
+                if *names != NamedBy::Unrecorded {
+                    change.taken = (*names, files.iter().filter_map(labelled).collect());
                 }
                 files.retain(|name, _| !dropped.contains(*name));
                 files.into_values().cloned().collect()
@@ -344,7 +368,7 @@ impl MetaState {
                 None => {}
             }
         }
-        let (state, readmitted) = (entry.state(), Default::default());
+        let (state, (readmitted, taken)) = (entry.state(), Default::default());
         let request = crate::hash_of(&(state, &withdrawn));
         let edit = DatasetEdit {
             added: Dataset { name: name.into(), files: marked, copies: entry.dataset.copies },
@@ -353,7 +377,7 @@ impl MetaState {
             token: format!("recalled-{:x}", request.id().0),
             request,
             absences: Default::default(),
-            consent: Some(ConsentChange { state, withdrawn, readmitted }),
+            consent: Some(ConsentChange { state, withdrawn, readmitted, taken }),
         };
         if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
             self.edit_with_receipt(&edit);

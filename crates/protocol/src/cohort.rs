@@ -88,10 +88,13 @@ impl CohortSpec {
 /// The earlier job since which a job is to tell what has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Since {
-    /// The user's last one over this data set with the same options, unless its delivery is unfinished.
+    /// The last one over this data set, with the same options, whose changes the user has had delivered.
+    /// Until there is one, the last whose whole output she has had will do.
     LastDelivered,
     /// This one.
     Job(JobId),
+    /// None, so that every label is new.
+    Start,
 }
 
 /// A file that joins a store.
@@ -144,8 +147,19 @@ pub enum Baseline {
     Version(JobId, Members, Option<BasePart>),
     /// This job's output, whose labels have these [digests](Member::identity) and remarks.
     Output(JobId, Arc<BTreeMap<String, u64>>, Arc<Remarks>),
-    /// This job's version of a wider store. These are the ledger's blobs of its batches, and then its summary.
+    /// This job's version of another store of the data set. These are the ledger's blobs of its batches, and then its summary.
     Wider(JobId, Vec<BasePart>),
+    /// A version of the same store, whose output has been removed.
+    Remembered {
+        /// Its job.
+        job: JobId,
+        /// Those of its members that no withdrawal has taken.
+        members: Members,
+        /// The labels of the others.
+        former: BTreeSet<String>,
+        /// Its remarks, if they were others.
+        remarks: Option<Arc<Remarks>>,
+    },
 }
 
 /// What a reduce does in a job that works on a store. Each makes one blob of one range.
@@ -218,7 +232,9 @@ impl ReviewOrder {
         match &self.baseline {
             Some(Baseline::Version(.., summary)) => summary.as_slice(),
             Some(Baseline::Wider(_, blobs)) => blobs,
-            Some(Baseline::Empty | Baseline::Output(..)) | None => &[],
+            Some(Baseline::Empty | Baseline::Output(..) | Baseline::Remembered { .. }) | None => {
+                &[]
+            }
         }
     }
 }

@@ -124,6 +124,8 @@ pub enum Consent {
         labels: BTreeMap<String, Vec<String>>,
         /// Those of the files that have no other label.
         dropped: BTreeSet<String>,
+        /// All present labels of each of the files, where they are known, and which jobs give it those.
+        taken: (NamedBy, BTreeMap<String, Vec<String>>),
     },
     /// Count these again. Their dropped files have to be added anew.
     Readmit(BTreeSet<String>),

@@ -1,8 +1,8 @@
 //! What workers remember for the schedulers, whose log may be restored or rolled back: the rights that
-//! were taken away, the labels that were withdrawn, and who is on the roster and in which rack. To forget
-//! any of those would be unsafe.
+//! were taken away, the labels that were withdrawn, the changes that were delivered, and who is on the
+//! roster and in which rack. To forget any of those would be unsafe.
 
-use crate::{ContentHash, Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
+use crate::{ContentHash, JobId, Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,6 +48,15 @@ pub enum Fact {
         label: u64,
         /// All of her files, unless she is readmitted.
         files: Option<Vec<TracedFile>>,
+    },
+    /// A user has begun to have a job's changes delivered.
+    Delivery {
+        /// Her name.
+        user: String,
+        /// The name of the job's data set.
+        dataset: String,
+        /// The job.
+        job: JobId,
     },
 }
 
@@ -114,13 +123,18 @@ impl Memo {
         }
     }
 
-    /// Keeps the latest word on each label. If those are too many, the owner who has the most loses her oldest.
+    /// Keeps the latest word on each label, and the latest delivery of each data set. If those are too many,
+    /// the user who has the most loses her oldest.
     fn trim_consents(all: &mut Vec<Memo>) {
         let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
         let mut by_owner = BTreeMap::<_, (u64, Vec<_>)>::new();
         for memo in all.iter().rev() {
-            let Fact::Consent { owner, dataset, label, .. } = &memo.fact else { continue };
-            if labels.insert((memo.id.0, dataset, label)) {
+            let (owner, dataset, label) = match &memo.fact {
+                Fact::Consent { owner, dataset, label, .. } => (owner, dataset, Some(label)),
+                Fact::Delivery { user, dataset, .. } => (user, dataset, None),
+                _ => continue,
+            };
+            if labels.insert((memo.id.0, owner, dataset, label)) {
                 let ((bytes, hers), size) =
                     (by_owner.entry(owner).or_default(), encoded_size(memo));
                 (*bytes, total) = (*bytes + size, total + size);

@@ -115,7 +115,9 @@ pub enum Request {
     },
     /// Record that a `job`'s whole output, or its changes, have been published. That counts only if the
     /// job is the caller's own. An operator speaks for this `user`. Answered by [`Reply::Done`].
-    Delivered { job: JobId, user: String },
+    /// Before it delivers changes, a client sends this with `is_done` false, which is refused if a later
+    /// night has taken their place.
+    Delivered { job: JobId, user: String, is_done: bool },
     /// Describe the job whose output has this name, or the job that the data set of this name stands for.
     /// Answered by [`Reply::Topic`].
     Topic(String),

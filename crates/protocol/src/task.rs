@@ -108,6 +108,22 @@ pub struct Labelling {
 }
 
 impl Labelling {
+    /// The upper half of each premise of a split that [`MapTask::is_unchecked`]. Premises are stored as
+    /// bare numbers, so nothing else can tell their kind.
+    const SENT_COPY: u64 = 0x73656e74;
+
+    /// Such a premise. With a `random` number it does not recur.
+    pub fn premise_of_sent_copy(random: u32) -> u64 {
+        Labelling::SENT_COPY << 32 | u64::from(random)
+    }
+
+    /// The same without those.
+    pub fn without_premises_of_sent_copies(&self) -> Labelling {
+        let mut rest = self.clone();
+        rest.premises.retain(|premise| premise >> 32 != Labelling::SENT_COPY);
+        rest
+    }
+
     /// Whether it has all that the other has.
     pub fn includes(&self, other: &Labelling) -> bool {
         other.labels.is_subset(&self.labels) && other.premises.is_subset(&self.premises)
@@ -558,4 +574,12 @@ pub struct JobHoldings {
     pub received: Vec<(MapOutputId, Partition)>,
     /// Parts made here.
     pub parts: Vec<Part>,
+}
+
+#[cfg(test)]
+#[test]
+fn only_the_premise_of_a_sent_copy_is_left_out() {
+    let premises = [7, Labelling::premise_of_sent_copy(7)].into();
+    let labelling = Labelling { premises, ..Labelling::default() };
+    assert_eq!(labelling.without_premises_of_sent_copies().premises, [7].into());
 }

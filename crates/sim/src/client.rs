@@ -173,6 +173,14 @@ impl World {
                 client.attachments.iter().for_each(|put| client.script.push_front(put.clone()));
                 return self.ask(node);
             }
+            // Her first night with new options must say where it starts.
+            Err(refusal)
+                if refusal.reason.contains("were for other options")
+                    && let Some(Request::Submit(spec)) = client.script.front_mut() =>
+            {
+                spec.changes = Some(sluice_protocol::Since::Start);
+                return self.ask(node);
+            }
             Err(refusal) => panic!("a sound request was refused for good: {refusal}"),
         };
         match (client.script.pop_front(), reply) {
@@ -186,7 +194,11 @@ impl World {
                     );
                 }
                 if client.records_delivery && status.state == JobState::Committed {
-                    client.script.push_front(Request::Delivered { job, user: status.user.clone() });
+                    client.script.push_front(Request::Delivered {
+                        job,
+                        user: status.user.clone(),
+                        is_done: true,
+                    });
                 }
                 if let Some(output) = status.output.filter(|_| client.fetches) {
                     client.script.push_front(Request::Dataset(output));

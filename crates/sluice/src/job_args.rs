@@ -8,8 +8,8 @@ use sluice_client::{Deliver, Destination};
 use sluice_mapreduce::{Host, OutputFormat, Registry};
 use sluice_protocol::units::parse_bytes;
 use sluice_protocol::{
-    AdoptOptions, Copies, DataFile, FileKind, Input, JobId, JobSpec, Location, NewAdoption,
-    OnDemand, Program, Reuse, Since, Subfolders,
+    AdoptOptions, Copies, DataFile, FileKind, Input, JobSpec, Location, NewAdoption, OnDemand,
+    Program, Reuse, Since, Subfolders,
 };
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -50,10 +50,10 @@ pub struct JobArgs {
     // See journal/cohort-store.md.
     #[arg(long, value_name = "WHAT", default_value = "all", value_parser = deliver())]
     pub deliver: Deliver,
-    /// The job that changes are counted from [default: the last that you have had delivered, of those
-    /// with this data set and these options]
-    #[arg(long, value_name = "JOB", value_parser = crate::args::job_id)]
-    since: Option<JobId>,
+    /// The job that changes are counted from, or none to call every sample new [default: the last
+    /// whose changes you have had delivered, of those with this data set and these options]
+    #[arg(long, value_name = "JOB", value_parser = since)]
+    since: Option<Since>,
     /// The largest split [default: the planner's choice]
     #[arg(long, value_name = "BYTES", value_parser = nonzero_bytes, help_heading = "Scheduling")]
     pub split_size: Option<u64>,
@@ -423,12 +423,16 @@ impl Submission {
                 Some(Ok(spec)) => sluice_protocol::CohortUse::Fit(spec.into()),
             },
             changes: (self.args.deliver == Deliver::Changes)
-                .then_some(self.args.since.map_or(Since::LastDelivered, Since::Job)),
+                .then_some(self.args.since.unwrap_or(Since::LastDelivered)),
         };
         let source = |file: &OnDemand| Some((file.hash, job.on_demand_source(file.hash)?));
         let sources = spec.program.on_demand.iter().filter_map(source).collect();
         Ok(OpenedJob { spec, format: job.output_format(), sources })
     }
+}
+
+fn since(text: &str) -> Result<Since, String> {
+    if text == "none" { Ok(Since::Start) } else { crate::args::job_id(text).map(Since::Job) }
 }
 
 fn reuse() -> impl TypedValueParser<Value = Reuse> {

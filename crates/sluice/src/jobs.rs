@@ -129,7 +129,7 @@ async fn follow(
     client.timeout = Duration::MAX;
     let outcome = match (&status.output, destination) {
         (Some(name), Some(destination)) if upload.finish(client, name).await => {
-            delivered(&status, &destination)
+            as_recorded(client, &status, &destination).await
         }
         (_, destination) => deliver(client, &status, destination, registry).await,
     };
@@ -148,7 +148,7 @@ pub async fn deliver(
         (JobState::Committed, _, None) => Outcome::new(status, show::status(status)),
         (JobState::Committed, Some(output), Some(destination)) => {
             match client.fetch(output, &destination, registry).await {
-                Ok(()) => delivered(status, &destination),
+                Ok(()) => as_recorded(client, status, &destination).await,
                 Err(error) => Outcome::new(status, "").failing(anyhow!(error).context(format!(
                     "job {job} is committed, but was not fetched to {} (`sluice fetch {job} -o \
                      DIR{}` tries again)",
@@ -161,9 +161,24 @@ pub async fn deliver(
     }
 }
 
+/// Only the cluster knows whether a delivery counts for later changes, since that depends on whose it was.
+async fn as_recorded(
+    client: &mut Client,
+    status: &JobStatus,
+    destination: &Destination,
+) -> Outcome {
+    let (mut status, may_count) =
+        (status.clone(), status.delivered.is_some() && destination.delivers(status));
+    if may_count
+        && let Ok(Ok(now)) = tokio::time::timeout(CANCEL_TIMEOUT, client.status(status.job)).await
+    {
+        status.delivered = now.delivered;
+    }
+    delivered(&status, destination).having_delivered(may_count)
+}
+
 pub fn delivered(status: &JobStatus, destination: &Destination) -> Outcome {
     let folder = destination.path().to_string_lossy();
-    let status = &JobStatus { delivered: status.delivered.map(|_| true), ..status.clone() };
     Outcome::new(status, format!("{}output is in {folder}", show::status(status)))
         .with("folder", folder)
 }

@@ -17,6 +17,8 @@ pub struct Outcome {
     /// What the text warns of. Beside JSON it goes to standard error.
     warnings: Vec<String>,
     error: Option<anyhow::Error>,
+    /// Whether an output has been published, and counts as delivered.
+    has_delivered: bool,
 }
 
 impl Outcome {
@@ -41,6 +43,11 @@ impl Outcome {
 
     pub fn warning(self, warnings: Vec<String>) -> Outcome {
         Outcome { warnings, ..self }
+    }
+
+    /// From a delivery on, the command must not fail: its repeat would replace the changes by empty ones.
+    pub fn having_delivered(self, has_delivered: bool) -> Outcome {
+        Outcome { has_delivered, ..self }
     }
 
     pub fn is_success(&self) -> bool {
@@ -127,6 +134,10 @@ pub fn report(result: anyhow::Result<Outcome>, as_json: bool) -> ExitCode {
         if as_json { Value::Object(outcome.json).to_string() } else { printable(&outcome.text) };
     let written = if text.is_empty() { Ok(()) } else { writeln!(stdout(), "{}", text.trim_end()) };
     match written {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe && outcome.has_delivered => {
+            say(format_args!("warning: the output is delivered, but standard output: {error}"));
+            ExitCode::from(status)
+        }
         Err(error) if error.kind() != ErrorKind::BrokenPipe => {
             say(format_args!("error: standard output: {error}"));
             ExitCode::FAILURE

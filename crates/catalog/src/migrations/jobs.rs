@@ -36,6 +36,7 @@ impl Migrate for JobRecord {
             checkpoint: Default::default(),
             end: self.end.map(|(state, message, report)| (state, message, report.migrate())),
             is_delivered: false,
+            handover: Default::default(),
             speaks_for: Default::default(),
         }
     }

@@ -21,6 +21,8 @@ pub(super) struct Naming {
     pub state: ContentHash,
     /// The job whose names they have.
     pub job: Option<JobId>,
+    /// Where those come from.
+    pub names: NamedBy,
     /// Whether that job is known to have passed over no part of its files.
     pub has_read_all: bool,
     pub files: Vec<NamedFile>,
@@ -216,6 +218,7 @@ impl Client {
         Ok(Some(Naming {
             state,
             job: leading.map(|job| job.job),
+            names: leading.map_or(NamedBy::Files, |job| job.names),
             has_read_all: leading.is_some_and(|job| job.stands_for_dataset),
             files,
             missed_sheet,

@@ -171,6 +171,7 @@ impl Naming {
         let labels = leaving.labels;
         let mut done = Withdrawal { unknown_files: self.doubtful_files(), ..Withdrawal::default() };
         let mut files = BTreeMap::from_iter(labels.iter().map(|label| (label.clone(), Vec::new())));
+        let mut taken = BTreeMap::new();
         let shown = self.files.iter().filter(|file| file.is_shown());
         for file @ NamedFile { name, declared, labels: own, .. } in shown {
             let hers = Vec::from_iter(own.iter().filter(|label| labels.contains(*label)));
@@ -182,6 +183,11 @@ impl Naming {
             }
             hers.into_iter()
                 .for_each(|label| files.entry(label.clone()).or_default().push(name.clone()));
+            if file.is_counted || leaving.empties(file) {
+                let present =
+                    own.iter().filter(|label| !leaving.earlier.contains(&name_hash(label)));
+                taken.insert(name.clone(), present.cloned().collect());
+            }
             match leaving.empties(file) {
                 true => done.dropped_files.insert(name.clone()),
                 false => done.kept_files.insert(name.clone()),
@@ -192,6 +198,7 @@ impl Naming {
                 state: self.state,
                 labels: files,
                 dropped: done.dropped_files.clone(),
+                taken: (self.names, taken),
             },
             done,
         )
@@ -305,17 +312,26 @@ impl Client {
         done.ungrouped_files = ungrouped_files;
         self.change(Request::Consent { name: name.into(), token: own_token(), consent }).await?;
 
-        let after = self.descendants(name, labels).await?;
-        done.untraced_outputs = after.untraced;
-        for job in after.jobs {
-            let sighting = Sighting::new(self.listing(&job, registry).await?, labels, &known);
-            done.outputs.extend(sighting.judge(
-                &job,
-                labels,
-                registry.labels_format(&job.kind).is_some(),
-            ));
-        }
-        Ok(done)
+        let traced = async {
+            let after = self.descendants(name, labels).await?;
+            done.untraced_outputs = after.untraced;
+            for job in after.jobs {
+                let sighting = Sighting::new(self.listing(&job, registry).await?, labels, &known);
+                let heeds = registry.labels_format(&job.kind).is_some();
+                done.outputs.extend(sighting.judge(&job, labels, heeds));
+            }
+            Ok(done)
+        };
+        // Other kinds of error say that nothing has changed.
+        traced.await.map_err(|error| {
+            let why = match error {
+                Error::Unreachable(_) => "the cluster cannot be reached".into(),
+                error => error.to_string(),
+            };
+            Error::Local(format!(
+                "the withdrawal is made, but its outputs were not traced ({why}); repeat the command"
+            ))
+        })
     }
 
     /// Reads the files whose fate turns on undeclared records, and gives their label to those that have some.

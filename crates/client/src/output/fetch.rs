@@ -6,7 +6,7 @@ use crate::output::destination::LOST_WRITE;
 use crate::output::export::Output;
 use crate::output::files::verbatim;
 use crate::transfer::download::below;
-use crate::{Client, Destination, Notice, StagingFolder};
+use crate::{Client, Deliver, Destination, Notice, StagingFolder};
 use sluice_mapreduce::{Host, Manifest, Registry};
 use sluice_protocol::{Dataset, JobId, JobStatus, Program, Request};
 use sluice_storage::rendered_differently;
@@ -14,6 +14,13 @@ use std::time::Duration;
 
 /// Once its output is published, a command waits so long for the cluster to record that.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Destination {
+    /// Whether it gets what a job was submitted for, so that later changes may count from that job.
+    pub fn delivers(&self, job: &JobStatus) -> bool {
+        self.format.is_none() && (self.deliver == Deliver::Changes) == job.tells_changes
+    }
+}
 
 impl Client {
     /// Fetches a data set. If it is a job's output, `registry` must know that job.
@@ -44,6 +51,9 @@ impl Client {
             let output = (dataset.clone(), program.clone());
             let mut delivery = Delivery::begin(self, output, true, &destination, registry).await?;
             delivery.output.is_version = status.is_version;
+            if is_first_try && status.tells_changes && destination.delivers(&status) {
+                self.report_delivery(&status, false).await?;
+            }
             let is_taken_over = std::mem::take(&mut is_first_try) && delivery.is_taken_over();
             let why = match delivery.finish(self).await {
                 Ok(()) => break,
@@ -68,8 +78,8 @@ impl Client {
             (self.observer)(Notice::Detour(format!("{why}, so this machine does it all")));
             destination.through_client = true;
         }
-        if destination.format.is_none() {
-            self.record_delivery(&status).await;
+        if destination.delivers(&status) {
+            self.confirm_delivery(&status).await;
         }
         Ok(())
     }
@@ -78,12 +88,23 @@ impl Client {
         self.status(job_of(name).ok_or_else(|| not_an_output(name))?).await
     }
 
-    /// Tells the cluster that an output is published, if a later job may count its changes from this one.
-    pub(crate) async fn record_delivery(&mut self, &JobStatus { job, delivered, .. }: &JobStatus) {
-        if delivered != Some(false) {
-            return;
+    async fn report_delivery(&mut self, status: &JobStatus, is_done: bool) -> Result<()> {
+        if status.delivered != Some(false) {
+            return Ok(());
         }
-        let recorded = self.change(Request::Delivered { job, user: self.user.clone() });
+        self.change(Request::Delivered { job: status.job, user: self.user.clone(), is_done }).await
+    }
+
+    /// Follows the publication of a whole output, which is no delivery of a job that tells its changes.
+    pub(crate) async fn record_delivery(&mut self, status: &JobStatus) {
+        if !status.tells_changes {
+            self.confirm_delivery(status).await;
+        }
+    }
+
+    /// Tells the cluster that an output is published, if a later job may count its changes from this one.
+    async fn confirm_delivery(&mut self, status: &JobStatus) {
+        let (job, recorded) = (status.job, self.report_delivery(status, true));
         if !matches!(tokio::time::timeout(RECORD_TIMEOUT, recorded).await, Ok(Ok(()))) {
             crate::warn(&format!(
                 "the cluster has not confirmed that job {job} is delivered, so the next --deliver \

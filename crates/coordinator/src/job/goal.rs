@@ -268,6 +268,7 @@ impl NewSummaries {
             Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
                 Some(*job)
             }
+            Baseline::Remembered { job, .. } => Some(*job),
             Baseline::Empty => None,
         }
     }
@@ -287,7 +288,9 @@ impl NewSummaries {
     pub fn all_members(&self) -> Members {
         let all = self.summed_members();
         match &self.order.baseline {
-            Some(Baseline::Version(_, members, _)) => all.union(members),
+            Some(Baseline::Version(_, members, _) | Baseline::Remembered { members, .. }) => {
+                all.union(members)
+            }
             _ => all,
         }
     }

@@ -263,11 +263,12 @@ impl Leader {
                 self.render_ahead.begin(&self.cluster, job, format);
                 Reply::Done
             }
-            Request::Delivered { job, user: named } => {
+            Request::Delivered { job, user: named, is_done } => {
                 let JobStatus { user: owner, state, delivered, .. } = self.status(job)?;
                 let is_own = owner == if caller.is_operator { named } else { user };
                 if is_own && state == JobState::Committed && delivered == Some(false) {
-                    return self.change(request_id, Change::Delivered(job));
+                    let change = if is_done { Change::Delivered } else { Change::Delivering };
+                    return self.change(request_id, change(job));
                 }
                 Reply::Done
             }

@@ -108,7 +108,7 @@ fn reads_of_the_job() -> Vec<Request> {
         Request::Trace(JobId(1)),
         Request::RenderAhead { job: JobId(1), format: "tsv".into() },
         Request::FinishedParts { job: JobId(1), from: 0 },
-        Request::Delivered { job: JobId(1), user: "ada".into() },
+        Request::Delivered { job: JobId(1), user: "ada".into(), is_done: true },
         Request::Dataset("job-1".into()),
         Request::Dataset(ATTACHMENT.into()),
         Request::Fetch(vec![PART]),

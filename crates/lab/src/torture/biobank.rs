@@ -42,14 +42,11 @@ impl Analyst<'_> {
             let Answer::Done = self.client.insist(&ask, &more)? else { continue };
             let (mut files, mut versions, mut option) =
                 (Files::from_iter(founders), Vec::new(), OPTIONS[0]);
-            let mut heads = Vec::new();
             for _ in 0..NIGHTS {
                 if arena.is_ending() {
                     return Ok(());
                 }
-                if let Some(job) =
-                    self.make_version(&name, &files, option, versions.last(), &mut heads)?
-                {
+                if let Some(job) = self.make_version(&name, &files, option, versions.last())? {
                     versions.push((job, files.clone()));
                 }
                 while versions.len()
@@ -75,15 +72,13 @@ impl Analyst<'_> {
         Ok(())
     }
 
-    /// Returns the job, if it has committed. Its changes are those since the `last` output that is kept. Without
-    /// one, the store may still know the job that made its head, which is one of `heads`.
+    /// Returns the job, if it has committed. Its changes are those since the `last` output that is kept.
     fn make_version(
         &mut self,
         name: &str,
         files: &Files,
         option: &str,
         last: Option<&(JobId, Files)>,
-        heads: &mut Vec<(JobId, Files)>,
     ) -> Result<Option<JobId>> {
         let arena = self.client.arena;
         let (work, scratch) = (arena.next_night(), tempfile::tempdir_in(&arena.scratch)?);
@@ -96,29 +91,15 @@ impl Analyst<'_> {
             ))
         };
         let (expected, whole) = count_here(files.iter().cloned().collect(), "whole")?;
-        let baselines = match last {
-            Some(_) => vec![last],
-            None => heads.iter().map(Some).chain([None]).collect(),
-        };
-        let mut changes = Vec::new();
-        for baseline in baselines {
-            let (since, earlier) = baseline
-                .map_or(("none".into(), Files::new()), |(job, files)| {
-                    (output_of(*job), files.clone())
-                });
-            let changed = BTreeSet::from_iter(
-                files.symmetric_difference(&earlier).map(|file| sample_of(file)),
-            );
-            let fresh = Vec::from_iter(
-                files.iter().filter(|file| changed.contains(&sample_of(file))).cloned(),
-            );
-            let fresh = (!fresh.is_empty()).then(|| count_here(fresh, &since)).transpose()?;
-            changes.push(digest_of_changes(
-                &since,
-                &whole,
-                fresh.as_ref().map(|(_, vcf)| vcf.as_path()),
-            )?);
-        }
+        let (since, earlier) = last
+            .map_or(("none".into(), Files::new()), |(job, files)| (output_of(*job), files.clone()));
+        let changed =
+            BTreeSet::from_iter(files.symmetric_difference(&earlier).map(|file| sample_of(file)));
+        let fresh =
+            Vec::from_iter(files.iter().filter(|file| changed.contains(&sample_of(file))).cloned());
+        let fresh = (!fresh.is_empty()).then(|| count_here(fresh, &since)).transpose()?;
+        let changes =
+            vec![digest_of_changes(&since, &whole, fresh.as_ref().map(|(_, vcf)| vcf.as_path()))?];
         arena.recorder.history().outputs.insert(work, expected);
         arena.recorder.history().changes.insert(work, changes);
 
@@ -126,16 +107,12 @@ impl Analyst<'_> {
         let tells_changes = last.is_none() || self.random.random_bool(0.8);
         if tells_changes {
             more.push("--deliver=changes".into());
-            more.extend(last.map(|(job, _)| format!("--since={job}")));
+            more.push(format!("--since={since}"));
         }
         let Some(job) = self.submit_as_it_is(work, "installments", &more)? else { return Ok(None) };
         if self.follow(job)? != Some(JobState::Committed) {
             return Ok(None);
         }
-        if tells_changes {
-            heads.clear();
-        }
-        heads.push((job, files.clone()));
         if tells_changes {
             self.look_up(
                 (job, work),

@@ -206,6 +206,13 @@ impl<'a> Census<'a> {
         match &order.baseline {
             None | Some(Baseline::Empty) => {}
             Some(Baseline::Version(_, members, _)) => baseline = members,
+            Some(Baseline::Remembered { members, former, .. }) => {
+                baseline = members;
+                // Any number will do for a file that is gone, so long as it changes her digest.
+                for name in former {
+                    labels.entry(name.as_str()).or_default().add_to_baseline(1);
+                }
+            }
             Some(Baseline::Wider(..)) => {
                 for member in stored_baseline.ok_or_else(malformed)?.stored_members()? {
                     for name in member.labels {
@@ -241,6 +248,8 @@ impl<'a> Census<'a> {
         let job = summarizer(job)?;
         let earlier = match &self.order.baseline {
             Some(Baseline::Output(.., remarks)) => &**remarks,
+            Some(Baseline::Remembered { remarks: Some(remarks), .. }) => &**remarks,
+            Some(Baseline::Remembered { remarks: None, .. }) => return Ok(()),
             Some(Baseline::Version(.., Some(_)) | Baseline::Wider(..)) => {
                 &job.remarks_in(baseline.ok_or_else(malformed)?.summary())?
             }
@@ -282,6 +291,7 @@ impl<'a> Census<'a> {
     fn changes(&self) -> Option<Changes> {
         let since = match self.order.baseline.as_ref()? {
             Baseline::Empty => None,
+            Baseline::Remembered { job, .. } => Some(*job),
             Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
                 Some(*job)
             }

@@ -115,7 +115,15 @@ impl World {
 
     /// Whether a job fails only because its user may not write to the store.
     pub(crate) fn is_turned_away(&self, job: JobId, reason: &str) -> bool {
-        self.quorum.meta.jobs[&job].spec.user == READER && reason.contains("only its owner")
+        let jobs = &self.quorum.meta.jobs;
+        // A night may ask where to count from, but only on account of a job that its user has had delivered.
+        let is_its_cause = |earlier: &JobId| {
+            jobs[earlier].spec.user == jobs[&job].spec.user
+                && reason.contains(&format!(" of job {earlier}, "))
+        };
+        jobs[&job].spec.user == READER && reason.contains("only its owner")
+            || reason.contains("give --since")
+                && self.checker.stores.delivered.iter().any(is_its_cause)
     }
 
     /// Follows a change that the catalog has just made.
@@ -209,6 +217,7 @@ impl World {
                 Baseline::Empty => BTreeMap::new(),
                 Baseline::Version(since, ..)
                 | Baseline::Output(since, ..)
+                | Baseline::Remembered { job: since, .. }
                 | Baseline::Wider(since, _) => {
                     assert!(stores.delivered.contains(since), "job {since} was never delivered");
                     totals(stores.expected[since].iter())
@@ -242,9 +251,10 @@ impl World {
             (None, _) => "a store made its own head",
             (_, None) => "a whole output came from a store",
             (_, Some(Baseline::Empty)) => "changes had no baseline",
-            (_, Some(Baseline::Version(..) | Baseline::Wider(..))) => {
-                "changes were told since a version"
-            }
+            (
+                _,
+                Some(Baseline::Version(..) | Baseline::Wider(..) | Baseline::Remembered { .. }),
+            ) => "changes were told since a version",
             (_, Some(Baseline::Output(..))) => "changes were told since an ordinary output",
         });
         self.marks.note(if earlier.is_empty() {

@@ -132,7 +132,9 @@ fn review(records: &Records, order: &ReviewOrder, options: &str) -> Review {
     let fresh = order.baseline.as_ref().map(|baseline| {
         let before = match baseline {
             Baseline::Empty => BTreeMap::new(),
-            Baseline::Version(_, members, _) => digests(members),
+            Baseline::Version(_, members, _) | Baseline::Remembered { members, .. } => {
+                digests(members)
+            }
             Baseline::Output(_, digests, _) => BTreeMap::clone(digests),
             Baseline::Wider(..) => unreachable!("no simulated job has a wider store"),
         };

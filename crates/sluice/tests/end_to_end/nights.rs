@@ -102,7 +102,7 @@ fn a_sample_whose_sex_is_corrected_has_changed() {
 fn a_night_with_other_options_says_why_every_sample_is_new() {
     let sandbox = cluster_and_cohort();
     let warnings = |options| run(&sandbox, "--deliver changes", options).1.warnings.concat();
-    assert_eq!(warnings(""), "");
+    run(&sandbox, "", "");
     let said = warnings("--min-alt-reads 2");
     assert!(said.contains("every sample is new") && said.ends_with("--since 1"), "{said}");
     assert_eq!(warnings("--min-alt-reads 2"), "");

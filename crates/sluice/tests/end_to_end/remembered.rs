@@ -76,3 +76,19 @@ fn a_folder_is_unshared_with_those_below_it_also_by_way_of_a_link() {
         sandbox.fails(job, "shared");
     }
 }
+
+#[test]
+fn a_restored_cluster_does_not_count_from_before_changes_that_it_has_lost() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
+    sandbox.ok("data put cohort cohort/S1.sam");
+    let night = format!("run {VARIANTS} --deliver changes --overwrite -o night data:cohort");
+    sandbox.ok(&night);
+    sandbox.ok("admin backup before");
+    sandbox.ok("data add cohort cohort/S2.sam");
+    sandbox.ok(&night);
+    wipe_and_restore(&sandbox, "before");
+    sandbox.fails(&night, "you may have the changes of job 2");
+    sandbox.ok(&format!("{night} --since none"));
+    sandbox.ok(&night);
+}

@@ -195,6 +195,7 @@ fn a_backup_finds_its_versions_after_a_merge_and_its_store_heals_after_an_erasur
         serde_json::from_value(sandbox.ok("data ls")["datasets"].take()).unwrap();
     assert_eq!((all[1].name.as_str(), all[1].copies), ("job-1", 0));
     sandbox.ok("data rm job-1");
+    sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none -o anew data:cohort"));
     night(&sandbox).reads_back(&sandbox);
     until_at_rest(&sandbox, 3);
 }

@@ -138,3 +138,15 @@ fn a_pooled_output_goes_with_her_though_her_file_was_replaced_or_dropped() {
     let outputs = sandbox.ok("data withdraw cohort S1 --outputs")["outputs"].take();
     assert_eq!([0, 1, 2].map(|job| outputs[job]["removed"] == true), [false, true, true]);
 }
+
+#[test]
+fn a_file_that_came_and_went_in_her_absence_is_let_in_when_she_is_readmitted() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/one.sam cohort/two.sam");
+    sandbox.ok("data withdraw cohort S2");
+    sandbox.ok("data add cohort cohort/mixed.sam");
+    assert_eq!(dropped(&sandbox, "S3"), json!(["mixed.sam"]));
+    sandbox.ok("data readmit cohort S2");
+    sandbox.ok("data add cohort cohort/mixed.sam");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1 S2");
+}

@@ -169,6 +169,8 @@ struct Expected<'a> {
     repeats: Repeats,
     /// How much the last job that was refused for them had taken from kept pileups.
     refused_reused_bytes: u64,
+    /// Why a night was refused until it was given `--since none`.
+    question: Option<String>,
     /// The command, less its format, its plan and its input.
     command: String,
     /// What the first run in each format wrote.
@@ -226,6 +228,7 @@ impl<'a> Expected<'a> {
             is_partial,
             repeats,
             refused_reused_bytes: 0,
+            question: None,
             command,
             texts,
             story,
@@ -238,10 +241,21 @@ impl<'a> Expected<'a> {
         let mut answer = self.sandbox.start(command).ends();
         let is_refused =
             answer["error"].as_str().is_some_and(|error| error.contains("--allow-duplicates"));
-        assert!(is_refused || self.repeats != Repeats::InAnyPlan, "{what}: it was not refused");
+        let asks = answer["error"].as_str().is_some_and(|error| error.contains("give --since"));
+        assert!(
+            is_refused || asks || self.repeats != Repeats::InAnyPlan,
+            "{what}: it was not refused"
+        );
         if is_refused && self.repeats != Repeats::None {
             self.refused_reused_bytes = answer["report"]["reused_bytes"].as_u64().unwrap_or(0);
             answer = self.sandbox.start(&format!("{command} --allow-duplicates")).ends();
+        }
+        // A night that cannot tell what its user has asks her. The caller judges whether it had cause to.
+        if let Some(error) = answer["error"].as_str().filter(|error| error.contains("give --since"))
+        {
+            self.question = Some(error.into());
+            let flag = if self.repeats == Repeats::None { "" } else { "--allow-duplicates" };
+            answer = self.sandbox.start(&format!("{command} --since none {flag}")).ends();
         }
         assert!(answer["error"].is_null(), "{what}: {answer}");
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();

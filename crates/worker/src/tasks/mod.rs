@@ -558,8 +558,10 @@ impl Runner<'_> {
 /// Stands for the copy that was really read, unless a hash vouches for what was read. A later
 /// job that reads any other then takes nothing of the file from this one's output.
 fn premise_of(task: &MapTask, input: &Input, shows_changes: bool) -> Option<u64> {
-    if task.is_unchecked || !shows_changes {
+    if !shows_changes {
         return Some(rand::random());
+    } else if task.is_unchecked {
+        return Some(sluice_protocol::Labelling::premise_of_sent_copy(rand::random()));
     }
     let stamp = input.stamp()?.stamp;
     let (_, changed) = stamp.numbers();

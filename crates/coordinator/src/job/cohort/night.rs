@@ -157,11 +157,12 @@ impl Night {
             if spec.refuses_equal_inputs && (entry.may_have_duplicates() || is_edited) {
                 refuse_equal_files(store, entry.files_for(Some(job)))?;
             }
-            let (baseline, warning) = meta.baseline(job, spec, || file_keys(cluster, job, spec))?;
+            let (baseline, warning) =
+                meta.baseline(job, spec, &coverage.members, || file_keys(cluster, job, spec))?;
             self.so_far.warnings = Vec::from_iter(warning);
             let members = coverage.members;
             if let Some(earlier) = steps::lost_baseline(cluster, store, &baseline) {
-                if meta.version_of(earlier).is_none() {
+                if meta.version_of(earlier).is_none() && store.head().is_some() {
                     cluster.propose(StoreChange::DropHead.of(id), None);
                     return Ok(Next::Wait);
                 }

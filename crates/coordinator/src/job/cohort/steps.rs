@@ -218,7 +218,9 @@ pub(super) fn lost_baseline(
     baseline: &Option<Baseline>,
 ) -> Option<JobId> {
     let earlier = match baseline {
-        Some(Baseline::Version(job, members, _)) => Some((job, store, members)),
+        Some(Baseline::Version(job, members, _) | Baseline::Remembered { job, members, .. }) => {
+            Some((job, store, members))
+        }
         Some(Baseline::Wider(job, _)) => {
             cluster.meta().version_of(*job).map(|(wider, version)| (job, wider, &version.members))
         }

@@ -27,6 +27,7 @@ pub(crate) fn forecast(cluster: &mut Cluster, spec: JobSpec) -> Result<Forecast,
         checkpoint: Default::default(),
         end: None,
         is_delivered: false,
+        handover: Default::default(),
         speaks_for: Default::default(),
     };
     let (job, stored_bytes) = match cohort::suppose(cluster, &record.spec)? {

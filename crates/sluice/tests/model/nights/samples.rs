@@ -133,7 +133,7 @@ impl Study<'_> {
             people = people.into_iter().choose_multiple(&mut self.rng, count).into_iter().collect();
             command.extend(people.iter().map(|sample| format!(" --samples '{sample}'")));
         } else if !self.options.count_mates_once {
-            plans.extend(["--deliver changes"; 4]);
+            plans.extend(["--deliver changes --since none"; 4]);
         }
         let command = format!("run variants {command} --allow-duplicates");
         let plan = pick(&mut self.rng, &plans);

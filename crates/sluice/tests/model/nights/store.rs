@@ -229,7 +229,7 @@ impl Study<'_> {
         command.extend(since.map(|night| format!(" --since {}", night.job)));
         command += pick(&mut self.rng, &["", " --split-size 3kB"]);
         let (job, report) = expected.commit(&command);
-        let job = job.unwrap();
+        let (job, question) = (job.unwrap(), expected.question.take());
         if delivery == "all" {
             expected.check_output(format, &command);
         }
@@ -262,7 +262,7 @@ impl Study<'_> {
         self.look_up(&night.kept(), &options, &Vec::from_iter(kept));
         if let Some(texts) = &night.changes {
             self.tally.add("named baselines", since.is_some());
-            let since = since.or_else(|| self.last_delivered(&night, earlier, &report));
+            let since = since.or_else(|| self.last_delivered(&night, earlier, question));
             self.check_changes(texts, &night, since, &options);
         }
         night
@@ -312,18 +312,23 @@ impl Study<'_> {
         &self,
         night: &Night,
         earlier: &'n [Night],
-        report: &JobReport,
+        question: Option<String>,
     ) -> Option<&'n Night> {
         let is_alike = |other: &&Night| other.is_delivered && other.has_the_options_of(night);
-        let is_named = |other: &Night| {
-            night.changes.iter().any(|[list, ..]| list.starts_with(&first_line(Some(other))))
+        let last = earlier.iter().filter(is_alike).max_by_key(|other| other.changes.is_some());
+        let mut later = earlier.iter().filter(|other| last.is_none_or(|last| last.job < other.job));
+        let has_had_more = later.any(|other| other.changes.is_some() || is_alike(&other));
+        self.tally.add("nights that had to ask", question.is_some());
+        let Some(question) = question else {
+            assert!(last.is_some() || !has_had_more, "{}: it has started from nothing", self.story);
+            return last;
         };
-        // A job whose output was removed, or is in another store, may be passed over, but not in silence.
-        let has_warned = report.warnings.iter().any(|warning| warning.contains("no longer known"));
-        let mut alike = earlier.iter().rev().filter(is_alike);
-        alike.find(|other| {
-            other.is_kept && other.filters == night.filters || is_named(other) || !has_warned
-        })
+        assert!(
+            has_had_more || last.is_some_and(|last| !last.is_kept),
+            "{}: {question}",
+            self.story
+        );
+        None
     }
 
     fn read_changes(&self, folder: &str) -> [String; 3] {

@@ -1,0 +1,390 @@
+//! What a user has had delivered, and so which job her next changes count from.
+//!
+//! Whoever applies her delivered changes in the order of their jobs must end with the present cohort. So they count
+//! from the last changes that she has had with the same options, and from a whole output only at first.
+//!
+//! She may also have something later: changes whose delivery began and was never confirmed, changes with other
+//! options, or a whole output. A night may *pass over* such a job only if it undoes nothing of it. Its changes are then
+//! right whether or not she has applied that one. If it does undo an unconfirmed delivery, it lists those labels too.
+//! Where it cannot, the night is refused, or the late delivery is.
+
+use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
+use crate::{DatasetEdit, JobRecord, MetaState, hash_of};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use sluice_protocol::{
+    Baseline, ContentHash, Fact, Input, JobId, JobSpec, MemberId, Members, NamedBy, Refusal,
+    Remarks, Since,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// What a job's record keeps for the changes of later nights. It outlasts the job's output.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// A hash of the job's remarks, unless an earlier release has accepted it.
+    remarks: Option<ContentHash>,
+    /// Whether its user has begun to have its changes delivered.
+    pub has_begun: bool,
+    /// Only the job that the next changes count from has this.
+    version: Option<Arc<DeliveredVersion>>,
+}
+
+/// Enough of a version to tell the changes since, once its output is removed. It keeps nobody from being erased.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct DeliveredVersion {
+    store: StoreId,
+    members: Members,
+    remarks: Option<Arc<Remarks>>,
+    /// The labels of the members that withdrawals have taken since.
+    former: BTreeMap<MemberId, Vec<String>>,
+}
+
+impl JobRecord {
+    fn tells_changes(&self) -> bool {
+        self.spec.changes.is_some()
+    }
+
+    fn names(&self) -> NamedBy {
+        self.spec.program.labels.names
+    }
+
+    /// Whether the two give any one file the same labels.
+    fn names_like(&self, other: &JobRecord) -> bool {
+        self.names() == other.names() && self.names() != NamedBy::Unrecorded
+    }
+
+    /// Whether no label differs between the two.
+    fn has_cohort_of(&self, other: &JobRecord) -> bool {
+        self.names_like(other)
+            && self.fingerprint.datasets.first() == other.fingerprint.datasets.first()
+            && self.handover.remarks == other.handover.remarks
+    }
+}
+
+fn files_of(store: &Store, members: &Members) -> FxHashSet<MemberKey> {
+    let files = store.batches_of(members).flat_map(|batch| batch.files());
+    files.filter(|(member, _)| members.contains(*member)).map(|(_, key)| *key).collect()
+}
+
+const START_AGAIN: &str = "or give --since none, and replace what you have by its samples";
+
+impl MetaState {
+    pub(crate) fn new_handover(&self, spec: &JobSpec) -> Handover {
+        let cohort = cohort_of(spec).filter(|_| !self.replays(6));
+        Handover { remarks: cohort.map(|cohort| hash_of(&cohort.remarks)), ..Handover::default() }
+    }
+
+    /// A user's jobs over any data set of this name.
+    fn nights<'a>(
+        &'a self,
+        user: &'a str,
+        dataset: &'a str,
+    ) -> impl DoubleEndedIterator<Item = (JobId, &'a JobRecord)> {
+        self.jobs.iter().map(|(job, record)| (*job, record)).filter(move |(_, record)| {
+            record.spec.user == user
+                && record.counted.as_ref().is_some_and(|counted| counted.name == dataset)
+        })
+    }
+
+    /// The job before this one from which a user's changes of some lineage count.
+    fn last_delivered(
+        &self,
+        user: &str,
+        lineage: Option<ContentHash>,
+        before: JobId,
+    ) -> Option<JobId> {
+        let delivered = self.jobs.range(..before).filter(|(_, record)| {
+            record.is_delivered && record.lineage == lineage && record.spec.user == user
+        });
+        delivered.max_by_key(|(_, record)| record.tells_changes()).map(|(job, _)| *job)
+    }
+
+    /// The jobs that the next changes over a present data set go by. They must not be forgotten.
+    pub(crate) fn last_deliveries(&self) -> impl Iterator<Item = JobId> {
+        let mut last = BTreeMap::new();
+        for (job, record) in self.jobs.iter().filter(|(_, record)| record.tells_changes()) {
+            let counted = record.counted.as_ref();
+            if (record.is_delivered || record.handover.has_begun)
+                && counted.is_some_and(|of| self.datasets.contains_key(&of.name))
+            {
+                last.insert((&record.spec.user, record.lineage, record.is_delivered), *job);
+            }
+        }
+        last.into_values()
+    }
+
+    /// Refuses a night that would start from nothing unasked, though its user has had changes, or whose user
+    /// has last had changes that the log has lost.
+    pub(crate) fn check_start(&self, spec: &JobSpec, job: JobId) -> Result<(), Refusal> {
+        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok(()) };
+        let last = self.memos.latest.iter().rev().find_map(|memo| match &memo.fact {
+            Fact::Delivery { user, dataset, job } if *user == spec.user && dataset == name => {
+                Some(job)
+            }
+            _ => None,
+        });
+        if let Some(lost) = last.filter(|last| self.is_of_lost_history(**last)) {
+            return Err(Refusal::invalid(format!(
+                "you may have the changes of job {lost}, which the schedulers have lost in a restore \
+                 or a rollback; give --since a job whose samples you have, {START_AGAIN}"
+            )));
+        }
+        if self.last_delivered(&spec.user, self.lineage(spec), job).is_some() {
+            return Ok(());
+        }
+        let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
+        match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
+            None => Ok(()),
+            Some((last, _)) => Err(Refusal::invalid(format!(
+                "your last changes, those of job {last}, were for other options or an earlier \
+                 data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
+            ))),
+        }
+    }
+
+    fn is_of_lost_history(&self, job: JobId) -> bool {
+        !self.jobs.get(&job).is_some_and(JobRecord::is_committed)
+    }
+
+    /// The job that [`Since::LastDelivered`] means for an unfinished one, unless that has none. The night may
+    /// also have to count from other members than that job's.
+    pub(crate) fn default_since(
+        &self,
+        job: JobId,
+        spec: &JobSpec,
+        members: &Members,
+    ) -> Result<(Option<JobId>, Option<Members>), Refusal> {
+        self.check_start(spec, job)?;
+        let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok((None, None)) };
+        let lineage = self.lineage(spec);
+        let since = self.last_delivered(&spec.user, lineage, job);
+        let may_have = |record: &JobRecord| match record.tells_changes() {
+            true => record.is_delivered || record.handover.has_begun,
+            false => record.is_delivered && record.lineage == lineage,
+        };
+        let between = self
+            .nights(&spec.user, name)
+            .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
+        let mut amended = None;
+        for (other, _) in between.rev().filter(|(other, _)| !self.may_pass_over(since, *other, job))
+        {
+            amended = since.and_then(|since| self.amend([since, other, job], amended, members));
+            if amended.is_none() {
+                return Err(Refusal::invalid(format!(
+                    "it is not known whether you have applied the output of job {other}, and some of \
+                     its changes may have been undone since; give --since {other} if you have, or \
+                     else --since {}",
+                    since.map_or("none".into(), |job| job.to_string())
+                )));
+            }
+        }
+        Ok((since, amended))
+    }
+
+    /// Members to count from in the place of the first job's, so that a night with the members `now` also lists the
+    /// labels in which it undoes an unconfirmed delivery. They may have been amended `so_far` for another.
+    fn amend(&self, jobs: [JobId; 3], so_far: Option<Members>, now: &Members) -> Option<Members> {
+        let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
+        let ((store, old), (same, version)) =
+            (self.version_of(jobs[0])?, self.version_of(jobs[1])?);
+        let (gained, lost) =
+            (now.difference(&version.members), old.members.difference(&version.members));
+        // A file that is back as another member may have its old labels again, or any others.
+        let is_plain = files_of(store, &lost.difference(now))
+            .is_disjoint(&files_of(store, &gained))
+            && [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks);
+        let members = so_far.as_ref().unwrap_or(&old.members).difference(&gained);
+        (is_plain && !middle.is_delivered && store.id == same.id && store.is_made_by(&last.spec))
+            .then(|| members.union(&version.members.difference(now)))
+    }
+
+    /// Refuses to begin the delivery of changes that a later night has passed over, and may undo.
+    pub(crate) fn check_handover(&self, job: JobId) -> Result<(), Refusal> {
+        let record = self.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?;
+        let is_new = !record.handover.has_begun && !record.is_delivered;
+        let Some(counted) = record.counted.as_ref().filter(|_| is_new) else { return Ok(()) };
+        let user = &record.spec.user;
+        for (later, night) in self.nights(user, &counted.name).filter(|(later, _)| *later > job) {
+            let since = match night.spec.changes {
+                Some(Since::LastDelivered) => self.last_delivered(user, night.lineage, later),
+                Some(Since::Job(since)) => Some(since),
+                Some(Since::Start) | None => continue,
+            };
+            let may_be_applied = night.end.is_none()
+                || night.handover.has_begun
+                || night.is_delivered
+                || self.version_of(later).is_some();
+            if since < Some(job) && may_be_applied && !self.may_pass_over(since, job, later) {
+                return Err(Refusal::conflict(format!(
+                    "the changes of job {later} take the place of those of job {job}, and may not \
+                     add up with them; have job {later} delivered instead"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the changes from one job to a night are also right for whoever has those of a job between them.
+    fn may_pass_over(&self, since: Option<JobId>, between: JobId, night: JobId) -> bool {
+        let Some((middle, last)) = self.jobs.get(&between).zip(self.jobs.get(&night)) else {
+            return false;
+        };
+        let first = since.and_then(|job| self.jobs.get(&job));
+        let ends = || first.into_iter().chain([last]);
+        ends().any(|end| middle.has_cohort_of(end))
+            || (since.is_none()
+                || ends().any(|end| end.handover.remarks == middle.handover.remarks))
+                && (middle.names_like(last) || self.keeps_members(between, night) == Some(true))
+                && self.keeps_edits(since, between, night) == Some(true)
+    }
+
+    /// Whether a night has every member of an earlier version, and so calls its files the same.
+    fn keeps_members(&self, earlier: JobId, night: JobId) -> Option<bool> {
+        let ((store, version), spec) = (self.version_of(earlier)?, &self.jobs[&night].spec);
+        let members = match self.version_of(night) {
+            Some((own, version)) => (own.id == store.id).then(|| version.members.clone())?,
+            None => {
+                let files = self.input_of(night, spec).ok().filter(|_| store.is_made_by(spec))?;
+                let members = files.into_iter().filter_map(|file| store.member_of(file));
+                BTreeSet::from_iter(members).into_iter().collect()
+            }
+        };
+        Some(version.members.difference(&members).is_empty())
+    }
+
+    /// Whether a night has every file of the job between, and none that this had lost since the first.
+    fn keeps_edits(&self, since: Option<JobId>, between: JobId, night: JobId) -> Option<bool> {
+        let (middle, last) = (self.files_counted(between)?, self.files_counted(night)?);
+        let brings_back = match since {
+            None => false,
+            // An ordinary output has other keys. But it has lost no file if as many have stayed unchanged.
+            Some(since) if let Some((_, provenance)) = self.base(since) => {
+                let (record, (_, version)) = (&self.jobs[&between], self.version_of(between)?);
+                record.spec.changes != Some(Since::LastDelivered)
+                    || record.lineage != self.jobs[&night].lineage
+                    || version.members.difference(&version.fresh).len() != provenance.files.len()
+            }
+            Some(since) => {
+                self.files_counted(since)?.difference(&middle).any(|file| last.contains(file))
+            }
+        };
+        Some(middle.is_subset(&last) && !brings_back)
+    }
+
+    /// The files of an unfinished job, or of a version whose members are all still there.
+    fn files_counted(&self, job: JobId) -> Option<FxHashSet<MemberKey>> {
+        let record = self.jobs.get(&job)?;
+        let (store, members) = match (self.version_of(job), &record.handover.version) {
+            (Some((store, version)), _) => (store, &version.members),
+            (None, Some(version)) => (self.stores.get(&version.store)?, &version.members),
+            (None, None) => {
+                return self
+                    .input_of(job, &record.spec)
+                    .ok()?
+                    .into_iter()
+                    .map(MemberKey::of)
+                    .collect();
+            }
+        };
+        members.difference(store.held()).is_empty().then(|| files_of(store, members))
+    }
+
+    /// What the changes of an unfinished job with these members count from, if the earlier one's output is gone.
+    pub(crate) fn remembered_baseline(
+        &self,
+        earlier: JobId,
+        job: JobId,
+        members: &Members,
+    ) -> Result<Baseline, Refusal> {
+        let found = || {
+            let (then, now) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
+            if then.has_cohort_of(now) {
+                return Some(Baseline::Version(earlier, members.clone(), None));
+            }
+            let version = then.handover.version.as_ref()?;
+            let store = self.store_for(&now.spec).filter(|store| store.id == version.store)?;
+            let members = version.members.difference(&version.former.keys().copied().collect());
+            let remarks = match then.handover.remarks == now.handover.remarks {
+                true => None,
+                false => Some(version.remarks.clone()?),
+            };
+            let former = version.former.values().flatten().cloned().collect();
+            let is_whole = members.difference(store.held()).is_empty();
+            is_whole.then_some(Baseline::Remembered { job: earlier, members, former, remarks })
+        };
+        found().ok_or_else(|| {
+            Refusal::invalid(format!(
+                "the samples of job {earlier}, which was delivered last, are no longer known, so \
+                 nothing tells who has left since; give --since a job whose samples you have and \
+                 whose output is kept, {START_AGAIN}"
+            ))
+        })
+    }
+
+    /// Whether this job's samples may be known without its output.
+    pub(crate) fn remembers_version(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|record| record.handover.version.is_some())
+    }
+
+    pub(crate) fn begin_handover(&mut self, job: JobId) {
+        let record = self.jobs.get(&job).filter(|record| !record.handover.has_begun);
+        let fact = record.and_then(|record| {
+            let dataset = record.counted.as_ref()?.name.clone();
+            Some(Fact::Delivery { user: record.spec.user.clone(), dataset, job })
+        });
+        self.remember(fact);
+        self.note_begun(job);
+    }
+
+    pub(crate) fn note_begun(&mut self, job: JobId) {
+        self.jobs.entry(job).and_modify(|record| record.handover.has_begun = true);
+    }
+
+    pub(crate) fn note_delivered(&mut self, job: JobId) {
+        let Some(record) = self.jobs.get_mut(&job) else { return };
+        let was_delivered = record.is_delivered;
+        record.is_delivered = record.is_committed();
+        let (spec, lineage) = (record.spec.clone(), record.lineage);
+        let is_last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX)) == Some(job);
+        if self.replays(6) || was_delivered || !is_last || spec.program.labels.is_subset {
+            return;
+        }
+        let mut version = self.version_of(job).map(|(store, version)| {
+            let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
+            Arc::new(DeliveredVersion {
+                store: store.id,
+                members: version.members.clone(),
+                remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
+                former: BTreeMap::new(),
+            })
+        });
+        for (other, record) in &mut self.jobs {
+            let kept = &mut record.handover.version;
+            if *other == job {
+                *kept = version.take();
+            } else {
+                let is_replaced = record.lineage == lineage && record.spec.user == spec.user;
+                kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
+            }
+        }
+    }
+
+    /// Keeps the labels of the files that a withdrawal takes, until the next changes are delivered.
+    pub(crate) fn remember_former_labels(&mut self, edit: &DatasetEdit) {
+        let Some(consent) = &edit.consent else { return };
+        let (names, taken) = &consent.taken;
+        for record in self.jobs.values_mut().filter(|record| record.names() == *names) {
+            let Some(version) = &mut record.handover.version else { continue };
+            let store = self.stores.get(&version.store);
+            let store =
+                store.filter(|store| store.is_attached() && store.dataset == edit.added.name);
+            let batches = store.into_iter().flat_map(|store| store.batches());
+            for (member, key) in batches.flat_map(|batch| batch.files()) {
+                if let Some(labels) = taken.get(key).filter(|_| version.members.contains(member)) {
+                    Arc::make_mut(version).former.entry(member).or_insert_with(|| labels.clone());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# Changes that add up
+
+Whoever applies every delivered `changes.tsv` in order must have the present cohort. Independent tests showed [five ways](bugs/changes-miss-a-withdrawal.md) in which a sample
+that had left was in none. No option here was measured.
+
+## When the earlier job's output is gone
+
+| Option | Why it was or was not taken |
+|---|---|
+| Keep the store's head until the next night. | Her erasure would wait for a night that may never come. |
+| Keep every name of the last delivery in the catalog. | That is 250,000 names for each user and set of options. |
+| Always refuse. | It was the first plan. But the guide's own recipe for a withdrawal would then end in a delivery of the whole cohort. |
+| Keep that job's members, and the names of those that withdrawals take. | Taken. The members are a few ranges, and the audit log has her name anyway. A file that is merely dropped leaves no names, so that case is refused. |
+
+## When the user may have something later
+
+A delivery cannot be published and recorded in one step. Treating every committed night as perhaps delivered needs no new record, but would trouble those who run a night
+only to fill the store. So a delivery of changes is recorded before it begins. The workers keep that as a memo, so that a restored cluster knows what it has lost.
+
+A night that undoes nothing of a later job is right with or without it. One that undoes an unconfirmed delivery lists those samples too. For changes with other options,
+only the user knows whether they feed the same reader, so she is asked.
