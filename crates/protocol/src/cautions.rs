@@ -36,7 +36,7 @@ pub struct Roster {
     pub if_unlisted: String,
     /// The warning for labels that only the list has.
     pub if_absent: String,
-    /// Whether that warning fails the job.
+    /// Whether those two warnings fail the job.
     pub needs_all: bool,
 }
 
@@ -86,10 +86,12 @@ impl Cautions {
             {
                 return Err(reason);
             }
-            warnings.extend(about(if_unlisted, labels.difference(listed)));
-            match about(if_absent, listed.difference(labels)) {
-                Some(reason) if *needs_all => return Err(reason),
-                warning => warnings.extend(warning),
+            let unlisted = about(if_unlisted, labels.difference(listed));
+            for warning in unlisted.into_iter().chain(about(if_absent, listed.difference(labels))) {
+                if *needs_all {
+                    return Err(warning);
+                }
+                warnings.push(warning);
             }
         }
         warnings.extend(about(&self.if_unmatched, unmatched.into_iter()));

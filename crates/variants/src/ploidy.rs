@@ -5,7 +5,8 @@ use sluice_mapreduce::cohort::Remarks;
 use sluice_mapreduce::{Failure, Result};
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{
-    CONTIG, TableColumn, TableRow, at_line, checksum, read_table, unknown_contig,
+    CONTIG, TableColumn, TableRow, TableShape, at_line, beyond_contig, checksum, is_in_order,
+    read_table, unknown_contig,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -17,9 +18,20 @@ const EVERYWHERE: RangeInclusive<u64> = 0..=u64::MAX;
 
 const RULE_COLUMNS: [TableColumn; 5] =
     [CONTIG, &["from", "start", "begin"], &["to", "end", "stop"], SEX, &["ploidy"]];
-const SAMPLE_COLUMNS: [TableColumn; 3] =
-    [&["sample", "sampleid", "samplename", "name", "id"], SEX, &["ploidy"]];
+const RULES: TableShape<'static> = TableShape {
+    columns: &RULE_COLUMNS,
+    has_samples: false,
+    may_be_at: |title, place| is_in_order(&RULE_COLUMNS, title, place),
+};
+const SEXES: TableShape<'static> = TableShape {
+    columns: &[&["sample", "sampleid", "samplename", "iid", "name", "id"], SEX, &["ploidy"], PLINK],
+    has_samples: true,
+    may_be_at: |title, place| !SEX.contains(&title) || place == 1 || place == 4,
+};
 const SEX: TableColumn = &["sex", "gender"];
+/// These titles mark a pedigree, in which 1 is male and 2 is female.
+const PLINK: TableColumn =
+    &["iid", "pat", "patid", "pid", "father", "fatherid", "paternal", "paternalid", "dad", "dadid"];
 
 /// The length of X in some human assemblies, whose pseudoautosomal regions differ.
 const HUMAN_X: [(u64, &str); 4] = [
@@ -88,8 +100,14 @@ impl Ploidy {
             PloidyPreset::Haploid => table.add(ANY, EVERYWHERE, ANY, 1),
             PloidyPreset::Diploid => {}
         }
+        // Further spellings are added only for a reference that has them, since the rules are in stores' keys.
+        for contig in reference.contigs() {
+            if let Some(rules) = table.rules.get(&plain_name(&contig.name)).cloned() {
+                table.rules.entry(contig.name.to_string()).or_insert(rules);
+            }
+        }
         let name = format!("{preset:?}");
-        let xs = table.rules.keys().filter(|contig| contig.ends_with('X'));
+        let xs = table.rules.keys().filter(|contig| plain_name(contig) == "X");
         for x in xs.filter_map(|x| reference.contig_id(x.as_bytes())) {
             let length = reference.contigs()[x as usize].length;
             if let Some((_, other)) = HUMAN_X.iter().find(|it| it.0 == length && it.1 != name) {
@@ -101,20 +119,17 @@ impl Ploidy {
         table.checked(&format!("--ploidy {name}"), reference)
     }
 
-    /// Reads lines of `CHROM FROM TO SEX PLOIDY`.
-    pub fn read(path: &Path, reference: &Reference) -> Result<Ploidy> {
-        let rules = read_table(
-            path,
-            &RULE_COLUMNS,
-            |(TableRow::Plain(cells) | TableRow::Titled(cells))| {
+    /// Reads lines of `CHROM FROM TO SEX PLOIDY`. One for a place that the reference lacks is refused, unless it
+    /// repeats another in a second spelling, or `allows_unused`.
+    pub fn read(path: &Path, reference: &Reference, allows_unused: bool) -> Result<Ploidy> {
+        let rules =
+            read_table(path, &RULES, |(TableRow::Plain(cells) | TableRow::Titled(cells))| {
                 let malformed =
                     "expected a contig, a first and a last position, a sex and a ploidy";
-                if cells[0].starts_with('#') {
-                    return Ok(None);
-                }
                 let &[contig, from, to, sex, ploidy] = cells else { return Err(malformed.into()) };
                 let positions = match contig {
-                    ANY => EVERYWHERE,
+                    ANY if (from, to) == (ANY, ANY) => EVERYWHERE,
+                    ANY => return Err("a line for all contigs has * for both positions".into()),
                     _ => from.parse().or(Err(malformed))?..=to.parse().or(Err(malformed))?,
                 };
                 if positions.is_empty() || contig.is_empty() || sex.is_empty() {
@@ -122,11 +137,32 @@ impl Ploidy {
                 }
                 let ploidy = digit(ploidy).ok_or("a ploidy is 0, 1 or 2")?;
                 Ok(Some((contig.to_owned(), positions, spelt(sex), ploidy)))
-            },
-        )?;
+            })?;
         let mut table = Ploidy::default();
-        for (_, (contig, positions, sex, ploidy)) in rules.rows {
-            table.add(&contig, positions, &sex, ploidy);
+        let find = |name: &str| {
+            reference.contig_id(name.as_bytes()).map(|id| &reference.contigs()[id as usize])
+        };
+        let applied = rules.rows.iter().filter(|(_, (contig, ..))| find(contig).is_some());
+        let applied = BTreeSet::from_iter(applied.map(|(_, (contig, positions, sex, ploidy))| {
+            (plain_name(contig), positions.start(), sex, ploidy)
+        }));
+        let spellings =
+            BTreeSet::from_iter(reference.contigs().iter().map(|contig| plain_name(&contig.name)));
+        for (line, (contig, positions, sex, ploidy)) in &rules.rows {
+            let (name, first) = (plain_name(contig), positions.start());
+            let unused = match find(contig) {
+                Some(found) => beyond_contig((contig, found.length), first.saturating_sub(1)),
+                None if contig == ANY => None,
+                None if applied.contains(&(name.clone(), first, sex, ploidy)) => None,
+                None if spellings.contains(&name) => {
+                    return Err(at_line(path, *line, &unknown_contig(contig)));
+                }
+                None => Some(unknown_contig(contig)),
+            };
+            if let Some(why) = unused.filter(|_| !allows_unused) {
+                return Err(at_line(path, *line, &format!("{why}, or give --allow-unused-lines")));
+            }
+            table.add(contig, positions.clone(), sex, *ploidy);
         }
         table.checked(&path.display().to_string(), reference)
     }
@@ -143,41 +179,60 @@ impl Ploidy {
         }
     }
 
-    /// Reads lines of a sample and its sex or ploidy, or a pedigree.
+    /// Reads the sexes that samples are checked against, for which a ploidy will not do.
+    pub fn read_sexes_to_check(path: &Path) -> Result<Ploidy> {
+        let mut table = Ploidy::default();
+        table.add(ANY, EVERYWHERE, "M", 1);
+        table.read_sexes(path)?;
+        if !table.sexes.values().any(|sex| sex == "M" || sex == "F") {
+            let why = format!("{}: it gives no sample's sex; write M or F", path.display());
+            return Err(Failure::Input(why));
+        }
+        Ok(table)
+    }
+
+    /// Reads lines of a sample and its sex or ploidy, or a pedigree. One whose sex is unknown there is not listed.
     pub fn read_sexes(&mut self, path: &Path) -> Result<()> {
         let named = self.rules.values().flatten().map(|rule| rule.sex.as_str());
         let known = BTreeSet::from_iter(named.chain(["M", "F", "0", "1", "2"]));
-        let entries = read_table(path, &SAMPLE_COLUMNS, |row| {
-            let (TableRow::Plain(cells) | TableRow::Titled(cells)) = row;
+        let entries = read_table(path, &SEXES, |row| {
+            let is_sex = |cell: &str| matches!(&*spelt(cell), "M" | "F");
             let entry = match row {
+                TableRow::Titled(&[sample, code, "", mark]) if !mark.is_empty() => match code {
+                    "0" | "NA" => return Ok(None),
+                    _ => Some((sample, of_plink(code))),
+                },
                 // Under this title a digit is hardly a ploidy.
-                TableRow::Titled([_, sex, _]) if digit(sex).is_some() => {
+                TableRow::Titled([_, sex, ..]) if digit(sex).is_some() => {
                     return Err(
                         "write M or F for a sex, or give the column the title \"ploidy\"".into()
                     );
                 }
                 TableRow::Plain(&[sample, sex])
-                | TableRow::Titled(&([sample, sex, ""] | [sample, "", sex])) => {
+                | TableRow::Titled(&([sample, sex, "", _] | [sample, "", sex, _])) => {
                     Some((sample, spelt(sex)))
                 }
-                TableRow::Plain(&[_, sample, _, _, "1", ..]) => Some((sample, "M".into())),
-                TableRow::Plain(&[_, sample, _, _, "0" | "2", ..]) => Some((sample, "F".into())),
+                // This is some other table of many columns, unless the parents are called F and M.
+                TableRow::Plain(&[_, _, father, mother, ..])
+                    if is_sex(father) != is_sex(mother) =>
+                {
+                    return Err(
+                        "this is no PED line; give the table the titles sample and sex".into()
+                    );
+                }
+                TableRow::Plain(&[_, _, _, _, "0", ..]) => return Ok(None),
+                TableRow::Plain(&[_, sample, _, _, code @ ("1" | "2"), ..]) => {
+                    Some((sample, of_plink(code)))
+                }
                 _ => None,
             };
             let entry = entry.filter(|(sample, sex)| !sample.is_empty() && known.contains(&**sex));
             let entry = entry.map(|(sample, sex)| (sample.to_owned(), sex));
-            // A sample's name may begin as a comment does, and no other sample is affected.
-            if cells[0].starts_with('#') {
-                return Ok(entry.filter(|(sample, _)| sample.starts_with('#')));
-            }
             let known = Vec::from_iter(known.iter().copied()).join(" ");
             entry.map(Some).ok_or(format!("expected a sample and one of {known}, or a PED line"))
         })?;
-        let mut commented = BTreeMap::new();
         for (line, (sample, sex)) in entries.rows {
-            if sample.starts_with('#') {
-                commented.insert(sample, sex);
-            } else if let Some(earlier) = self.sexes.insert(sample.clone(), sex.clone())
+            if let Some(earlier) = self.sexes.insert(sample.clone(), sex.clone())
                 && earlier != sex
             {
                 return Err(at_line(path, line, &format!("{sample} was {earlier} before")));
@@ -187,12 +242,14 @@ impl Ploidy {
         let has_ones = self.sexes.values().any(|sex| sex == "1");
         if has_only_digits && has_ones && self.goes_by_sex() {
             return Err(Failure::Input(format!(
-                "{}: a digit is a sample's ploidy everywhere, so the table by sex would apply to \
-                 none of these; if they are PLINK's codes, write M for 1 and F for 2",
+                "{}: a digit is a sample's ploidy everywhere, so none of these would have a \
+                 sex; if they are PLINK's codes, write M for 1 and F for 2",
                 path.display()
             )));
         }
-        self.sexes.append(&mut commented);
+        // A sample's name may begin as a comment does, and no other sample is affected.
+        let commented = entries.doubtful.into_iter().map(|(_, entry)| entry);
+        self.sexes.extend(commented.filter(|(sample, _)| sample.starts_with('#')));
         Ok(())
     }
 
@@ -247,7 +304,7 @@ impl Ploidy {
         self.rules.entry(contig.into()).or_default().push(rule);
     }
 
-    /// A sample that is not listed is female, as in bcftools.
+    /// A sample that is not listed is female, as in bcftools. Where that matters, the job must allow it.
     pub fn sex_of(&self, sample: &str) -> &str {
         self.sexes.get(sample).map_or("F", String::as_str)
     }
@@ -267,6 +324,24 @@ fn spelt(sex: &str) -> String {
     match sex.to_uppercase() {
         word if word == "MALE" || word == "FEMALE" => word[..1].into(),
         other => other,
+    }
+}
+
+/// The sex that a pedigree means by a cell.
+fn of_plink(code: &str) -> String {
+    spelt(match code {
+        "1" => "M",
+        "2" => "F",
+        other => other,
+    })
+}
+
+/// One name for all spellings of a contig: in capitals, without "chr", and `MT` for the mitochondrion.
+fn plain_name(contig: &str) -> String {
+    let name = contig.to_ascii_uppercase();
+    match name.strip_prefix("CHR").unwrap_or(&name) {
+        "M" | "NC_012920" | "NC_012920.1" => "MT".into(),
+        other => other.into(),
     }
 }
 

@@ -12,7 +12,8 @@ pub use regions::{CONTIG, Region, Regions, inline_bed_files};
 pub use sample_sheet::SampleSheet;
 pub use subset::SampleChoice;
 pub use table::{
-    Column as TableColumn, Row as TableRow, at as at_line, letters as title_letters, read_table,
+    Column as TableColumn, Row as TableRow, Shape as TableShape, Table as UsersTable,
+    at as at_line, is_in_order, letters as title_letters, marks_a_missing_value, read_table,
 };
 
 use crate::bgzf::{UnzippedInParallel, is_named_as_gzip, lacks_end_marker};
@@ -127,4 +128,14 @@ pub fn read_names(path: &Path) -> Result<Vec<String>> {
 /// What to say of a name that is no contig's.
 pub fn unknown_contig(name: &str) -> String {
     format!("the reference has no contig {name}; spell the contigs as it does")
+}
+
+/// What to say of a region that begins beyond its contig, if it does. `start` counts from 0.
+pub fn beyond_contig((name, length): (&str, u64), start: u64) -> Option<String> {
+    (start >= length).then(|| {
+        format!(
+            "{name} has only {length} bases, and ends before {}; check the reference",
+            start + 1
+        )
+    })
 }

@@ -1,7 +1,7 @@
 //! The parts of the genome that a job is restricted to.
 
-use super::table::{Column, Row, at, read_table};
-use super::{parse_regions, unknown_contig};
+use super::table::{Column, Row, Shape, at, is_for_a_browser, is_in_order, read_table};
+use super::{beyond_contig, parse_regions, unknown_contig};
 use crate::reference::Reference;
 use crate::window::Window;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,14 @@ pub const CONTIG: Column = &["chrom", "chr", "chromosome", "contig"];
 /// "From" and "to" are the titles of bcftools' regions, which count from 1.
 const FIRST: Column = &["start", "chromstart", "begin"];
 const LAST: Column = &["end", "chromend", "stop"];
+const BED: Shape<'static> = Shape {
+    columns: &[CONTIG, FIRST, LAST],
+    has_samples: false,
+    may_be_at: |title, place| {
+        is_in_order(&[CONTIG, FIRST, LAST], title, place)
+            && !matches!((title, place), ("from" | "pos" | "position", 1))
+    },
+};
 
 /// Positions from `start` up to `end`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +31,14 @@ pub struct Region {
     pub start: u32,
     /// The position just past the last.
     pub end: u32,
+}
+
+impl Region {
+    /// Refuses one that begins beyond its contig, since no row there would pass for "nobody has it".
+    fn checked(self, reference: &Reference) -> std::result::Result<Region, String> {
+        let contig = &reference.contigs()[self.contig as usize];
+        beyond_contig((&contig.name, contig.length), self.start.into()).map_or(Ok(self), Err)
+    }
 }
 
 /// Sorted regions, none of them empty, overlapping or adjacent.
@@ -59,9 +75,12 @@ impl Regions {
                 regions.extend(Regions::read_bed(argument, reference)?);
                 continue;
             }
-            regions.extend(parsed.map_err(|problem| {
-                Failure::Input(format!("--regions {text}: there is no such file, and {problem}"))
-            })?);
+            let refuse = |why| Failure::Input(format!("--regions {text}: {why}"));
+            for region in
+                parsed.map_err(|why| refuse(format!("there is no such file, and {why}")))?
+            {
+                regions.push(region.checked(reference).map_err(refuse)?);
+            }
         }
         for region in &mut regions {
             // An open end stops with the contig, or the job would plan for 2³² positions.
@@ -86,13 +105,7 @@ impl Regions {
         for_each_bed_region(path, |name, start, end| {
             let contig =
                 reference.contig_id(name.as_bytes()).ok_or_else(|| unknown_contig(name))?;
-            let length = reference.contigs()[contig as usize].length;
-            if u64::from(start) >= length {
-                return Err(format!(
-                    "{name} has only {length} bases; use regions of this reference"
-                ));
-            }
-            regions.push(Region { contig, start, end });
+            regions.push(Region { contig, start, end }.checked(reference)?);
             Ok(())
         })?;
         Ok(regions)
@@ -183,24 +196,21 @@ fn for_each_bed_region(
     path: &Path,
     mut visit: impl FnMut(&str, u32, u32) -> std::result::Result<(), String>,
 ) -> Result<()> {
-    let table =
-        read_table(path, &[CONTIG, FIRST, LAST], |(Row::Plain(cells) | Row::Titled(cells))| {
-            let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
-            let first_word = cells[0].split_whitespace().next().unwrap_or_default();
-            match number(1).zip(number(2)) {
-                _ if first_word.starts_with('#') => Ok(None),
-                None if first_word == "track" || first_word == "browser" => Ok(None),
-                Some((start, end)) if start < end => Ok(Some((cells[0].to_owned(), start, end))),
-                Some((start, end)) if start == end => Err(format!(
-                    "this region is empty; BED counts from 0 and leaves out the end, \
+    let table = read_table(path, &BED, |(Row::Plain(cells) | Row::Titled(cells))| {
+        let number = |column: usize| cells.get(column)?.parse::<u32>().ok();
+        match number(1).zip(number(2)) {
+            None if is_for_a_browser(cells[0]) => Ok(None),
+            Some((start, end)) if start < end => Ok(Some((cells[0].to_owned(), start, end))),
+            Some((start, end)) if start == end => Err(format!(
+                "this region is empty; BED counts from 0 and leaves out the end, \
                  so position {end} is {} to {end}",
-                    end.saturating_sub(1)
-                )),
-                _ => Err("this is not a region; BED has a contig, a start and a later end, \
+                end.saturating_sub(1)
+            )),
+            _ => Err("this is not a region; BED has a contig, a start and a later end, \
                       both in digits alone, and a comment begins with #"
-                    .into()),
-            }
-        })?;
+                .into()),
+        }
+    })?;
     let mut rows = table.rows.into_iter();
     rows.try_for_each(|(line, (name, start, end))| {
         visit(&name, start, end).map_err(|problem| at(path, line, &problem))

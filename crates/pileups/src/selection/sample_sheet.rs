@@ -1,6 +1,6 @@
 //! A sample sheet assigns files and read groups to samples. It overrides the files' headers.
 
-use super::table::{Column, Row, Table, at, letters, read_table};
+use super::table::{Column, Row, Shape, Table, at, letters, marks_a_missing_value, read_table};
 use crate::input::ReadGroup;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result, tails};
@@ -24,12 +24,10 @@ pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
 impl SampleSheet {
     /// Reads a table that has titles. Other columns than ours are ignored.
     pub fn read(path: &Path) -> Result<SampleSheet> {
-        let Table { titles, rows } = read_table(path, &COLUMNS, |row| match row {
+        let shape = Shape { columns: &COLUMNS, has_samples: true, may_be_at: |_, _| true };
+        let Table { titles, rows, doubtful } = read_table(path, &shape, |row| match row {
             Row::Titled(["", ..] | [_, "", ""]) => {
                 Err(format!("it does not say which reads are which sample; {ADVICE}"))
-            }
-            Row::Titled([sample, ..]) if is_formulas_error(sample) => {
-                Err(format!("{sample} is the error of a formula, and not a sample; correct it"))
             }
             Row::Titled(&[sample, file, group]) => {
                 Ok(Some((sample.to_owned(), tidy_path(file), Vec::from(group))))
@@ -39,6 +37,19 @@ impl SampleSheet {
         check_titles(&titles).map_err(|problem| {
             Failure::Input(format!("{}: {problem}; {ADVICE}", path.display()))
         })?;
+        let mut all = rows.iter().chain(&doubtful);
+        if let Some((line, (mark, ..))) = all.find(|(_, (sample, ..))| names_nobody(sample)) {
+            let why = format!(
+                "{mark} is the mark of a missing value or of a formula's error; give the sample a name"
+            );
+            return Err(at(path, *line, &why));
+        } else if let Some((line, (sample, ..))) = doubtful.first() {
+            let why = format!(
+                "this may be a comment, or the sample {sample}; put a space after the # of a \
+                 comment, or another column before the samples'"
+            );
+            return Err(at(path, *line, &why));
+        }
         let mut sheet = SampleSheet(BTreeMap::new());
         for (line, (sample, file, group)) in rows {
             let groups = sheet.0.entry(file).or_default();
@@ -178,9 +189,10 @@ impl SampleSheet {
     }
 }
 
-/// Such as `#N/A` and `#REF!`. All lines with one of them would become one sample.
-fn is_formulas_error(cell: &str) -> bool {
-    cell == "#N/A" || cell.starts_with('#') && cell.ends_with(['!', '?'])
+/// All lines that have such a cell would become one sample.
+fn names_nobody(cell: &str) -> bool {
+    let is_sign = |sign: char| sign.is_ascii_punctuation() || matches!(sign, '–' | '—');
+    marks_a_missing_value(cell) || cell == "None" || cell.chars().all(is_sign)
 }
 
 /// A path without `.` and doubled slashes.

@@ -1,8 +1,9 @@
 //! Reads the tables that options name, as people and spreadsheets save them.
 //!
-//! Cells are separated by tabs, semicolons, commas or spaces: the first of these with which the table
-//! can be read. Empty rows are skipped. A line of titles may name the columns, in any order and either
-//! case, and a few lines of caption may stand above it, unless they could be rows. Every other line is a
+//! Cells are separated by tabs, semicolons, commas or spaces. Which of them is settled before any row is
+//! parsed, so a bad row is never read in another way. Empty rows are skipped, and so are comments, whose first
+//! cell begins with `#`. A line of titles may name the columns, in any order and either case, and may itself
+//! begin with `#`. A few lines of caption may stand above it, unless they could be rows. Every other line is a
 //! row, or an error.
 
 use super::{BYTE_ORDER_MARK, open_text, unreadable};
@@ -10,15 +11,27 @@ use crate::zeros::refuse_zeros;
 use sluice_mapreduce::{Failure, Result};
 use std::path::Path;
 
-/// A space stands for any run of spaces and tabs, and so comes last.
-const SEPARATORS: [u8; 4] = *b"\t;, ";
-/// The titles are looked for in so many lines.
+/// A space stands for any run of spaces.
+const SEPARATORS: [char; 4] = ['\t', ';', ',', ' '];
+/// The titles are looked for in so many lines, not counting comments.
 const MAX_CAPTION_LINES: usize = 10;
+/// A line that no table can have. It is put after the last, where a quotation that is left open takes it in.
+const END: &str = "\0";
 
 /// The titles by which a column is known, as [`letters`] spells them.
 pub type Column = &'static [&'static str];
 
-/// A line that is not empty.
+/// A kind of table.
+pub struct Shape<'a> {
+    /// A line of titles is one that names the first of these and some other.
+    pub columns: &'a [&'a [&'a str]],
+    /// Whether the first column has samples. Unlike contigs, their names may have spaces or begin with `#`.
+    pub has_samples: bool,
+    /// Whether a column that has this title may be at this place of a [plain](Row::Plain) row.
+    pub may_be_at: fn(&str, usize) -> bool,
+}
+
+/// A line that is neither empty nor a sure comment.
 #[derive(Clone, Copy)]
 pub enum Row<'a> {
     /// Its cells, in a table without titles.
@@ -34,23 +47,115 @@ pub struct Table<T> {
     pub titles: Vec<String>,
     /// What was made of each row, with the number of its line.
     pub rows: Vec<(u64, T)>,
+    /// The same for each comment that could also be the row of a sample whose name begins with `#`.
+    pub doubtful: Vec<(u64, T)>,
 }
 
-/// Why a table cannot be read with one separator.
-struct Problem {
+/// One record, which is longer than a line if a quotation spans several.
+struct Line {
+    number: u64,
+    record: csv::StringRecord,
+    separator: char,
+}
+
+/// A line of titles.
+struct Titles {
     line: u64,
-    cells: usize,
-    is_titled: bool,
-    text: String,
+    cells: Vec<String>,
+    /// Where each column is.
+    places: Vec<Option<usize>>,
 }
 
-/// Reads the table at `path`. A line of titles is one that names the first of `columns` and some other,
-/// and that `parse` refuses as a plain row. It returns `None` for a comment.
+/// Reads the table at `path`. `parse` returns `None` for a row that says nothing.
 pub fn read_table<T>(
     path: &Path,
-    columns: &[&[&str]],
+    shape: &Shape<'_>,
     parse: impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
 ) -> Result<Table<T>> {
+    let text = read_text(path)?;
+    let separator = shape.separator_of(&text);
+    let titles = shape.titles_of(&text, separator).map_err(|(line, why)| at(path, line, &why))?;
+    let parse = |cells: &[&str]| match &titles {
+        Some(titles) => parse(Row::Titled(&titles.arrange(cells, shape)?)),
+        None => parse(Row::Plain(cells)),
+    };
+    let is_row = |cells: &[&str]| matches!(parse(cells), Ok(Some(_)));
+    let begins_with_sample =
+        shape.has_samples && titles.as_ref().is_none_or(|titles| titles.places[0] == Some(0));
+    let (mut rows, mut doubtful) = (Vec::new(), Vec::new());
+    for line in lines(&text, separator) {
+        let (number, cells) = (line.number, line.cells());
+        let refuse = |why: &str| Err(at(path, number, why));
+        let has_lines = |cells: &[&str]| cells.iter().any(|cell| cell.contains('\n'));
+        let is_in_our_columns = match &titles {
+            Some(titles) => titles.arrange(&cells, shape).is_ok_and(|ours| has_lines(&ours)),
+            None => has_lines(&cells),
+        };
+        if is_in_our_columns || line.swallows_a_row(shape, is_row) {
+            return refuse(&format!(
+                "a quotation mark in line {number} makes the next line part of a cell, so remove it"
+            ));
+        }
+        match &titles {
+            Some(titles) if cells == titles.cells => {}
+            // Sorting a table can put its titles below some of its rows.
+            Some(Titles { line: below, .. }) if number < *below => {
+                if !line.is_comment() && is_row(&cells) {
+                    return refuse(&format!(
+                        "this may be a row, but stands above the titles in line {below}; move it \
+                         below them, or begin it with #"
+                    ));
+                }
+            }
+            _ if !line.is_prose() && shape.are_other_titles(&cells, titles.as_ref()) => {
+                return refuse("these titles do not fit the lines above; give all lines one order");
+            }
+            _ if line.is_comment() => {
+                if begins_with_sample && !line.is_remark() {
+                    doubtful.extend(parse(&cells).ok().flatten().map(|row| (number, row)));
+                }
+            }
+            _ if !shape.has_samples && line.has_grouped_digits() => {
+                return refuse("its numbers may have digits in groups; join those, or use tabs");
+            }
+            _ => match parse(&cells) {
+                Ok(row) => rows.extend(row.map(|row| (number, row))),
+                Err(why) if cells[0].contains(SEPARATORS) => {
+                    return refuse(&format!("{why} (this table has {separator:?} between cells)"));
+                }
+                Err(why) => return refuse(&why),
+            },
+        }
+    }
+    Ok(Table { titles: titles.map_or(Vec::new(), |titles| titles.cells), rows, doubtful })
+}
+
+/// The failure for a line of a table.
+pub fn at(path: &Path, line: u64, problem: &str) -> Failure {
+    Failure::Input(format!("{}: line {line}: {problem}", path.display()))
+}
+
+/// A title in lower case, and without spaces or punctuation.
+pub fn letters(title: &str) -> String {
+    title.to_lowercase().replace(|sign: char| !sign.is_alphanumeric(), "")
+}
+
+/// Whether a title is that of the column at this place, or of none of these.
+pub fn is_in_order(columns: &[Column], title: &str, place: usize) -> bool {
+    columns.iter().position(|column| column.contains(&title)).is_none_or(|own| own == place)
+}
+
+/// Whether a cell is what R, Python, a database or a spreadsheet in any language writes for a value that it
+/// lacks, such as `NA`, `#NV` or `#REF!`.
+pub fn marks_a_missing_value(cell: &str) -> bool {
+    let is_of_a_name = |sign: char| sign.is_lowercase() || sign.is_ascii_digit();
+    matches!(cell, "NA" | "N/A" | "n/a" | "<NA>" | "NaN" | "nan" | "NULL" | "null" | "\\N")
+        || cell.starts_with("Err:")
+        || cell.starts_with('#') && (cell.ends_with(['!', '?']) || !cell.contains(is_of_a_name))
+}
+
+/// The file's lines, each ended by a line feed, and then [`END`].
+fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     open_text(path)?.read_to_end(&mut bytes).map_err(unreadable(path))?;
     let text = str::from_utf8(&bytes).map_err(|error| {
@@ -68,147 +173,214 @@ pub fn read_table<T>(
         }
         lines.push('\n');
     }
-    let (mut problems, mut is_empty) = (Vec::new(), false);
-    for separator in SEPARATORS {
-        if separator == b' ' {
-            lines = lines.replace('\t', " ");
+    Ok(lines + END)
+}
+
+/// The records of a text that are not empty.
+fn lines(text: &str, separator: char) -> impl Iterator<Item = Line> {
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(separator as u8).has_headers(false).flexible(true);
+    let all = reader.from_reader(text.as_bytes()).into_records().map(move |record| {
+        let record = record.expect("a string can be read, and any number of cells will do");
+        // The reader's own number is that of the first empty line before a record.
+        let number = record.position().map_or(0, |start| {
+            let rest = text.as_bytes()[start.byte() as usize..].iter();
+            start.line() + rest.take_while(|byte| **byte == b'\n').count() as u64
+        });
+        Line { number, record, separator }
+    });
+    all.filter(|line| !matches!(line.cells()[..], [] | [END]))
+}
+
+impl Shape<'_> {
+    /// That of the titles. Without those it is a tab if any row has one, and otherwise the sign that follows the
+    /// first contig, or the first that all samples' rows have.
+    fn separator_of(&self, text: &str) -> char {
+        let is_filler = |sign| SEPARATORS.contains(&sign) || sign == '"';
+        let rows = text.lines().map(str::trim).filter(|line| {
+            let line = line.trim_start_matches(is_filler);
+            let is_of_a_browser = !self.has_samples && is_for_a_browser(line);
+            !(line.is_empty() || line == END || line.starts_with('#') || is_of_a_browser)
+        });
+        let of_titles = rows.clone().take(MAX_CAPTION_LINES).find_map(|row| {
+            let has_titles = |line: Line| self.places(&line.cells()).is_some();
+            SEPARATORS.into_iter().find(|sign| lines(row, *sign).any(has_titles))
+        });
+        let first = rows.clone().next().unwrap_or_default();
+        let mut signs = SEPARATORS.into_iter().filter(|sign| first.contains(*sign));
+        let of_rows = if rows.clone().any(|row| row.contains('\t')) {
+            Some('\t')
+        } else if self.has_samples {
+            signs.clone().find(|sign| rows.clone().all(|row| row.contains(*sign))).or(signs.next())
+        } else {
+            let rest = first.trim_start_matches(|sign| !SEPARATORS.contains(&sign)).trim_start();
+            signs.find(|sign| rest.starts_with(*sign))
+        };
+        of_titles.or(of_rows).unwrap_or(' ')
+    }
+
+    /// Finds the titles. A comment above the first row has them only if no other line does.
+    fn titles_of(
+        &self,
+        text: &str,
+        separator: char,
+    ) -> std::result::Result<Option<Titles>, (u64, String)> {
+        let others = lines(text, separator).filter(|line| !line.is_comment());
+        let top = Vec::from_iter(others.take(MAX_CAPTION_LINES));
+        let is_as_wide =
+            |line: &Line| top.first().is_some_and(|row| row.cells().len() == line.cells().len());
+        let mut comments = Vec::from_iter(lines(text, separator).take_while(|line| {
+            line.is_comment() || !self.has_samples && is_for_a_browser(line.cells()[0])
+        }));
+        comments.retain(|line| line.is_comment() && (!line.is_prose() || is_as_wide(line)));
+        let mut candidates = top.iter().chain(comments.iter().rev());
+        if let Some((line, places)) =
+            candidates.find_map(|line| Some((line, self.places(&line.cells())?)))
+        {
+            let cells = line.cells();
+            let is_repeated =
+                |at: usize| cells[at + 1..].iter().any(|cell| letters(cell) == letters(cells[at]));
+            if let Some(&at) = places.iter().flatten().find(|at| is_repeated(**at)) {
+                let why = format!("two columns have the title {:?}; rename one", cells[at]);
+                return Err((line.number, why));
+            }
+            let cells = cells.into_iter().map(String::from).collect();
+            return Ok(Some(Titles { line: line.number, cells, places }));
         }
-        match read_rows(&lines, separator, columns, &parse) {
-            // What is a comment with one separator may be a row with another.
-            Ok(table) if table.rows.is_empty() && table.titles.is_empty() => is_empty = true,
-            Ok(table) => return Ok(table),
-            // Titles show which separator is meant.
-            Err(problem) if problem.is_titled => return Err(at(path, problem.line, &problem.text)),
-            Err(problem) => problems.push(problem),
+        let last = comments.last().filter(|line| is_as_wide(line) && !line.is_prose());
+        match last.and_then(|line| Some((line.number, self.misplaced(&line.cells())?))) {
+            None => Ok(None),
+            Some((line, title)) => {
+                let ours = Vec::from_iter(self.columns.iter().map(|column| column[0])).join(", ");
+                let why =
+                    format!("a column {title:?} is not expected there; use the titles {ours}");
+                Err((line, why))
+            }
         }
     }
-    let furthest = problems.into_iter().rev().max_by_key(|problem| (problem.line, problem.cells));
-    match furthest.filter(|_| !is_empty) {
-        Some(problem) => Err(at(path, problem.line, &problem.text)),
-        None => Ok(Table { titles: Vec::new(), rows: Vec::new() }),
+
+    /// Where each column is, if these cells are titles. A column's first name wins over its others.
+    fn places(&self, cells: &[&str]) -> Option<Vec<Option<usize>>> {
+        let titles = Vec::from_iter(cells.iter().map(|cell| letters(cell)));
+        let place = |column: &&[&str]| {
+            column.iter().find_map(|name| titles.iter().position(|title| title == name))
+        };
+        place(&self.columns[0])?;
+        let places = Vec::from_iter(self.columns.iter().map(place));
+        Some(places).filter(|places| places.iter().flatten().count() > 1)
+    }
+
+    /// A title among these that contradicts the order of a plain row.
+    fn misplaced<'c>(&self, cells: &[&'c str]) -> Option<&'c str> {
+        let mut all = cells.iter().copied().enumerate();
+        all.find(|(place, cell)| !(self.may_be_at)(&letters(cell), *place)).map(|(_, cell)| cell)
+    }
+
+    /// Whether these cells begin a second table, whose columns are in another order.
+    fn are_other_titles(&self, cells: &[&str], titles: Option<&Titles>) -> bool {
+        self.places(cells).is_some_and(|places| match titles {
+            Some(titles) => places != titles.places,
+            None => self.misplaced(cells).is_some(),
+        })
     }
 }
 
-/// The failure for a line of a table.
-pub fn at(path: &Path, line: u64, problem: &str) -> Failure {
-    Failure::Input(format!("{}: line {line}: {problem}", path.display()))
+/// Whether a line of a BED file begins as the settings of a genome browser do.
+pub(super) fn is_for_a_browser(line: &str) -> bool {
+    matches!(line.split_whitespace().next(), Some("track" | "browser"))
 }
 
-/// A title in lower case, and without spaces or punctuation.
-pub fn letters(title: &str) -> String {
-    title.to_lowercase().replace(|sign: char| !sign.is_alphanumeric(), "")
-}
-
-fn read_rows<T>(
-    text: &str,
-    separator: u8,
-    columns: &[&[&str]],
-    parse: &impl Fn(Row<'_>) -> std::result::Result<Option<T>, String>,
-) -> std::result::Result<Table<T>, Problem> {
-    let mut table = Table { titles: Vec::new(), rows: Vec::new() };
-    // Where each column is, and the lines that are errors unless titles follow them.
-    let (mut places, mut caption) =
-        (None::<Vec<Option<usize>>>, Vec::<(Problem, Vec<String>)>::new());
-    let parse_titled = |cells: &[&str], places: &[Option<usize>], titles: usize| {
-        if cells.len() > titles {
+impl Titles {
+    /// A row's cell in each of the shape's columns.
+    fn arrange<'c>(
+        &self,
+        cells: &[&'c str],
+        shape: &Shape<'_>,
+    ) -> std::result::Result<Vec<&'c str>, String> {
+        // The comment above a BED file often names only its first three columns.
+        let may_have_more = || {
+            let is_in_order = self.places.iter().zip(0..).all(|(place, own)| *place == Some(own));
+            !shape.has_samples && self.cells[0].starts_with('#') && is_in_order
+        };
+        if cells.len() > self.cells.len() && !may_have_more() {
             return Err("it has more cells than there are titles; give each column one".into());
         }
         let cell = |place: &Option<usize>| place.and_then(|at| cells.get(at).copied());
-        let ordered = places.iter().map(|place| cell(place).unwrap_or_default());
-        parse(Row::Titled(&Vec::from_iter(ordered)))
-    };
-    let mut reader = csv::ReaderBuilder::new();
-    reader.delimiter(separator).has_headers(false).flexible(true);
-    for record in reader.from_reader(text.as_bytes()).records() {
-        let record = record.expect("a string can be read, and any number of cells will do");
-        let mut cells = Vec::from_iter(record.iter().map(str::trim));
-        cells.retain(|cell| separator != b' ' || !cell.is_empty());
-        while cells.pop_if(|cell| cell.is_empty()).is_some() {}
-        if cells.is_empty() || cells == table.titles {
-            continue;
+        Ok(self.places.iter().map(|place| cell(place).unwrap_or_default()).collect())
+    }
+}
+
+impl Line {
+    fn first(&self) -> &str {
+        let mut cells = self.record.iter().map(str::trim);
+        cells.find(|cell| self.separator != ' ' || !cell.is_empty()).unwrap_or_default()
+    }
+
+    /// Its cells, up to the last that is not empty.
+    fn cells(&self) -> Vec<&str> {
+        let mut cells = cells_of(self.record.iter(), self.separator);
+        if self.is_prose() && cells.len() > 1 && cells[0] == "#" {
+            cells.remove(0);
         }
-        let (line, is_titled) = (line_of(&record, text), places.is_some());
-        let problem = |text| Problem { line, cells: cells.len(), is_titled, text };
-        let has_lines = record.iter().any(|cell| cell.contains('\n'));
-        if has_lines && (!is_titled || swallows_a_line(&record, separator)) {
-            return Err(problem(format!(
-                "a quotation mark in line {line} makes the next line part of a cell, so remove it"
-            )));
-        }
-        let is_at_top = !is_titled && table.rows.is_empty() && caption.len() < MAX_CAPTION_LINES;
-        let is_unread = || parse(Row::Plain(&cells)).is_err();
-        if is_at_top && let Some(found) = find_titles(&cells, columns).filter(|_| is_unread()) {
-            let found = found.map_err(|text| Problem { is_titled: true, ..problem(text) })?;
-            // Sorting a table can put its titles below some of its rows.
-            for (above, its_cells) in caption.drain(..) {
-                let its_cells = Vec::from_iter(its_cells.iter().map(String::as_str));
-                let is_row = matches!(parse_titled(&its_cells, &found, cells.len()), Ok(Some(_)));
-                if is_row && !its_cells[0].starts_with('#') {
-                    let text = format!(
-                        "this may be a row, but stands above the titles in line {line}; move it \
-                         below them, or begin it with #"
-                    );
-                    return Err(Problem { is_titled: true, text, ..above });
-                }
-            }
-            places = Some(found);
-            table.titles = cells.into_iter().map(String::from).collect();
-            continue;
-        }
-        let row = match &places {
-            None => parse(Row::Plain(&cells)),
-            Some(places) => parse_titled(&cells, places, table.titles.len()),
+        cells
+    }
+
+    fn is_comment(&self) -> bool {
+        self.first().starts_with('#')
+    }
+
+    /// Whether it is a comment that does not begin as any name does.
+    fn is_remark(&self) -> bool {
+        let rest = self.first().strip_prefix('#');
+        rest.is_some_and(|rest| rest.is_empty() || rest.starts_with([' ', '#']))
+    }
+
+    /// Whether its cells may be just the words of a sentence.
+    fn is_prose(&self) -> bool {
+        self.separator == ' ' && self.is_remark()
+    }
+
+    /// Whether it is like `chr1,1,200,000,1,300,000`, which could also be the region from 1 to 200.
+    fn has_grouped_digits(&self) -> bool {
+        let is_group = |cell: &&str| cell.len() <= 3 && cell.parse::<u16>().is_ok();
+        let groups = Vec::from_iter(self.cells().into_iter().skip(1).take_while(is_group));
+        let number = |groups: &[&str]| {
+            let is_one = groups[1..].iter().all(|group| group.len() == 3);
+            groups.concat().parse::<u32>().ok().filter(|_| is_one && !groups[0].starts_with('0'))
         };
-        match row {
-            Ok(None) => {}
-            Ok(Some(row)) if caption.is_empty() => table.rows.push((line, row)),
-            Err(text) if is_at_top => {
-                caption.push((problem(text), cells.iter().copied().map(String::from).collect()))
-            }
-            Err(text) if caption.is_empty() => return Err(problem(text)),
-            Ok(Some(_)) | Err(_) => break,
+        let is_region = |(start, end)| number(start).zip(number(end)).is_some_and(|(a, b)| a < b);
+        matches!(self.separator, ',' | ' ')
+            && (2..groups.len()).any(|middle| is_region(groups.split_at(middle)))
+    }
+
+    /// A stray quotation mark, such as one for "ditto", makes the lines after it part of one cell. A note
+    /// may have several lines too, but it is closed, and its further lines hardly look like rows.
+    fn swallows_a_row(&self, shape: &Shape<'_>, is_row: impl Fn(&[&str]) -> bool) -> bool {
+        let Line { record, separator, .. } = self;
+        if !record.as_slice().contains('\n') {
+            return false;
         }
-    }
-    caption.into_iter().next().map_or(Ok(table), |(problem, _)| Err(problem))
-}
-
-/// Where each column is, if these cells are titles.
-fn find_titles(
-    cells: &[&str],
-    columns: &[&[&str]],
-) -> Option<std::result::Result<Vec<Option<usize>>, String>> {
-    let titles = Vec::from_iter(cells.iter().map(|cell| letters(cell)));
-    // A column's first name wins over its others.
-    let place = |column: &&[&str]| {
-        column.iter().find_map(|name| titles.iter().position(|title| title == name))
-    };
-    let places = Vec::from_iter(columns.iter().map(place));
-    if places[0].is_none() || places.iter().flatten().count() < 2 {
-        return None;
-    }
-    let repeated = places.iter().flatten().find(|&&at| titles[at + 1..].contains(&titles[at]));
-    Some(match repeated {
-        Some(&at) => Err(format!("two columns have the title {:?}; rename one", cells[at])),
-        None => Ok(places),
-    })
-}
-
-/// The reader's own number is that of the first empty line before a record.
-fn line_of(record: &csv::StringRecord, text: &str) -> u64 {
-    record.position().map_or(0, |start| {
-        let rest = text.as_bytes()[start.byte() as usize..].iter();
-        start.line() + rest.take_while(|byte| **byte == b'\n').count() as u64
-    })
-}
-
-/// A stray quotation mark, such as one for "ditto", makes the lines after it part of one cell. A note
-/// under a title may have several lines too, but hardly a further one with as many separators as a line
-/// of the table.
-fn swallows_a_line(record: &csv::StringRecord, separator: u8) -> bool {
-    let separator = char::from(separator);
-    let has_all_columns = |text: &str| text.split(separator).count() >= record.len();
-    record.iter().any(|cell| cell.contains('\n') && has_all_columns(cell)) && {
         let whole = Vec::from_iter(record).join(&separator.to_string());
-        whole.split('\n').skip(1).any(has_all_columns)
+        let further = Vec::from_iter(whole.split('\n').skip(1));
+        let is_row = |line: &&str| {
+            let cells = cells_of(line.split(*separator), *separator);
+            !cells.is_empty() && is_row(&cells)
+        };
+        // Any two words pass for a sample's row, so the line that closes the quotation must reach its column.
+        let closes_as_a_row = record.iter().enumerate().any(|(column, cell)| {
+            let last = cell.rsplit_once('\n').map(|(_, last)| last);
+            cell.contains(*separator)
+                && last.is_some_and(|last| last.split(*separator).count() > column)
+        });
+        whole.ends_with(END)
+            || closes_as_a_row
+            || further[..further.len() - usize::from(shape.has_samples)].iter().any(is_row)
     }
+}
+
+fn cells_of<'c>(pieces: impl Iterator<Item = &'c str>, separator: char) -> Vec<&'c str> {
+    let mut cells = Vec::from_iter(pieces.map(str::trim));
+    cells.retain(|cell| separator != ' ' || !cell.is_empty());
+    while cells.pop_if(|cell| cell.is_empty()).is_some() {}
+    cells
 }

@@ -395,9 +395,9 @@ fn options_that_come_to_nothing_get_a_warning_also_when_the_output_is_printed() 
     sandbox.write("empty.bed", "");
     for (options, warning) in [
         ("--genotypes --sexes sexes", "changes nothing"),
-        ("--genotypes --sexes sexes --ploidy-file table", "changes nothing"),
-        ("--genotypes --sexes sexes --ploidy-file mixed", "lines for XY"),
-        ("--genotypes --ploidy X", "taken for F"),
+        ("--genotypes --sexes sexes --ploidy-file table --allow-unused-lines", "changes nothing"),
+        ("--genotypes --sexes sexes --ploidy-file mixed --allow-unused-lines", "lines for XY"),
+        ("--genotypes --ploidy X --allow-unknown-sexes", "taken for F"),
         ("--sites places.vcf --only-sites", "--sites has no"),
         ("--regions empty.bed", "--regions holds no"),
         ("--genotypes --sexes sexes --ploidy X", ""),

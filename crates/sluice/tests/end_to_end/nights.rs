@@ -83,7 +83,7 @@ fn store(sandbox: &Sandbox) -> Option<StoreStatus> {
 #[test]
 fn a_sample_whose_sex_is_corrected_has_changed() {
     let sandbox = cluster_and_cohort();
-    let options = "--genotypes --ploidy X --sexes sexes";
+    let options = "--genotypes --ploidy X --sexes sexes --allow-unknown-sexes";
     sandbox.write("sexes", "a M\nb M\nc F\n");
     assert_unused(run(&sandbox, "", options).1, "");
     sandbox.write("sexes", "a M\nb F\nc M\nd F\n");

@@ -196,7 +196,8 @@ fn each_planted_fault_is_flagged_and_nothing_else() {
     sandbox.ok("data put cohort cohort/*.sam");
     sandbox.ok(&format!("run {VARIANTS} --reducers 3 data:cohort"));
     sandbox.ok(&format!(
-        "run {VARIANTS} --genotypes --ploidy GRCh38 --sexes sexes --deliver changes data:cohort"
+        "run {VARIANTS} --genotypes --ploidy GRCh38 --sexes sexes --allow-unknown-sexes \
+         --deliver changes data:cohort"
     ));
     let (flagged, text) = flags("3");
     let expected = [

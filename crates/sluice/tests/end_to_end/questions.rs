@@ -137,7 +137,7 @@ fn an_allele_without_a_row_is_counted_from_the_store_for_those_who_may_read_the_
     }
     let said =
         |region| sandbox.shell(&format!("sluice fetch 1 --carriers --regions {region} 2>&1"));
-    assert!(said("bare:9-20").contains("warning: --regions: bare ends at 8, before 9"));
+    sandbox.fails("fetch 1 --carriers --regions bare:9-20 -o none", "bare has only 8 bases");
     assert!(!said("bare:8-20").contains("warning"));
 
     sandbox.ok("credentials issue cluster/credentials --user eve");
@@ -167,4 +167,35 @@ fn an_allele_without_a_row_is_counted_from_the_store_for_those_who_may_read_the_
     sandbox.ok("data add reads later/*.bam");
     let said = sandbox.shell(&format!("sluice fetch data:reads --alleles {rowless} 2>&1 > found"));
     assert!(said.contains("warning: data:reads has changed since job 1 counted it"), "{said}");
+}
+
+#[test]
+fn a_table_of_groups_or_sexes_is_applied_as_it_was_meant_or_refused() {
+    let sandbox = Sandbox::new();
+    after_an_ordinary_night(&sandbox);
+    let counts = |table: &str| {
+        sandbox.write("table", table);
+        sandbox
+            .shell("sluice fetch 1 --no-samples --groups table | bcftools query -f '%AC_a %AN_a\n'")
+    };
+    let expected = counts("S001\ta\nS002\tb\nS003\ta\n");
+    for table in [
+        "S001\ta,b\nS002\tb\nS003\ta\n",
+        "S001 a,b\nS002 b\nS003 a\n",
+        "S004,\nS001,a\nS002,\nS003,a\n",
+        "group,sample\na,S001\n#a,S002\na,S003\n,S004\n",
+    ] {
+        assert_eq!(counts(table), expected, "{table:?}");
+    }
+    for (question, table, reason) in [
+        ("--groups", "S001,a\nS002,NA\n", "line 2: NA may mark a missing value"),
+        ("--groups", "S001,a\nS002,日本\n", "line 2: 日本 cannot be part"),
+        ("--groups", "S001\ta\nS002\ta, b\n", "may be one group"),
+        ("--groups", "cohort,sample\na,S001\n", "FILE:cohort"),
+        ("--sample-stats --sexes", "S001 1\nS002 2\n", "PLINK"),
+        ("--sample-stats --sexes", "S001 2\nS002 2\n", "no sample's sex"),
+    ] {
+        sandbox.write("table", table);
+        sandbox.fails(&format!("fetch 1 {question} table -o none"), reason);
+    }
 }

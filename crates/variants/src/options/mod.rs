@@ -26,6 +26,8 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
+const TAKE_FOR_F: &str = "give --allow-unknown-sexes to take them for F";
+
 /// Counts the reads that support each allele in each sample.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct Variants {
@@ -51,11 +53,12 @@ pub struct Variants {
     #[arg(long, value_name = "FILE", conflicts_with = "pooled")]
     sample_sheet: Option<PathBuf>,
 
-    /// Let the sample sheet name files and read groups that the job does not have
+    /// Let the sample sheet name files and read groups that the job does not have, and
+    /// --ploidy-file places and sexes
     // Lets one sheet serve for a part of its cohort; nothing else is gained. It is off since a file
     // that is missing by mistake would leave its sample out. Turn it on if you leave some out on
     // purpose. See journal/tables.md.
-    #[arg(long, requires = "sample_sheet")]
+    #[arg(long)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_unused_lines: bool,
 
@@ -117,11 +120,17 @@ pub struct Variants {
     #[arg(long, value_name = "FILE", requires = "genotypes", conflicts_with = "ploidy")]
     ploidy_file: Option<PathBuf>,
 
-    /// Lines of a sample and its sex (M or F) or its ploidy (0, 1 or 2), or a PED file. Other
-    /// samples are F
+    /// Lines of a sample and its sex (M or F) or its ploidy (0, 1 or 2), or a PED file
     // Off by default: see --ploidy above, and journal/genotypes.md.
     #[arg(long, value_name = "FILE", requires = "genotypes")]
     sexes: Option<PathBuf>,
+
+    /// Take the samples whose sex is not given for F, where the ploidy goes by sex
+    // Lets a job run before all sexes are known. It is off since a man among them is then diploid on X, and
+    // has no genotype on Y. See journal/bugs/unknown-sex-is-called-female.md.
+    #[arg(long, requires = "genotypes")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_unknown_sexes: bool,
 
     /// Where all of a sample's reads support the reference, write only its depth and any genotype
     // On 400 generated samples with mostly rare alleles, the text was 3.6 times smaller and the
@@ -230,6 +239,7 @@ impl Variants {
             style: _,
             warnings: _,
             allow_unused_lines: _,
+            allow_unknown_sexes: _,
             // This can only fail a map.
             proved: _,
             // This only spares a refusal.
@@ -297,10 +307,18 @@ impl Variants {
             let unused =
                 |sex| format!("--ploidy-file has lines for {sex}, which is no sample's sex");
             cautions.warnings.extend(ploidy.unused_sexes().into_iter().map(unused));
+            let needs_all = ploidy.goes_by_sex() && !self.allow_unknown_sexes;
+            let if_unlisted = match needs_all {
+                true => {
+                    format!("--sexes gives no sex for these samples (add them, or {TAKE_FOR_F})")
+                }
+                false => "--sexes does not list these samples, which are taken for F".into(),
+            };
             cautions.rosters.push(Roster {
                 labels: ploidy.samples().cloned().collect(),
                 if_none: "--sexes lists none of the job's samples; spell them as it does".into(),
-                if_unlisted: "--sexes does not list these samples, which are taken for F".into(),
+                if_unlisted,
+                needs_all,
                 ..Roster::default()
             });
         }
@@ -339,11 +357,22 @@ impl Variants {
             ));
         }
         let mut ploidy = match (&self.ploidy_file, self.ploidy) {
-            (Some(path), _) => Ploidy::read(path, reference)?,
+            (Some(path), _) => Ploidy::read(path, reference, self.allow_unused_lines)?,
             (None, Some(preset)) => Ploidy::of_preset(preset, reference)?,
             (None, None) => Ploidy::default(),
         };
         self.sexes.iter().try_for_each(|path| ploidy.read_sexes(path))?;
+        if self.sexes.is_none() && ploidy.goes_by_sex() && !self.allow_unknown_sexes {
+            return Err(Failure::Input(format!(
+                "this ploidy goes by sex; list the samples with --sexes, or {TAKE_FOR_F}"
+            )));
+        } else if let Some(sex) = ploidy.unused_sexes().first().filter(|_| !self.allow_unused_lines)
+        {
+            return Err(Failure::Input(format!(
+                "--ploidy-file has lines for {sex}, which is no sample's sex; spell it as --sexes \
+                 does, or give --allow-unused-lines"
+            )));
+        }
         Ok(Style { genotypes: self.genotypes.then_some(ploidy), terse: self.terse })
     }
 }

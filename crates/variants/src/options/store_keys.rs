@@ -59,6 +59,7 @@ impl Variants {
             format: _,
             warnings: _,
             allow_unused_lines: _,
+            allow_unknown_sexes: _,
             allow_duplicates: _,
             proved: _,
         } = self;

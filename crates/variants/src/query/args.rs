@@ -126,11 +126,7 @@ impl FetchOptions {
         });
         let (since, format) = (options.new_since, options.format);
         let is_whole = options == FetchOptions { format, ..FetchOptions::default() };
-        let mut sexes = options.sexes.as_ref().map(|_| Ploidy::default());
-        sexes
-            .iter_mut()
-            .zip(&options.sexes)
-            .try_for_each(|(sexes, path)| sexes.read_sexes(path))?;
+        let sexes = options.sexes.as_deref().map(Ploidy::read_sexes_to_check).transpose()?;
         Ok(Some(Box::new(Asked {
             query: options.into_query()?,
             since,

@@ -1,12 +1,16 @@
 //! Allele frequencies, in all samples and in the groups of a table.
 //!
 //! A group's fields end in its name, as `bcftools +fill-tags` has them: `AC_EUR`. If the groups come from
-//! several columns, the column's title comes before that: `AC_population_EUR`.
+//! several columns, the column's title comes before that: `AC_population_EUR`. As there, a cell may name
+//! several groups, with commas.
 
 use crate::output::{AlleleCount, Row};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result};
-use sluice_pileups::selection::{TableRow, at_line, read_table, title_letters};
+use sluice_pileups::selection::{
+    TableRow, TableShape, UsersTable, at_line, is_in_order, marks_a_missing_value, read_table,
+    title_letters,
+};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
 use std::path::Path;
@@ -23,6 +27,8 @@ pub struct Groups {
     suffixes: Vec<String>,
     /// Each sample that is listed, and her groups.
     samples: Vec<(String, Vec<u32>)>,
+    /// The comments that are rows if a sample has this name, each with the number of its line.
+    doubtful: BTreeMap<String, u64>,
 }
 
 impl Groups {
@@ -37,18 +43,29 @@ impl Groups {
     pub fn read(argument: &str) -> Result<Groups> {
         let (path, titles) = Groups::split(argument);
         let refuse = |why: String| Failure::Input(format!("--groups {argument}: {why}"));
-        let mut cells_of = BTreeMap::new();
-        for (line, (sample, cells)) in read_rows(path, &titles)? {
+        let (mut cells_of, table) = (BTreeMap::new(), read_rows(path, &titles)?);
+        let named = |cells: &'_ Vec<String>| {
+            let columns = cells.iter().enumerate();
+            let all = columns.flat_map(|(column, cell)| {
+                labels(cell).map(move |label| (column, label.to_owned()))
+            });
+            BTreeSet::from_iter(all).into_iter()
+        };
+        let groups = table.rows.iter().flat_map(|(_, (_, cells))| named(cells));
+        let groups = Vec::from_iter(BTreeSet::from_iter(groups));
+        for (line, (sample, cells)) in table.rows {
+            for (column, label) in named(&cells) {
+                let is_group = |name: &str| groups.binary_search(&(column, name.into())).is_ok();
+                check_label(&label, is_group).map_err(|why| at_line(path, line, &why))?;
+            }
             if cells_of.get(&sample).is_some_and(|earlier| *earlier != cells) {
                 return Err(at_line(path, line, &format!("{sample} was in another group before")));
             }
             cells_of.insert(sample, cells);
         }
-        let named = |cells: &'_ Vec<String>| {
-            let filled = cells.clone().into_iter().enumerate();
-            filled.filter(|(_, cell)| !matches!(cell.as_str(), "" | "."))
-        };
-        let groups = Vec::from_iter(BTreeSet::from_iter(cells_of.values().flat_map(named)));
+        if titles.len() > 1 {
+            titles.iter().try_for_each(|title| check_alphabet(title)).map_err(refuse)?;
+        }
         let suffix = |(column, name): &(usize, String)| {
             let title = if titles.len() > 1 { format!("_{}", titles[*column]) } else { "".into() };
             let is_unfit = |sign: char| !sign.is_ascii_alphanumeric() && sign != '.';
@@ -65,11 +82,19 @@ impl Groups {
         let samples = cells_of.iter().map(|(sample, cells)| {
             (sample.clone(), numbers(cells).map(|group| group as u32).collect())
         });
-        Ok(Groups { suffixes, samples: samples.collect() })
+        let doubtful = table.doubtful.into_iter().map(|(line, (sample, _))| (sample, line));
+        Ok(Groups { suffixes, samples: samples.collect(), doubtful: doubtful.collect() })
     }
 
     /// Sorts these samples into the groups, and warns of those that the table lacks.
     pub fn of(&self, names: &[&str], warnings: &mut Vec<String>) -> Result<Grouping> {
+        if let Some((name, line)) = names.iter().find_map(|name| self.doubtful.get_key_value(*name))
+        {
+            return Err(Failure::Input(format!(
+                "--groups: line {line} may be a comment, or the sample {name}; remove it, or put \
+                 another column before the samples'"
+            )));
+        }
         let listed = self.samples.iter().map(|(sample, groups)| (sample.as_str(), &groups[..]));
         let listed = HashMap::<_, _>::from_iter(listed);
         let unlisted = Vec::from_iter(names.iter().filter(|name| !listed.contains_key(**name)));
@@ -95,21 +120,59 @@ impl Groups {
     }
 }
 
+/// The groups that a cell names. A comma before a space is part of a name, as in "Han, Beijing".
+fn labels(cell: &str) -> impl Iterator<Item = &str> {
+    let is_list = !cell.contains(", ");
+    let all = cell.split(move |sign| is_list && sign == ',').map(str::trim);
+    all.filter(|label| !matches!(*label, "" | "."))
+}
+
+fn check_label(label: &str, is_group: impl Fn(&str) -> bool) -> std::result::Result<(), String> {
+    let mut parts = label.split([',', ';', '|']).map(str::trim).filter(|part| *part != label);
+    if marks_a_missing_value(label) {
+        Err(format!("{label} may mark a missing value; leave the cell empty, or rename the group"))
+    } else if let Some(part) = parts.find(|part| is_group(part)) {
+        Err(format!(
+            "{label:?} may be one group, or a list that has {part}; rename it, or write a list \
+             with commas and no spaces"
+        ))
+    } else {
+        check_alphabet(label)
+    }
+}
+
+/// A VCF's fields are named in ASCII, and something of the name must be left.
+fn check_alphabet(name: &str) -> std::result::Result<(), String> {
+    match name.is_ascii() || name.contains(|sign: char| sign.is_ascii_alphabetic()) {
+        true => Ok(()),
+        false => Err(format!("{name} cannot be part of a field's name; spell it with A to Z")),
+    }
+}
+
 /// Each line's number, its sample, and her cell in each of these columns, or else in the only other.
-fn read_rows(path: &Path, titles: &[&str]) -> Result<Vec<(u64, SampleLine)>> {
+fn read_rows(path: &Path, titles: &[&str]) -> Result<UsersTable<SampleLine>> {
     let spelt = Vec::from_iter(titles.iter().map(|title| title_letters(title)));
     let spelt = Vec::from_iter(spelt.iter().map(|title| [title.as_str()]));
     let mut columns = vec![SAMPLE];
     columns.extend(spelt.iter().map(|title| &title[..]).chain(titles.is_empty().then_some(GROUP)));
     let is_title = |cell: &str| SAMPLE.contains(&&*title_letters(cell));
-    let table = read_table(path, &columns, |row| match row {
-        TableRow::Plain([first, ..]) if first.starts_with('#') && !is_title(first) => Ok(None),
+    let may_be_at = |title: &str, place| is_in_order(&[SAMPLE, GROUP], title, place);
+    let shape = TableShape { columns: &columns, has_samples: true, may_be_at };
+    let table = read_table(path, &shape, |row| match row {
         TableRow::Plain([first, _]) if titles.is_empty() && is_title(first) => Ok(None),
         TableRow::Plain(_) if !titles.is_empty() => {
             Err(format!("expected a line of titles, with sample and {}", titles.join(", ")))
         }
         TableRow::Titled([sample, cells @ ..]) if !sample.is_empty() => {
             Ok(Some((sample.to_string(), cells.iter().map(|cell| cell.to_string()).collect())))
+        }
+        TableRow::Plain([title, second])
+            if title_letters(second).starts_with("sample") && is_title(second) =>
+        {
+            Err(format!("name the column of the groups, as FILE:{title}"))
+        }
+        TableRow::Plain(&[sample]) if !sample.contains([' ', ',', ';']) => {
+            Ok(Some((sample.into(), vec![String::new()])))
         }
         TableRow::Plain(&[sample, group]) => Ok(Some((sample.into(), vec![group.into()]))),
         _ => Err("expected a sample and her group; name any further column as FILE:TITLE".into()),
@@ -121,7 +184,7 @@ fn read_rows(path: &Path, titles: &[&str]) -> Result<Vec<(u64, SampleLine)>> {
             path.display(),
             table.titles.join(", ")
         ))),
-        None => Ok(table.rows),
+        None => Ok(table),
     }
 }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::{BatchesRead, Version};
 use sluice_mapreduce::{Failure, KeyRange, PartBytes, Result, Selection, SelectionPlan};
-use sluice_pileups::selection::{Region, Regions, parse_regions};
+use sluice_pileups::selection::{Region, Regions, beyond_contig, parse_regions};
 use sluice_pileups::window::Window;
 use std::io;
 
@@ -56,11 +56,13 @@ impl Plan {
         let contigs = Vec::from_iter(header.contigs());
         let numbers = FxHashMap::from_iter(contigs.iter().map(|(name, _)| *name).zip(0..));
         let mut regions = regions_of(&query, &numbers)?;
-        let mut warnings = match (beyond_its_contig(&regions, &contigs), &query.question) {
-            // Such a region has no mean depth.
-            (Some(problem), Question::Coverage(_)) => return Err(Failure::Input(problem)),
-            (problem, _) => Vec::from_iter(problem),
-        };
+        // The empty answer about a region that the reference lacks would pass for "nobody has it".
+        let beyond =
+            |region: &Region| beyond_contig(contigs[region.contig as usize], region.start.into());
+        if let Some(problem) = regions.iter().find_map(beyond) {
+            return Err(Failure::Input(format!("--regions: {problem}")));
+        }
+        let mut warnings = Vec::new();
         let placed = query.alleles.map(|alleles| {
             alleles.into_iter().map(|allele| allele.place(&numbers, &contigs)).collect()
         });
@@ -137,17 +139,6 @@ fn regions_of(query: &Query, contigs: &FxHashMap<&str, u32>) -> Result<Vec<Regio
         regions.extend(parsed?);
     }
     Ok(regions)
-}
-
-/// Describes a region that the reference lacks, whose empty answer would pass for "nobody has it".
-fn beyond_its_contig(regions: &[Region], contigs: &[(&str, u64)]) -> Option<String> {
-    regions.iter().find_map(|region| {
-        let ((name, length), first) =
-            (contigs[region.contig as usize], u64::from(region.start) + 1);
-        (first > length.min(region.end.into())).then(|| {
-            format!("--regions: {name} ends at {length}, before {first}; check the reference")
-        })
-    })
 }
 
 /// The samples that are meant, and their names. All samples are listed only if that is needed.

@@ -58,7 +58,7 @@ pub fn for_each_row(path: &Path, mut visit: impl FnMut(&Row<'_>) -> Result<()>) 
     for_each_line(path, start.chain(file), |line, number| {
         let number = RowNumber::Line(number);
         // The columns are too short for a search that looks at many bytes at once.
-        let mut columns = line.split(['\t']);
+        let mut columns = line.split(['\t']).map(unquoted);
         let [Some(contig), Some(position), Some(id), Some(reference), Some(alternatives)] =
             std::array::from_fn(|_| columns.next())
         else {
@@ -71,6 +71,12 @@ pub fn for_each_row(path: &Path, mut visit: impl FnMut(&Row<'_>) -> Result<()>) 
             .map_err(|_| number.refuse(path, "POS is not a position; correct it"))?;
         visit(&Row { number, contig, position, id, reference, alternatives })
     })
+}
+
+/// A cell without the spaces around it, and the quotation marks that a spreadsheet gives one with a comma.
+fn unquoted(cell: &str) -> &str {
+    let cell = cell.trim_ascii();
+    cell.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell)
 }
 
 /// Reads what follows the magic and the version of a BCF file.

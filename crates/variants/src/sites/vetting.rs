@@ -44,6 +44,8 @@ enum Reason {
     Unshifted,
     /// It is no sequence that a read could support.
     Symbolic,
+    /// It is nothing that a VCF may have, such as `G/T` or `-`.
+    Malformed,
 }
 
 impl Reason {
@@ -54,6 +56,7 @@ impl Reason {
             Reason::Complex => "neither an SNV nor an anchored indel",
             Reason::Unshifted => "not shifted left",
             Reason::Symbolic => "symbolic or *",
+            Reason::Malformed => "with a malformed ALT",
         }
     }
 }
@@ -94,7 +97,11 @@ impl<'a> Vetting<'a> {
         }
         for alternative in alternatives(row) {
             if !alternative.bytes().all(|byte| byte.is_ascii_alphabetic()) {
-                if skip_unusable {
+                if !is_symbolic(alternative) {
+                    self.reject(row, Reason::Malformed, 1, || {
+                        format!("ALT is {alternative:?}; write bases, with commas between alleles")
+                    })?;
+                } else if skip_unusable {
                     self.count(row, Reason::Symbolic, 1);
                 }
                 continue;
@@ -218,6 +225,14 @@ impl<'a> Vetting<'a> {
 
 fn alternatives<'a>(row: &Row<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
     row.alternatives.split([',']).filter(|allele| *allele != ".")
+}
+
+/// Whether it is `*`, a name such as `<DEL>`, or a breakend.
+fn is_symbolic(allele: &str) -> bool {
+    let rest = allele.trim_matches(|base: char| base.is_ascii_alphabetic()).as_bytes();
+    allele == "*"
+        || matches!(rest, [b'.'] | [b'<', .., b'>'] | [b'[', .., b'['] | [b']', .., b']'])
+            && (rest != b"." || allele.starts_with('.') || allele.ends_with('.'))
 }
 
 /// Whether the same indel can be anchored one base earlier. `letters` begin at its anchor.

@@ -199,7 +199,7 @@ fn zeros_in_the_file_of_an_option_are_refused_even_where_nothing_else_is_read() 
         ("--sites @f", "f", "##source=?\none\t1\t.\tA\tC\n"),
         ("--regions @f", "f", "one\t0\t5\tgene?"),
         ("--genotypes --sexes @f", "f", "# ?\ns M\n"),
-        ("--genotypes --ploidy-file @f", "f", "# ?\none 1 5 M 1\n"),
+        ("--genotypes --allow-unknown-sexes --ploidy-file @f", "f", "# ?\none 1 5 M 1\n"),
         ("--sample-sheet @f", "f", "sample,read_group,note\ns,x,?\n"),
         ("", "ref.fa", ">one\nAC?T\n"),
         ("", "ref.fa", ">one ?\nACGT\n"),

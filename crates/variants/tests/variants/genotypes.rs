@@ -161,7 +161,7 @@ fn ploidy_is_that_of_bcftools_call_with_the_same_files() {
 fn a_haploid_sample_has_the_likelihoods_of_the_two_homozygotes() {
     let bench = bench!();
     let files = mostly_alternative(&bench, &[("chrY", 5)]);
-    bench.write("sexes", "a M\nc 2\nelsewhere M\n");
+    bench.write("sexes", "a M\nb F\nc 2\nelsewhere M\n");
     let output = bench.run("--genotypes --ploidy GRCh38 --sexes @sexes", &files[..3]).unwrap();
     assert!(output.vcf.contains("##sluice_ploidy=checksum:"));
     let [none, one, two] = written_costs(0.0, 10, 7);
@@ -181,6 +181,15 @@ fn a_haploid_sample_has_the_likelihoods_of_the_two_homozygotes() {
         bench.write("bad", text);
         bench.refuses(&format!("--genotypes {option} @bad"), &files, &words);
     }
+}
+
+#[test]
+fn the_human_mitochondrion_is_haploid_by_any_of_its_names() {
+    let bench = bench!();
+    let files = mostly_alternative(&bench, &[("M", 5), ("chrMT", 5), ("chrX", 5), ("chry", 5)]);
+    bench.write("sexes", "a M\n");
+    bench.run("--genotypes --ploidy GRCh37 --sexes @sexes", &files[..1]).unwrap();
+    assert_eq!(bench.shell("bcftools query -f '[%GT ]' out/variants.vcf.gz").trim(), "1 1 1 1");
 }
 
 fn assert_tools_read_genotypes(bench: &Bench) {

@@ -12,7 +12,7 @@ fn an_options_file_that_lacks_its_end_marker_is_cut_short() {
         ("--sites", r"one\t1\t.\tA\tC"),
         ("--regions", "one 0 5"),
         ("--genotypes --sexes", "s M"),
-        ("--genotypes --ploidy-file", "one 1 5 M 1"),
+        ("--genotypes --allow-unknown-sexes --ploidy-file", "one 1 5 M 1"),
     ] {
         bench.shell(&format!(
             r"printf '{line}\n' > text; bgzip < text > whole.gz; head -c -28 whole.gz > cut.gz
@@ -40,10 +40,10 @@ fn a_contig_that_a_vcf_cannot_name_is_refused() {
 #[test]
 fn a_region_that_can_be_read_in_two_ways_is_refused() {
     let bench = bench!();
-    bench.write("ref.fa", format!("{SMALL_REFERENCE}>100\nACGT\n"));
+    bench.write("ref.fa", format!("{SMALL_REFERENCE}>100\n{}\n", "ACGT".repeat(600)));
     bench.write("s.sam", SMALL_HEADER);
     bench.refuses("--regions one:1-5,100", &["s.sam"], &["ambiguous", "{100}"]);
-    for plain in ["one:1-5,{100}", "one:1-5,100,000", "one:1,000-2,100"] {
+    for plain in ["one:1-5,{100}", "one:1-5,100,000", "100:1,000-2,100"] {
         bench.run(&format!("--regions {plain}"), &["s.sam"]).unwrap();
     }
 }

@@ -213,7 +213,7 @@ fn random_nights_give_what_one_machine_does_and_leave_no_trace() {
     let options = [
         "",
         "--min-alt-reads 1 --genotypes",
-        "--min-alt-reads 2 --genotypes --terse --ploidy X --sexes @sexes",
+        "--min-alt-reads 2 --genotypes --terse --ploidy X --sexes @sexes --allow-unknown-sexes",
         "--min-alt-reads 1 --min-alt-fraction 0.4",
         "--min-cohort-alt-reads 3",
         "--min-cohort-alt-reads 1 --min-cohort-alt-fraction 0.1 --min-alt-fraction 0.5",
@@ -383,7 +383,7 @@ fn many_samples_render_alike_on_any_threads_and_a_look_up_reads_only_its_own() {
 
 /// A night with a top-up, on which each kind of chunk, an annex and a deep cell occur.
 fn small_version(bench: &Bench) -> Parts {
-    let options = "--min-alt-reads 2 --genotypes --ploidy X";
+    let options = "--min-alt-reads 2 --genotypes --ploidy X --allow-unknown-sexes";
     let job = &*bench.job(options).unwrap();
     let reads = [
         "0 one 1 4M AGGT *",
@@ -463,8 +463,10 @@ fn the_keys_tell_which_jobs_share_a_store_and_its_sums() {
     bench.write("sites.vcf", "one\t2\t.\tC\tG\n");
     let of = |options: &str| spec(&*bench.job(options).unwrap()).unwrap();
     assert_eq!(of("--sample-sheet @sheet.tsv --format parquet --allow-duplicates"), of(""));
-    let (sexed, unsexed) =
-        (of("--genotypes --ploidy X --sexes @sexes"), of("--genotypes --ploidy X"));
+    let (sexed, unsexed) = (
+        of("--genotypes --ploidy X --sexes @sexes"),
+        of("--genotypes --ploidy X --allow-unknown-sexes"),
+    );
     assert_eq!(["x", "y"].map(sexed.remarks.differences(&unsexed.remarks)), [true, false]);
     assert_eq!(CohortSpec { remarks: unsexed.remarks.clone(), ..sexed }, unsexed);
     let other_sums = ["--min-alt-reads 2", "--min-cohort-alt-reads 9", "--sites @sites.vcf"];

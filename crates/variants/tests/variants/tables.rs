@@ -26,6 +26,18 @@ fn forms(titles: &str, rows: &str) -> Vec<String> {
             "note|{titles}\n{}",
             String::from_iter(rows.lines().map(|row| format!("x|{row}\n")))
         ),
+        format!("#{titles}\n{rows}"),
+        format!(
+            "# Of March\n#note|{titles}\n{}",
+            String::from_iter(rows.lines().map(|row| format!("x|{row}\n")))
+        ),
+        format!(
+            "note|{titles}\n{}",
+            String::from_iter(rows.lines().map(|row| {
+                let struck = row.replace("two", "one").replace("|M", "|F").replace("he|", "it|");
+                format!("x|{row}\n#x|{struck}\n")
+            }))
+        ),
         format!("{titles}\n{rows}{titles}\n{rows}"),
         format!("{titles}\n{}", String::from_iter(quoted)),
     ];
@@ -38,7 +50,7 @@ fn forms(titles: &str, rows: &str) -> Vec<String> {
 fn every_table_is_read_alike_in_every_form() {
     let bench = bench!();
     write_lane(&bench);
-    bench.write("sexes", "man M\n");
+    bench.write("sexes", "man M\nwoman F\n");
     bench.write("ploidy", "one 1 5 M 1\n");
     for (option, titles, rows) in [
         ("--sample-sheet", "sample|file|read_group", "he|lane.sam|a\nshe|lane.sam|b\n"),
@@ -86,7 +98,9 @@ fn a_sex_may_be_spelt_in_either_case() {
 fn a_line_that_is_not_applied_is_refused_by_its_number() {
     let bench = bench!();
     write_lane(&bench);
+    bench.write("sexes", "man M\nwoman F\n");
     let sexes = "--genotypes --ploidy X --sexes";
+    let ploidy = "--genotypes --sexes @sexes --ploidy-file";
     for (option, table, words) in [
         // A first line that is wrong is no title.
         ("--regions", "one,1O,20\ntwo,0,5\n", ["line 1", "not a region"]),
@@ -108,7 +122,26 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         // `sort` has moved the titles down.
         ("--sample-sheet", "he,a\nsample,read_group\nshe,b\n", ["line 1", "may be a row"]),
         (sexes, "man,M,old\nsample,sex,note\nwoman,F,new\n", ["line 1", "may be a row"]),
+        ("--regions", "one\t1 020\t1 030\n", ["line 1", "not a region"]),
+        ("--regions", "one,1,020,1,030\n", ["line 1", "in groups"]),
+        ("--regions", "one\t0\t5\ntwo 0 5\n", ["line 2", "between cells"]),
+        ("--regions", "chrom,start,end,note\none,0,5,\"\ntwo,0,5\n", ["line 2", "quotation"]),
+        ("--regions", "chrom,start,end,a,b\none,0,5,,\"\ntwo,0,5,\"\n", ["line 2", "quotation"]),
+        ("--regions", "#bin\tchrom\ttxStart\ttxEnd\none\t1\t2\t3\n", ["line 1", "not expected"]),
+        ("--regions", "one,0,5\n#chrom,id,start,end\ntwo,1,3,5\n", ["line 2", "one order"]),
+        (sexes, "f man M 41 0\nf woman F 57 1\n", ["line 1", "no PED line"]),
+        (ploidy, "one 1 5 M 1\nchrTwo 1 5 M 1\n", ["line 2", "no contig chrTwo"]),
+        (ploidy, "one 1 5 M 1\nchrone 7 9 M 1\n", ["line 2", "no contig chrone"]),
+        (ploidy, "one 1 5 M 1\ntow 1 5 M 1\n", ["line 2", "--allow-unused-lines"]),
+        (ploidy, "one 41 50 M 1\n", ["line 1", "only 40 bases"]),
+        (ploidy, "* 1 5 M 1\n", ["line 1", "both positions"]),
+        ("--sample-sheet", "read_group,sample\na,NA\nb,NA\n", ["line 2", "missing value"]),
+        ("--sample-sheet", "read_group,sample\na,he\nb,#Н/Д\n", ["line 3", "missing value"]),
+        ("--sample-sheet", "sample,read_group\nhe,a\n#she,b\n", ["line 3", "may be a comment"]),
+        ("--sites", "one\t1\t.\tA\tG/T\n", ["line 1", "ALT is"]),
+        ("--sites", "one\t1\t.\tA\t-\n", ["line 1", "ALT is"]),
         // These positions count from 1.
+        ("--regions", "#CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not expected"]),
         ("--regions", "CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not a region"]),
     ] {
         bench.write("table", table);
@@ -139,4 +172,67 @@ fn a_table_in_another_encoding_is_told_how_to_be_saved() {
         let why = bench.run("--sample-sheet @table", &["lane.sam"]).err().unwrap().to_string();
         assert!(why.contains(line) && why.contains("CSV UTF-8"), "{why}");
     }
+}
+
+#[test]
+fn what_other_programs_write_around_their_rows_changes_nothing() {
+    let bench = bench!();
+    write_lane(&bench);
+    bench.write("sexes", "man M\nwoman F\n");
+    let regions = [
+        "two 0 1\n",
+        "track name=\"a, b\"\n#chrom\tstart\tend\ntwo\t0\t1\ta gene\t0\t+\n",
+        "# columns: chrom start end\ntwo 0 1 a;b 0 + 0 1 255,0,0\n",
+    ];
+    let sexes = [
+        "# each sample and its sex\nman M\nwoman F\n",
+        "#FID\tIID\tPAT\tMAT\tSEX\nf\tman\t0\t0\t1\nf\twoman\t0\t0\t2\n",
+        "#IID\tSEX\nman\t1\nwoman\t2\nother\tNA\n",
+    ];
+    let sites = [
+        "one\t1\t.\tA\tG,T\n",
+        "one\t1\t.\tA\t\"G,T\"\n",
+        "one\t1\t.\tA\tG,*,<DEL>,A[two:3[,.A,T \n",
+    ];
+    let ploidy = ["one 1 5 M 1\n", "one 1 5 M 1\nchrone 1 5 M 1\n", "* * * F 2\none 1 99 M 1\n"];
+    for (option, tables) in [
+        ("--regions", regions),
+        ("--genotypes --ploidy X --sexes", sexes),
+        ("--only-sites --sites", sites),
+        ("--genotypes --sexes @sexes --ploidy-file", ploidy),
+    ] {
+        let rows = tables.map(|table| {
+            bench.write("table", table);
+            bench.run(&format!("{option} @table"), &["lane.sam"]).expect(table).rows()
+        });
+        assert!(!rows[0].is_empty() && rows[0] == rows[1] && rows[0] == rows[2], "{rows:?}");
+    }
+}
+
+#[test]
+fn an_unknown_sex_is_taken_for_female_only_on_purpose() {
+    let bench = bench!();
+    write_lane(&bench);
+    bench.write("short", "woman F\n");
+    bench.write("pedigree", "f man 0 0 0 -9\nf woman 0 0 2 -9\n");
+    for (sexes, named) in [("--sexes @short", ": man"), ("--sexes @pedigree", ": man"), ("", "")] {
+        let options = format!("--genotypes --ploidy X {sexes}");
+        let why = bench.run(&options, &["lane.sam"]).err().expect(sexes).to_string();
+        assert!(why.contains("--allow-unknown-sexes") && why.contains(named), "{why}");
+        let output = bench.run(&format!("{options} --allow-unknown-sexes"), &["lane.sam"]);
+        assert_eq!(output.unwrap().rows()[0].matches(" 1/1:").count(), 2);
+    }
+    bench.write("sexes", "man M\nwoman F\n");
+    bench.write("table", "one 1 5 XY 1\n");
+    bench.refuses("--genotypes --sexes @sexes --ploidy-file @table", &["lane.sam"], &["for XY"]);
+}
+
+#[test]
+fn a_region_on_the_command_line_must_begin_within_its_contig() {
+    let bench = bench!();
+    write_lane(&bench);
+    for region in ["one:41-50", "two,one:41"] {
+        bench.refuses(&format!("--regions {region}"), &["lane.sam"], &["only 40 bases"]);
+    }
+    assert_eq!(bench.run("--regions one:1-99", &["lane.sam"]).unwrap().rows().len(), 1);
 }
