@@ -139,6 +139,9 @@ impl Ploidy {
                 Ok(Some((contig.to_owned(), positions, spelt(sex), ploidy)))
             })?;
         let mut table = Ploidy::default();
+        if rules.rows.is_empty() {
+            return Err(Failure::Input(format!("{}: it has no line of ploidy", path.display())));
+        }
         let find = |name: &str| {
             reference.contig_id(name.as_bytes()).map(|id| &reference.contigs()[id as usize])
         };

@@ -3,9 +3,14 @@
 const LISTED_SAMPLES = 200;
 const LABELLED_SAMPLES = 12;
 
+// Undoes what keeps a name from being read as a quotation or a formula.
+function textOfCell(cell) {
+  return (cell.startsWith('"') ? cell.slice(1, -1).replaceAll('""', '"') : cell).replace(/^'(?='*[-=+@])/, '');
+}
+
 // The lines of `sluice fetch --sample-stats`, as objects.
 function samplesOf(table) {
-  const [titles, ...lines] = table.trimEnd().split('\n').map((line) => line.split('\t'));
+  const [titles, ...lines] = table.trimEnd().split('\n').map((line) => line.split('\t').map(textOfCell));
   return lines.map((cells) => Object.fromEntries(titles.map((title, at) => [title.toLowerCase(), at && cells[at] === '.' ? null : cells[at]])));
 }
 

@@ -77,7 +77,9 @@ pub fn regions(genome: &Genome, rng: &mut StdRng) -> Vec<Region> {
 fn region(genome: &Genome, rng: &mut StdRng) -> Region {
     let Site { contig, position } = genome.near_a_spot(rng, 20);
     let [before, after] = [(); 2].map(|()| pick(rng, &[0, 1, 30, 5000]));
-    Region { contig, positions: position.saturating_sub(before).max(1)..=position + after }
+    // A region may reach beyond its contig, but must begin within it.
+    let first = position.saturating_sub(before).clamp(1, genome.contigs[contig].letters.len());
+    Region { contig, positions: first..=position + after }
 }
 
 /// The sheet must name each file, or one of its read groups.

@@ -23,6 +23,7 @@ mod select;
 mod sites;
 mod stored;
 mod table;
+mod tsv;
 mod vcf;
 
 pub use cells::{Cells, Style};
@@ -37,4 +38,5 @@ pub use sample_list::SampleList;
 pub use select::{Places, select_text};
 pub use stored::{Scope, View};
 pub use table::{Block, Row, RowVisitor, Table};
+pub use tsv::tsv_cell;
 pub use vcf::{Info, check_contig_names, preamble, share, titles};

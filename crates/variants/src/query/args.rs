@@ -31,6 +31,11 @@ pub struct FetchOptions {
     #[arg(conflicts_with_all = ["regions", "new_since"])]
     alleles: Vec<String>,
 
+    /// Answer with a warning if the job has not counted all of those regions, or if reads show one of
+    /// those indels at another position
+    #[arg(long)]
+    allow_partial: bool,
+
     /// Only the rows that the output of this earlier job lacks
     #[arg(long, value_name = "JOB", value_parser = job_id)]
     new_since: Option<JobId>,
@@ -113,7 +118,9 @@ impl FetchOptions {
     pub fn look_up(matches: &ArgMatches) -> Result<Option<Box<dyn LookUp>>> {
         let options = FetchOptions::from_arg_matches(matches)
             .map_err(|error| Failure::Input(error.to_string()))?;
-        if options == FetchOptions::default() {
+        if options
+            == (FetchOptions { allow_partial: options.allow_partial, ..FetchOptions::default() })
+        {
             return Ok(None);
         }
         let mut files = Vec::from_iter(options.regions.iter().map(PathBuf::from));
@@ -124,8 +131,8 @@ impl FetchOptions {
             Ok(found) => found.is_file(),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         });
-        let (since, format) = (options.new_since, options.format);
-        let is_whole = options == FetchOptions { format, ..FetchOptions::default() };
+        let FetchOptions { new_since: since, format, allow_partial, .. } = options;
+        let is_whole = options == FetchOptions { format, allow_partial, ..FetchOptions::default() };
         let sexes = options.sexes.as_deref().map(Ploidy::read_sexes_to_check).transpose()?;
         Ok(Some(Box::new(Asked {
             query: options.into_query()?,

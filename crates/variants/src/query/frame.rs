@@ -2,7 +2,7 @@
 //!
 //! Such an answer is a series of *frames* that have the same columns. Only one is held in memory at a time.
 
-use crate::output::{begin_parquet, write_column};
+use crate::output::{begin_parquet, tsv_cell, write_column};
 use parquet::basic::{Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
 use serde::{Deserialize, Serialize};
@@ -165,7 +165,7 @@ impl OutputFormat for TableFile {
             }
             for (value, place) in frame.values()?.into_iter().zip(1..) {
                 match value {
-                    Value::Text(text) => out.write_all(text.as_bytes())?,
+                    Value::Text(text) => out.write_all(tsv_cell(text).as_bytes())?,
                     Value::Integer(number) => write!(out, "{number}")?,
                     Value::Float(number) => write!(out, "{}", number as f32)?,
                     Value::Missing => out.write_all(b".")?,

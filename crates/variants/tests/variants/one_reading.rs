@@ -62,9 +62,9 @@ fn regions_find_reads_in_later_slices_and_past_a_contigs_end() {
     let reads = reads.map(|read| format!("0 one {read} *"));
     bench.write("s.sam", small_sam(&reads.each_ref().map(String::as_str)));
     convert(&bench, "seqs_per_slice=2,slices_per_container=2,multi_seq_per_slice=0");
-    for region in ["one:1-5", "one:42-50"] {
+    for (region, last) in [("one:1-5", "one 3 "), ("one:40-50", "one 42 ")] {
         let rows = |file| bench.run(&format!("{ALL} --regions {region}"), &[file]).unwrap().rows();
-        assert!(!rows("s.sam").is_empty());
+        assert!(rows("s.sam").last().unwrap().starts_with(last));
         assert_eq!(rows("s.cram"), rows("s.sam"), "{region}");
     }
 }

@@ -134,6 +134,7 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         (ploidy, "one 1 5 M 1\nchrone 7 9 M 1\n", ["line 2", "no contig chrone"]),
         (ploidy, "one 1 5 M 1\ntow 1 5 M 1\n", ["line 2", "--allow-unused-lines"]),
         (ploidy, "one 41 50 M 1\n", ["line 1", "only 40 bases"]),
+        (ploidy, "chrom from to sex ploidy\n", ["table", "no line"]),
         (ploidy, "* 1 5 M 1\n", ["line 1", "both positions"]),
         ("--sample-sheet", "read_group,sample\na,NA\nb,NA\n", ["line 2", "missing value"]),
         ("--sample-sheet", "read_group,sample\na,he\nb,#Н/Д\n", ["line 3", "missing value"]),
