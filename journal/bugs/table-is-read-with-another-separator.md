@@ -10,4 +10,4 @@
 
 **Test.** `a_line_that_is_not_applied_is_refused_by_its_number`. Sound tables are in `what_other_programs_write_around_their_rows_changes_nothing`.
 
-**Cost.** A table that has tabs in some rows and spaces in others is refused.
+**Cost.** A table of samples that has tabs in some rows and spaces in others is refused. BED allows that, so there a line without any tab is split at its spaces.

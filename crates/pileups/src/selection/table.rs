@@ -84,6 +84,7 @@ pub fn read_table<T>(
         shape.has_samples && titles.as_ref().is_none_or(|titles| titles.places[0] == Some(0));
     let (mut rows, mut doubtful) = (Vec::new(), Vec::new());
     for line in lines(&text, separator) {
+        let line = if titles.is_none() && !shape.has_samples { line.split_as_bed() } else { line };
         let (number, cells) = (line.number, line.cells());
         let refuse = |why: &str| Err(at(path, number, why));
         let has_lines = |cells: &[&str]| cells.iter().any(|cell| cell.contains('\n'));
@@ -311,6 +312,14 @@ impl Titles {
 }
 
 impl Line {
+    /// In BED, a line that has no tab may stand among lines that do, and then has spaces between its cells.
+    fn split_as_bed(self) -> Line {
+        match self.separator == '\t' && self.record.len() == 1 {
+            true => Line { record: self.record[0].split(' ').collect(), separator: ' ', ..self },
+            false => self,
+        }
+    }
+
     fn first(&self) -> &str {
         let mut cells = self.record.iter().map(str::trim);
         cells.find(|cell| self.separator != ' ' || !cell.is_empty()).unwrap_or_default()

@@ -389,7 +389,7 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     committed(&sandbox, "--min-alt-reads 1 -o all");
     let contigs = sandbox.shell("tabix -l all/variants.vcf.gz");
     let (first, last) = (contigs.lines().next().unwrap(), contigs.lines().last().unwrap());
-    let regions = format!("{first}:1000-2000,{last}:5000-5500");
+    let regions = format!("{first}:1000-2000,{last}:1000-1500");
     let rows = |view: &str| sandbox.shell(&format!("{view} | grep -v '^##'"));
     let expected = rows(&format!("bcftools view -I -t {regions} -s S003,S001 all/variants.vcf.gz"));
     assert!(expected.lines().count() > 20);
@@ -401,7 +401,7 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
     let by_index = format!("bcftools view -r {regions} piece/variants.vcf.gz");
     assert_eq!(rows(&format!("{fetch} -o piece >&2; {by_index}")), expected);
 
-    let bed = format!("track\n{last} 4999 5500\n{first}\t999\t2000\tname\n");
+    let bed = format!("track\n{last} 999 1500\n{first}\t999\t2000\tname\n");
     sandbox.write("regions.bed", format!("{bed}{first} 7 7\n"));
     sandbox.fails("fetch 1 --regions regions.bed -o none", "line 4: this region is empty");
     sandbox.write("regions.bed", bed);
@@ -409,7 +409,7 @@ fn a_piece_is_what_bcftools_cuts_from_the_whole_and_little_else_moves() {
 
     let moved = sandbox.moved(Purpose::Download);
     sandbox.fails("fetch 1 --regions /dev/null -o none", "has no regions");
-    sandbox.write(first, format!("{last} 4999 5500\n"));
+    sandbox.write(first, format!("{last} 999 1500\n"));
     sandbox.fails(&format!("fetch 1 --regions {first} -o none"), "both a file and a region");
     sandbox.fails("fetch 1 --regions chrNone:1-5 -o none", "chrNone");
     sandbox.fails("fetch 1 --samples S001,nobody -o none", "`nobody` is not a sample");

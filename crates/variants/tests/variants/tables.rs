@@ -124,7 +124,7 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         (sexes, "man,M,old\nsample,sex,note\nwoman,F,new\n", ["line 1", "may be a row"]),
         ("--regions", "one\t1 020\t1 030\n", ["line 1", "not a region"]),
         ("--regions", "one,1,020,1,030\n", ["line 1", "in groups"]),
-        ("--regions", "one\t0\t5\ntwo 0 5\n", ["line 2", "between cells"]),
+        ("--regions", "one\t0\t5\ntwo,0,5\n", ["line 2", "between cells"]),
         ("--regions", "chrom,start,end,note\none,0,5,\"\ntwo,0,5\n", ["line 2", "quotation"]),
         ("--regions", "chrom,start,end,a,b\none,0,5,,\"\ntwo,0,5,\"\n", ["line 2", "quotation"]),
         ("--regions", "#bin\tchrom\ttxStart\ttxEnd\none\t1\t2\t3\n", ["line 1", "not expected"]),
