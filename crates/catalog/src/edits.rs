@@ -48,6 +48,10 @@ pub struct History {
     /// The [`name_hash`] of each [tail](tails) of the names of the files that were dropped. The names
     /// themselves are not kept, since a file may be dropped for privacy.
     pub(super) dropped: VecDeque<u64>,
+    /// The *depleted* files, which were adopted again with fewer copies than before. By its hash, each has
+    /// its length and the number of copies that it had.
+    #[serde(with = "encoding::since::Field::<7>")]
+    pub(super) depleted: BTreeMap<ContentHash, (u64, usize)>,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -84,6 +88,38 @@ impl Entry {
     /// Every file that has to be kept for it.
     pub fn kept_files(&self) -> impl Iterator<Item = &DataFile> {
         self.dataset.files.iter().chain(self.retired_files())
+    }
+
+    /// How many copies of its own an adopted file should have. No later listing lowers that.
+    pub fn wanted_copies(&self, file: &DataFile) -> usize {
+        let earlier = file.hash.and_then(|hash| self.history.depleted.get(&hash));
+        file.adopted_copies().count().max(earlier.map_or(0, |(_, copies)| *copies))
+    }
+
+    /// The length and the hash of each file that should have more copies than it lists.
+    pub fn depleted(&self) -> impl Iterator<Item = (u64, ContentHash)> {
+        self.history.depleted.iter().map(|(hash, (bytes, _))| (*bytes, *hash))
+    }
+
+    /// Hands the wanted copies of the files that an edit takes out to those that it brings in their places.
+    fn keep_wanted_copies(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
+        let (mut by_hash, mut unhashed) = (BTreeMap::new(), BTreeMap::new());
+        for (_, file) in removed {
+            match file.hash {
+                Some(hash) => by_hash.insert(hash, self.wanted_copies(file)),
+                None => unhashed.insert((&file.name, file.bytes), self.wanted_copies(file)),
+            };
+        }
+        by_hash.keys().for_each(|hash| _ = self.history.depleted.remove(hash));
+        for file in added {
+            if let Some(hash) = file.hash
+                && let Some(&wanted) =
+                    by_hash.get(&hash).or(unhashed.get(&(&file.name, file.bytes)))
+                && (1..wanted).contains(&file.adopted_copies().count())
+            {
+                self.history.depleted.insert(hash, (file.bytes, wanted));
+            }
+        }
     }
 
     pub(super) fn kept_files_mut(&mut self) -> impl Iterator<Item = &mut DataFile> {
@@ -362,7 +398,7 @@ impl MetaState {
     /// Makes an edit that has passed its check, unless it is a repeat.
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
-        let is_of_an_old_log = self.replays(5);
+        let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -376,6 +412,9 @@ impl MetaState {
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
         entry.index.edit(&removed, added);
+        if keeps_wanted_copies {
+            entry.keep_wanted_copies(&removed, added);
+        }
         let toggled = removed.iter().map(|(_, file)| file).chain(added);
         entry.identity = match was_lazy || is_of_an_old_log {
             true => dataset_identity(&entry.dataset),
@@ -388,7 +427,7 @@ impl MetaState {
         entry.absences.extend(edit.absences.clone());
         entry.absences.retain(|_, absent| !absent.is_empty());
 
-        let History { made, undo, dropped } = &mut entry.history;
+        let History { made, undo, dropped, .. } = &mut entry.history;
         let last_job = JobId(self.last_job);
         undo.push_back(Undo { last_job, removed, added: added.len(), absences });
         made.push_back((hash_of(&edit.token), edit.request));

@@ -47,7 +47,7 @@ pub use profiles::Profiles;
 pub use receipts::{Asker, Requested};
 pub use receipts::{MadeEdit, stamps};
 pub use rereads::FilesReread;
-pub use stand_ins::{StandIn, StandIns};
+pub use stand_ins::{StandIn, StandInBlobs, StandIns};
 
 use crate::access::{AccessLists, output_entry};
 use crate::audit::AuditLog;
@@ -113,6 +113,8 @@ pub struct MetaState {
     pub store_room: StoreRoom,
     pub store_copies: Copies,
     pub stand_ins: StandIns,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    pub stand_in_blobs: StandInBlobs,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -554,7 +556,7 @@ impl MetaState {
             Change::Edit(edit) => self.edit(edit),
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
-            Change::StandIns { added, dropped } => self.stand_ins.change(added, dropped),
+            Change::StandIns { added, dropped } => self.change_stand_ins(added, dropped),
             Change::Search(dataset, step) => self.take_search_step(dataset, step),
             Change::Remove(name) => self.remove(name),
             Change::Expire(name) => self.expire(name),
@@ -1022,6 +1024,7 @@ impl MetaState {
     }
 
     fn record_holders(&mut self, moves: &[(BlobId, Vec<String>)]) {
+        self.record_holders_of_stand_ins(moves);
         let moves: FxHashMap<_, _> = moves.iter().map(|(blob, holders)| (*blob, holders)).collect();
         let versions = self.stores.values().flat_map(|store| store.versions().keys());
         let versions = BTreeSet::from_iter(versions.copied().map(output_name));

@@ -35,7 +35,7 @@ pub use leader::{Event, Leader};
 pub use settings::Settings;
 pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,
-    Profiles, Requested, SeenWorker, cohort,
+    Profiles, Requested, SeenWorker, StandIn, cohort,
 };
 pub use spare_time::SpareTime;
 pub use strategy::{Installments, JobView, Strategy};

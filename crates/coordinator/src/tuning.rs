@@ -490,12 +490,13 @@ pub const REPAIR_GRACE: Duration = Duration::from_secs(5);
 /// A holder that returns after a repair leaves one replica too many, which is kept as a spare.
 /// Any further ones are deleted.
 pub const SPARE_COPIES: usize = 1;
-/// For each slot, how many copies repair has under way from or to one worker. In all it has four
+/// For each slot, how many copies repair has under way from one worker, and how many to it. In all it has eight
 /// times as many, so that a worker whose copies are stuck holds up no others.
 pub const REPAIRS_PER_SLOT: usize = 4;
-/// How long third copies give way to everything in a cluster that is never idle. It is well over the
-/// 23 minutes of the simulated nightly job.
-pub const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(3600);
+/// How many copies of one urgency may be passed over at a time, which bounds the leader's work.
+pub const MAX_PASSED_OVER: usize = 64;
+/// While all workers are well, a running job learns of its input's new third copies only this often.
+pub const ANNOUNCE_THIRD_COPIES_EVERY: Duration = Duration::from_secs(120);
 /// Third copies leave free one part in so many of the room that a worker has for blobs.
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.

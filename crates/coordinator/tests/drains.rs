@@ -21,6 +21,8 @@ struct Site {
     leader: Leader,
     now: Time,
     sessions: BTreeMap<&'static str, SessionId>,
+    /// The worker that answers no question about its files.
+    hung: Option<SessionId>,
 }
 
 impl Site {
@@ -30,7 +32,8 @@ impl Site {
         log.apply(&Change::Found(1));
         log.apply(&Change::Add { dataset, owner, token, absences });
         let leader = rig::leader(Default::default());
-        let mut site = Site { log, term: 0, leader, now: Time(0), sessions: BTreeMap::new() };
+        let mut site =
+            Site { log, term: 0, leader, now: Time(0), sessions: BTreeMap::new(), hung: None };
         site.restart();
         site
     }
@@ -67,7 +70,7 @@ impl Site {
                 Command::Send(
                     worker,
                     FromLeader::Examine(Examination { number, questions, .. }),
-                ) => {
+                ) if Some(worker) != self.hung => {
                     let state = |question: &Question| match question {
                         Question::Soundness(copy) if copy.hash == Some(NOT_ON_DISK) => {
                             CopyState::Unsound
@@ -100,8 +103,11 @@ impl Site {
     }
 
     fn join(&mut self, name: &'static str, machine: &str, blobs: &[BlobId]) {
+        self.join_with(name, machine, Inventory { blobs: blobs.into(), ..Inventory::default() });
+    }
+
+    fn join_with(&mut self, name: &'static str, machine: &str, inventory: Inventory) {
         let session = SessionId(self.now.0 + 1);
-        let inventory = Inventory { blobs: blobs.into(), ..Inventory::default() };
         self.sessions.insert(name, session);
         self.happen(Event::Opened(session, hello(name, machine, Some(inventory)), Role::Worker));
         self.pass_time();
@@ -171,13 +177,15 @@ fn a_purge_does_not_drain_an_unknown_worker_that_may_have_a_copy_of_a_lost_block
 }
 
 #[test]
-fn an_election_does_not_drain_a_worker_whose_machine_has_the_only_adopted_copy() {
+fn an_election_does_not_drain_a_worker_that_would_leave_adopted_copies_on_one_machine() {
     for machine in ["a", "b"] {
-        let mut site = Site::new(adopted_on(&["old", "w"]));
-        site.join("old", machine, &[]);
+        let mut site = Site::new(adopted_on(&["old", "w", "third"]));
+        site.join("old", "a", &[]);
+        site.join("third", machine, &[]);
         site.drain();
         assert_eq!(site.is_drained(), machine == "b");
         site.elect();
+        site.join("third", machine, &[]);
         assert_eq!(site.is_drained(), machine == "b");
     }
 }
@@ -191,6 +199,7 @@ fn a_worker_whose_machine_is_not_known_needs_adopted_copies_on_two_others() {
     site.ask(Request::Purge);
     assert!(!site.is_drained());
     site.join("third", "b", &[]);
+    site.ask(Request::Purge);
     assert!(site.is_drained());
 }
 
@@ -216,7 +225,7 @@ fn a_worker_is_not_drained_while_its_copy_may_be_the_only_right_one() {
 #[test]
 fn a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another() {
     for other_hash in [None, Some(ContentHash::default())] {
-        let with = |hash| vec![DataFile { hash, ..adopted_on(&["old", "w"]).remove(0) }];
+        let with = |hash| vec![DataFile { hash, ..adopted_on(&["old", "w", "third"]).remove(0) }];
         let mut site = Site::new(with(Some(NOT_ON_DISK)));
         let (owner, token, absences) = Default::default();
         let dataset =
@@ -224,6 +233,7 @@ fn a_copy_that_is_sound_for_one_data_set_does_not_vouch_for_another() {
                 .into();
         site.log.apply(&Change::Add { dataset, owner, token, absences });
         site.elect();
+        site.join("third", "c", &[]);
         site.join("old", "b", &[]);
         site.drain();
         assert!(!site.is_drained());
@@ -256,11 +266,40 @@ fn a_worker_is_not_drained_while_an_adoption_waits_for_its_files() {
 fn a_drain_ends_though_the_other_copies_do_not_fit_into_a_few_orders() {
     let file = |number: u32| {
         let copy = PlainFile { path: format!("/{number:01000}"), ..PlainFile::default() };
-        let copies = Location::Adopted(vec![("old".into(), copy.clone()), ("w".into(), copy)]);
+        let copies =
+            Location::Adopted(["old", "w", "third"].map(|name| (name.into(), copy.clone())).into());
         DataFile::new(number.to_string(), 9, Some(ContentHash::default()), copies)
     };
     let mut site = Site::new((0..3000).map(file).collect());
+    site.join("third", "c", &[]);
     site.join("old", "b", &[]);
     site.drain();
     assert!(site.is_drained());
+}
+
+#[test]
+fn a_worker_is_not_drained_while_a_disk_that_it_lacks_may_have_a_lost_block() {
+    for (holder, failed_disks, is_drained) in
+        [("lost", 0, true), ("lost", 1, false), ("old", 0, false)]
+    {
+        let (blob, holders) = (BlobId(7), vec![holder.into()]);
+        let block = Block { blob, hash: ContentHash::default(), range: 0..9, holders };
+        let mut site =
+            Site::new(vec![DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))]);
+        site.join_with("old", "b", Inventory { failed_disks, ..Inventory::default() });
+        site.drain();
+        assert_eq!(site.is_drained(), is_drained, "{holder}, {failed_disks}");
+        site.ask(Request::Remove("reads".into()));
+        assert!(site.is_drained());
+    }
+}
+
+#[test]
+fn a_file_gets_a_stand_in_when_a_holder_stops_answering_about_it() {
+    let mut site = Site::new(adopted_on(&["old", "w"]));
+    site.join("old", "b", &[]);
+    assert!(site.log.stand_ins.is_empty());
+    site.hung = Some(site.sessions["old"]);
+    (0..30).for_each(|_| site.pass_time());
+    assert!(!site.log.stand_ins.is_empty());
 }

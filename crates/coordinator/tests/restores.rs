@@ -176,7 +176,7 @@ fn a_drained_worker_is_waited_for_until_it_is_forgotten() {
 
 #[test]
 fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file_has_been_read() {
-    let copies = ["old", "w"].map(|name| (name.into(), PlainFile::default()));
+    let copies = ["old", "w", "third"].map(|name| (name.into(), PlainFile::default()));
     let hash = Some(ContentHash::default());
     let files = vec![DataFile::new("a".into(), 9, hash, Location::Adopted(copies.into()))];
     let dataset = Dataset { name: "reads".into(), files, copies: Copies::Exactly(2) }.into();
@@ -188,20 +188,24 @@ fn a_worker_that_is_down_is_drained_only_when_the_other_copy_of_its_adopted_file
     meta.apply(&Change::SeenDraining(vec![("old".into(), seen)]));
     let (settings, policies, seed, mut now) = Default::default();
     let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
-    let (leader, worker, operator) = (&mut Leader::new(init), SessionId(0), SessionId(1));
-    let inventory = Some(Inventory::default());
-    happen(leader, now, Event::Opened(worker, hello("w", "w", inventory), Role::Worker));
+    let (leader, workers, operator) = (&mut Leader::new(init), [0, 2].map(SessionId), SessionId(1));
+    for (worker, name) in workers.into_iter().zip(["w", "third"]) {
+        let inventory = Some(Inventory::default());
+        happen(leader, now, Event::Opened(worker, hello(name, name, inventory), Role::Worker));
+    }
     happen(leader, now, Event::Opened(operator, hello("root", "desk", None), Role::Operator));
-    // Whether it is drained after ten seconds, in which the other worker answers a drain's order so.
+    // Whether it is drained after ten seconds, in which the other workers answer a drain's order so.
     let mut is_drained_after = |answer| {
         for _ in 0..10 {
             now = now + Duration::from_secs(1);
             let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
-            let mut commands = happen(leader, now, Event::Received(worker, heartbeat()));
-            commands.extend(happen(leader, now, Event::Received(operator, heartbeat())));
+            let mut commands = happen(leader, now, Event::Received(operator, heartbeat()));
+            for worker in workers {
+                commands.extend(happen(leader, now, Event::Received(worker, heartbeat())));
+            }
             commands.extend(happen(leader, now, Event::Tick));
             for command in commands {
-                if let Command::Send(_, FromLeader::Examine(asked)) = command
+                if let Command::Send(worker, FromLeader::Examine(asked)) = command
                     && let [Question::Soundness(copy)] = &asked.questions[..]
                 {
                     let state = copy.drain.map_or(CopyState::Unchanged, |_| answer);

@@ -137,8 +137,9 @@ fn drained_workers_can_be_destroyed_without_losing_a_copy() {
 
 #[test]
 fn a_worker_with_the_only_copy_of_an_adopted_file_is_never_drained() {
-    let (_host, site, _) = begin(Shape::new(3, 2, 10 * MBIT), &[]);
-    for (worker, name) in [(0, "alone"), (1, "thrice"), (2, "thrice"), (0, "thrice")] {
+    let (_host, site, _) = begin(Shape::new(4, 2, 10 * MBIT), &[]);
+    for (worker, name) in [(0, "alone"), (0, "common"), (1, "common"), (2, "common"), (3, "common")]
+    {
         let folder = site.lab.input_dir(Node::Worker(worker)).join("texts");
         std::fs::create_dir_all(&folder)
             .and_then(|()| std::fs::write(folder.join(name), name))

@@ -168,6 +168,8 @@ pub enum ToLeader {
     Examined(u64, Vec<Finding>),
     /// The answer to [`FromLeader::ReadBlobs`]: its number, and the blobs that were sound.
     BlobsRead((u64, Vec<BlobId>)),
+    /// Some copy of an adopted file may no longer be as the worker last said.
+    CopiesInDoubt,
 }
 
 impl ToLeader {

@@ -152,6 +152,7 @@ impl ToLeader {
             | ToLeader::Reduced(..)
             | ToLeader::LostBlob(_)
             | ToLeader::FoundBlob(_)
+            | ToLeader::CopiesInDoubt
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)

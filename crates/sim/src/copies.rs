@@ -5,6 +5,7 @@ use crate::restore::FIRST_NEW_ID;
 use crate::world::{Node, OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use sluice_coordinator::StandIn;
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 
@@ -79,8 +80,30 @@ impl World {
             !is_promised || self.checker.forgotten.is_some(),
             "a copy of blob {blob} was deleted for good"
         );
+        assert!(
+            self.files_of_stand_in(blob).next().is_none() || self.checker.forgotten.is_some(),
+            "the stand-in {blob} was deleted for good, and no user has removed its file"
+        );
         self.worker(node).disk.trash.remove(&blob);
         self.take_off_disk(node, blob);
+    }
+
+    fn files_of_stand_in(&self, blob: BlobId) -> impl Iterator<Item = &DataFile> {
+        let entries =
+            self.quorum.meta.datasets.values().filter(move |_| StandIn::IDS.contains(&blob));
+        let files = entries.flat_map(|entry| &entry.dataset.files);
+        files.filter(move |file| {
+            file.hash.map(StandIn::id_of) == Some(blob) && !file.proved_copies().is_empty()
+        })
+    }
+
+    /// Whether a cluster at rest may have this stand-in: for a drained worker's copy, or of a forgotten file.
+    pub fn may_stand_in(&self, blob: BlobId) -> bool {
+        let mut copies = self.files_of_stand_in(blob).flat_map(DataFile::adopted_copies).peekable();
+        match copies.peek() {
+            Some(_) => copies.any(|(worker, _)| self.quorum.meta.draining.contains(worker)),
+            None => StandIn::IDS.contains(&blob) && self.checker.forgotten.is_some(),
+        }
     }
 
     /// Describes a blob that a user has removed, and that a cluster at rest still has in a trash.

@@ -1,5 +1,6 @@
 //! The slot table's guarantees, as short scenarios.
 
+mod copies;
 mod links;
 
 use super::*;
@@ -271,34 +272,6 @@ fn a_transfer_that_nobody_waits_for_gives_way_to_a_job_once_its_sender_has_stopp
         }
         assert_eq!((scenario.granted[2].1.flow, &scenario.resumed_at[..]), (idle, &[500][..]));
     }
-}
-
-#[test]
-fn a_stand_in_gives_way_to_a_job_and_goes_on_from_there_afterwards() {
-    let mut scenario = Scenario::with_slots(1);
-    let [other, job] = [1, 2].map(|job| Flow::Job(JobId(job)));
-    [other, job].into_iter().for_each(|flow| scenario.table.close(scenario.now, flow));
-    scenario.table.open(Flow::Repair, "", 0);
-    let [from, to] = [0, 1].map(|node| Endpoint { node: NodeId(node), port: Port(node) });
-    let (copy, blob, hash) = Default::default();
-    scenario.table.want(
-        Route { flow: Flow::Repair, purpose: Purpose::StandIn, from, to },
-        Item::StandIn { copy, blob, bytes: 100 * RATE, hash },
-    );
-    scenario.settle();
-    scenario.receiver_says(0, TransferEvent::Progress(500));
-    scenario.table.open(job, "bo", 0);
-    scenario.want(2, 2, 3);
-    scenario.sender_says(0, TransferEvent::Stopped);
-    scenario.pass(Duration::from_millis(500));
-    assert_eq!(scenario.granted.get(1).map(|(_, route)| route.flow), Some(job));
-
-    scenario.receiver_says(1, TransferEvent::Drained);
-    scenario.received_bytes = 500;
-    scenario.table.close(scenario.now, job);
-    scenario.pass(Duration::from_millis(100));
-    assert_eq!(scenario.granted[2].1.purpose, Purpose::StandIn);
-    assert_eq!(scenario.resumed_at, [500]);
 }
 
 /// One slot, which a long transfer that nobody waits for has had for a second.

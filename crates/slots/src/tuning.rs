@@ -85,10 +85,10 @@ pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) const SPARE_INTAKE: f64 = 2.0;
 /// How long a loan may keep a slot or a port that another user needs.
 pub(crate) const LOAN_TURN: Duration = Duration::from_secs(5);
-/// The copy of a stand-in gives way once it has run for this long, and then rests for that. With the grace
-/// period of its slot, a job that wants its ports loses them for about a twentieth of the time.
-pub(crate) const STAND_IN_TURN: Duration = Duration::from_secs(1);
-pub(crate) const STAND_IN_REST: Duration = Duration::from_secs(60);
+/// How long a stand-in or a third copy may. It is more than a batch of small blobs takes.
+pub(crate) const COPY_TURN: Duration = Duration::from_secs(2);
+/// How long a job's transfers may leave repair without any slot.
+pub(crate) const REPAIR_PATIENCE: Duration = Duration::from_secs(5);
 
 // Slow ports (`journal/sick-machines.md`).
 

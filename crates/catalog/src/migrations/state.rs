@@ -94,6 +94,7 @@ impl Migrate for MetaState {
             store_room: Default::default(),
             store_copies: Default::default(),
             stand_ins: Default::default(),
+            stand_in_blobs: Default::default(),
             replayed: None,
         }
     }
@@ -222,7 +223,7 @@ impl Migrate for History {
     type Live = crate::edits::History;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { made: self.made, undo: self.undo.migrate(), dropped: VecDeque::new() }
+        Self::Live { made: self.made, undo: self.undo.migrate(), ..Default::default() }
     }
 }
 

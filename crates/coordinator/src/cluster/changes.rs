@@ -183,15 +183,16 @@ impl Cluster {
         if let Change::Recall(held) = change {
             self.follow_recalled_racks(held);
         }
-        if matches!(
-            change,
-            Change::Add { .. } | Change::Edit(_) | Change::Adoption(_) | Change::Share(_)
-        ) && self.is_any_worker_missing()
+        if let Change::Add { .. } | Change::Edit(_) | Change::Adoption(_) | Change::Search(..) =
+            change
         {
-            self.stand_ins.wake();
+            self.adopted.look_soon();
+            if self.is_any_worker_missing() {
+                self.stand_ins.wake();
+            }
         }
         match change {
-            Change::StandIns { dropped, .. } => self.follow_stand_ins(dropped),
+            Change::StandIns { added, dropped } => self.follow_stand_ins(added, dropped),
             Change::Roster(sluice_catalog::RosterChange::Storage(worker, storage)) => {
                 tracing::info!(worker, ?storage, "a worker's storage is on the roster");
                 self.send_storage(worker)

@@ -3,11 +3,13 @@
 //! Only copies on workers that are up and not draining count, and they count as the
 //! [topology](sluice_slots::Spread) says: once for each machine, and only once in all if they share
 //! one of several racks. A blob is *confirmable* when it has the copies that an upload or a commit
-//! waits for, and *complete* when it also has its [third](super::third_copies).
+//! waits for, and *complete* when it also has its third. The copies of a
+//! [stand-in](super::stand_ins) include those that its file has of its own.
 
 use super::Cluster;
 use sluice_protocol::{BlobId, Copies};
 use sluice_slots::{NodeId, Spread};
+use std::borrow::Cow;
 
 impl Cluster {
     /// Where these workers are.
@@ -20,8 +22,35 @@ impl Cluster {
         self.spread(holders.iter().copied().filter(|id| self.workers[*id].is_staying()))
     }
 
+    /// The holders of a blob, and for a stand-in also the workers that have its file. Data sets that share a
+    /// file may know of different copies, and then the worst off decides.
+    pub(super) fn holders_of_content(&self, blob: BlobId) -> Cow<'_, [NodeId]> {
+        let holders = self.replicas.holders(blob);
+        let with_own = self.stand_ins.files_of(blob).iter().map(|file| {
+            Vec::from_iter(self.adopters(file, Cluster::counts_copy).chain(holders.iter().copied()))
+        });
+        let worst = with_own.min_by_key(|all| {
+            let spread = self.spread_of_staying(all);
+            (spread.copies(), spread.machines())
+        });
+        worst.map_or(holders.into(), Cow::Owned)
+    }
+
+    /// Those of a file's own holders whose copies count. The last one's does even if it drains, since that drain cannot end.
+    pub(super) fn lasting(
+        &self,
+        adopters: impl Iterator<Item = NodeId> + Clone,
+    ) -> impl Iterator<Item = NodeId> + Clone {
+        let up = adopters.filter(|id| self.workers[*id].up);
+        let last = up.clone().min_by_key(|id| self.workers[*id].draining);
+        up.filter(move |id| !self.workers[*id].draining || Some(*id) == last)
+    }
+
     pub fn has_copies(&self, blob: BlobId, copies: u8) -> bool {
-        self.spread_of_staying(self.replicas.holders(blob)).copies() >= copies.into()
+        let all = self.holders_of_content(blob);
+        let (own, holders) = all.split_at(all.len() - self.replicas.holders(blob).len());
+        let staying = holders.iter().copied().filter(|id| self.workers[*id].is_staying());
+        self.spread(self.lasting(own.iter().copied()).chain(staying)).copies() >= copies.into()
     }
 
     fn copies_of(&self, blob: BlobId) -> Copies {

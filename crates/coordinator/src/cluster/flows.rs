@@ -210,6 +210,9 @@ impl Cluster {
             self.replicas.copy_ended(blob, to);
             match outcome {
                 Outcome::Stored if matches!(item, Item::Remains(_)) => {}
+                Outcome::Stored if route.purpose == Purpose::ThirdCopy => {
+                    self.replicas.add_third_copy(blob, to, self.now)
+                }
                 Outcome::Stored => self.replicas.add(blob, to),
                 Outcome::Failed(..) => self.set_compressed_bytes(blob, None),
                 Outcome::Gone | Outcome::Unreachable => {}

@@ -6,7 +6,7 @@
 //! | was made for a job that this leader ran, and was not committed | deleted |
 //! | was made for a cohort store of a file or an output that has been removed, and was not committed | deleted, even after a cold start |
 //! | is a selection that an export has made for a client, under whichever leader | deleted |
-//! | is a [stand-in](super::stand_ins) that the catalog does not have | deleted |
+//! | is a [stand-in](super::stand_ins) that the catalog does not have | set aside, until its own review has judged it |
 //! | dates from before the latest cold start, and this log never had it | *set aside* |
 //! | is any other: expired, surplus, or left by an earlier leader | moved to the trash |
 //!
@@ -70,11 +70,6 @@ impl Cluster {
         FIRST_SELECTION | self.fresh_id()
     }
 
-    /// The id of a stand-in. It is of the same kind, so no copy outlasts its use under any leader.
-    pub(super) fn fresh_stand_in_id(&mut self) -> BlobId {
-        BlobId(self.fresh_export_id())
-    }
-
     /// Takes in the trash of a worker that joins, once its blobs are counted.
     pub(super) fn note_trash(&mut self, worker: NodeId, inventory: &Inventory) {
         match inventory.epochs.iter().all(|epoch| self.meta.has_had_epoch(*epoch)) {
@@ -116,6 +111,16 @@ impl Cluster {
                 })
         });
         hopeful.map(|(worker, _)| *worker)
+    }
+
+    /// The blobs that may be in some trash, from this id on.
+    pub(super) fn trashed_from(&self, first: BlobId) -> impl Iterator<Item = BlobId> {
+        self.trash.copies.range(first..).map(|(blob, _)| *blob)
+    }
+
+    /// Deletes the stand-ins of files that users have removed, from the trash too.
+    pub(super) fn delete_for_good(&mut self, stand_ins: BTreeSet<BlobId>) {
+        self.discard(stand_ins, |_, _, _, _| true);
     }
 
     pub(super) fn removals(&self) -> Removals {

@@ -46,7 +46,10 @@ impl Cluster {
             if tries.holders != sessions {
                 tries = Tries { holders: sessions, ..Tries::default() };
             }
-            if tries.next <= self.now && !self.replicas.is_copying(blob) {
+            if tries.next <= self.now
+                && !self.replicas.is_copying(blob)
+                && self.sources_of(blob).next().is_none()
+            {
                 self.try_join(blob, &holders, &mut tries);
             }
             self.joins.tries.insert(blob, tries);

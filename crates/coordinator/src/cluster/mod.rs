@@ -16,12 +16,13 @@
 //! | `health`, `reachability`, `links` | which workers to avoid |
 //! | `lapses` | when the leader itself was held up, for which no worker is blamed |
 //! | [`replicas`], `repair`, `joins`, `pending_uploads` | where each blob lies, and why it is kept |
-//! | `copies`, `third_copies` | how many copies each has and needs, and when it gets its third |
+//! | `copies`, `repair_queue` | how many copies each has and needs, and which is made next |
 //! | `homes`, `holdings` | on which workers each range of a cohort store is kept together |
 //! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `stand_ins` | the copies that are made of adopted files whose own have run low |
+//! | `drains` | when a draining worker may be wiped |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `memos` | which memos the workers have been sent |
 //! | `expiry` | how old the outputs are |
@@ -55,6 +56,7 @@ pub(crate) mod quota;
 mod reachability;
 mod recall;
 mod repair;
+mod repair_queue;
 pub(crate) mod replicas;
 mod roster;
 mod session_table;
@@ -62,7 +64,6 @@ mod sessions;
 pub(crate) mod spare_runs;
 mod stand_ins;
 mod term;
-mod third_copies;
 pub(crate) mod workers;
 
 pub(crate) use flows::Moved;
@@ -152,7 +153,7 @@ pub(crate) struct Cluster {
     replicas: Replicas,
     trash: garbage::Trash,
     repair: Repair,
-    third_copies: third_copies::ThirdCopies,
+    drains: drains::Drains,
     joins: joins::Joins,
     homes: homes::Homes,
     adopted: adopted::AdoptedCopies,
@@ -223,7 +224,7 @@ impl Cluster {
             replicas,
             trash: Default::default(),
             repair: Repair::default(),
-            third_copies: Default::default(),
+            drains: Default::default(),
             joins: Default::default(),
             homes: Default::default(),
             adopted: Default::default(),
@@ -243,8 +244,7 @@ impl Cluster {
         };
         cluster.recall_places();
         cluster.follow_stores();
-        cluster.follow_stand_ins(&Default::default());
-        cluster.stand_ins.wake();
+        cluster.recall_stand_ins();
         cluster.expect_workers();
         cluster.repair.review_soon(now);
         cluster

@@ -181,6 +181,9 @@ impl Cluster {
         {
             (self.workers[worker].rack, self.workers[worker].stated_rate) = (None, None);
             self.places.noted.remove(&worker);
+            if !self.workers[worker].up {
+                self.replicas.forget_damaged_on(worker);
+            }
             self.survey_places();
             self.repair.review_soon(self.now);
         }

@@ -50,8 +50,21 @@ impl Cluster {
     }
 
     pub fn has_proved_copies(&self, blob: BlobId, copies: u8, since: Time) -> bool {
-        let proved = self.readers_of(blob, since).filter(|it| it.1).map(|it| it.0);
-        self.spread(proved).copies() >= copies.into()
+        let proved = || self.proved_holders(blob, since);
+        let with_own = self
+            .stand_ins
+            .files_of(blob)
+            .iter()
+            .map(|file| self.spread(self.sure_adopters(file).chain(proved())).copies());
+        with_own.min().unwrap_or_else(|| self.spread(proved()).copies()) >= copies.into()
+    }
+
+    pub(super) fn proved_holders(&self, blob: BlobId, since: Time) -> impl Iterator<Item = NodeId> {
+        self.readers_of(blob, since).filter(|(_, has_read)| *has_read).map(|(id, _)| id)
+    }
+
+    pub(super) fn drain_began(&self, worker: NodeId) -> Time {
+        self.proofs.drains.get(&worker).copied().unwrap_or(self.term.began())
     }
 
     /// Whether a blob of a data set has copies that could be proved, and none has been since then.
@@ -109,9 +122,10 @@ impl Cluster {
     /// The blobs of data sets that would lose a copy with this worker, each with the start of its drain.
     /// It may be down, since its disk can still be kept.
     pub(super) fn to_prove_for(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, Time)> {
-        let since = self.proofs.drains.get(&worker).copied().unwrap_or(self.term.began());
+        let since = self.drain_began(worker);
         self.held_by(worker)
             .chain(self.replicas.damaged_on(worker))
+            .chain(self.stand_ins_for(worker))
             .filter(|blob| self.replicas.catalog_item(*blob).is_some())
             .map(move |blob| (blob, since))
     }

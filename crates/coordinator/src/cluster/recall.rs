@@ -54,7 +54,7 @@ impl Cluster {
                 Purpose::Download | Purpose::RemoteRead => from && other_sender(),
                 // The client can send a block again.
                 Purpose::Upload => (from && other_sender()) || ((from || to) && other_receiver()),
-                Purpose::Repair | Purpose::OutputCopy | Purpose::ThirdCopy => {
+                Purpose::Repair | Purpose::OutputCopy | Purpose::ThirdCopy | Purpose::StandIn => {
                     (from && other_sender()) || (to && other_receiver())
                 }
                 Purpose::Broadcast => from && has_begun && other_sender(),

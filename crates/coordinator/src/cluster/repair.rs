@@ -1,27 +1,24 @@
 //! Re-replication: every blob of a data set is brought back to the number of copies that was asked
-//! for, in two racks if there are several. The new copies use slots like any other transfer, except
-//! for the [third copies](super::third_copies) of blobs that are confirmed at two.
+//! for, in two racks if there are several. The new copies wait in [one queue](super::repair_queue), and
+//! use slots like any other transfer.
 //!
 //! The blobs of cohort stores are repaired [by their ranges](super::homes) instead.
-//!
-//! Nothing that goes wrong for one blob or one worker holds up the others. Blobs take turns, and no
-//! worker has more than a part of the copies that are under way.
 
+use super::repair_queue::{Copying, Load, Need, RepairQueue, Size, Turn, Urgency};
 use crate::cluster::Cluster;
 use crate::tuning::*;
-use rustc_hash::FxHashMap;
-use sluice_catalog::Change;
-use sluice_protocol::{BlobId, Purpose, Time};
-use sluice_slots::NodeId;
-use std::collections::VecDeque;
+use rustc_hash::FxHashSet;
+use sluice_catalog::{Change, Entry, StandIn, output_name};
+use sluice_protocol::{BlobId, End, JobId, Purpose, Time};
+use sluice_slots::{Flow, NodeId};
 
 #[derive(Default)]
 pub(super) struct Repair {
     review_at: Option<Time>,
-    /// The blobs that have too few copies, and from when each may be tried.
-    waiting: VecDeque<(BlobId, Time)>,
-    /// Each copy's blob, sender and receiver.
-    under_way: Vec<(BlobId, [NodeId; 2])>,
+    pub queue: RepairQueue,
+    under_way: Vec<(BlobId, Copying)>,
+    /// The room that each worker keeps from third copies, for jobs and for copies that are needed.
+    reserves: Vec<u64>,
     recorded: Time,
     /// When the first and the latest worker came, of the last series that started one after another.
     arrivals: Option<(Time, Time)>,
@@ -33,24 +30,26 @@ impl Repair {
         self.review_at.get_or_insert(now + REPAIR_GRACE);
     }
 
-    pub fn began(&mut self, blob: BlobId, ends: [NodeId; 2]) {
-        self.under_way.push((blob, ends));
+    pub fn began(&mut self, blob: BlobId, copying: Copying) {
+        self.under_way.push((blob, copying));
     }
 
-    /// The sender and the receiver of each copy that is being made.
-    pub fn ends_under_way(&self) -> impl Iterator<Item = [NodeId; 2]> {
-        self.under_way.iter().map(|(_, ends)| *ends)
+    /// The copies of single blobs that are being made.
+    pub fn under_way(&self) -> impl Iterator<Item = Copying> {
+        self.under_way.iter().map(|(_, copying)| *copying)
     }
 }
 
 impl Cluster {
     pub fn advance_repair(&mut self) {
         let ended = self.repair.under_way.extract_if(.., |it| !self.replicas.is_copying(it.0));
-        for (blob, [_, to]) in ended.collect::<Vec<_>>() {
+        for (blob, Copying { ends: [_, to], .. }) in ended.collect::<Vec<_>>() {
             if self.is_complete(blob) {
                 self.drop_damaged(blob);
             } else if self.replicas.is_held_by(blob, to) {
                 self.queue_copy(blob, self.now);
+            } else if StandIn::has_id(blob) {
+                self.queue_copy(blob, self.now + STAND_IN_GRACE);
             } else {
                 self.queue_copy(blob, self.now + REPAIR_BACKOFF);
             }
@@ -58,11 +57,10 @@ impl Cluster {
         if self.repair.review_at.is_some_and(|time| time <= self.now) {
             self.review_copies();
         }
-        self.start_repairs();
         self.start_joins();
-        self.start_stand_ins();
-        self.start_third_copies();
         self.advance_homes();
+        self.start_copies();
+        self.announce_third_copies();
         if !self.replicas.moved.is_empty() && self.now - self.repair.recorded > RECORD_HOLDERS_EVERY
         {
             self.repair.recorded = self.now;
@@ -73,66 +71,107 @@ impl Cluster {
         }
     }
 
+    /// Lets the jobs know of new third copies now and then, and at once if they may miss a worker.
+    fn announce_third_copies(&mut self) {
+        let (now, mut workers) = (self.now, self.workers.iter());
+        let is_due = |since: &mut Time| {
+            now - *since > ANNOUNCE_THIRD_COPIES_EVERY
+                || workers.any(|(_, worker)| worker.since.is_some() && !worker.can_work(now))
+        };
+        if self.replicas.unannounced_since.take_if(is_due).is_some() {
+            self.replicas.version += 1;
+        }
+    }
+
     /// Replaces a copy that has failed a read. The grace is for a worker that may return, so this has none.
     pub(super) fn replace_damaged(&mut self, blob: BlobId) {
         if !self.is_confirmable(blob) && self.replicas.range_of(blob).is_none() {
-            self.repair.waiting.push_back((blob, self.now));
+            self.queue_copy(blob, self.now);
         }
         self.repair.review_soon(self.now);
     }
 
-    /// Whether a blob's next copy can wait for an idle slot. A drain waits for it, so then it cannot.
-    pub(super) fn can_wait(&self, blob: BlobId) -> bool {
-        self.is_confirmable(blob)
-            && !self.replicas.holders(blob).iter().any(|holder| self.workers[*holder].draining)
+    pub(super) fn queue_copy(&mut self, blob: BlobId, from: Time) {
+        let urgency = self.urgency_of(blob);
+        self.repair.queue.push(Need::Blob(blob), urgency, from);
     }
 
-    fn queue_copy(&mut self, blob: BlobId, from: Time) {
-        match self.can_wait(blob) {
-            true => self.third_copies.push(blob, from),
-            false => self.repair.waiting.push_back((blob, from)),
-        }
+    /// Begins the third copies of a new output now, and not at the next review.
+    pub fn begin_third_copies_of(&mut self, job: JobId) {
+        let output = self.meta.plain_entry(&output_name(job));
+        let blobs = output.into_iter().flat_map(Entry::kept_blocks).map(|block| block.blob);
+        Vec::from_iter(blobs).into_iter().for_each(|blob| self.queue_copy(blob, self.now));
+        self.start_copies();
     }
 
-    fn start_repairs(&mut self) {
-        if self.repair.waiting.is_empty() {
-            return;
+    /// Whether some upload or output is getting a further copy.
+    pub fn is_copying_blobs(&self) -> bool {
+        !self.repair.under_way.is_empty()
+    }
+
+    /// Gives a blob its turn in the queue.
+    pub(super) fn start_copy_of(&mut self, blob: BlobId, urgency: Urgency, load: &Load) -> Turn {
+        let now = self.now;
+        let Some(item) = self.replicas.catalog_item(blob) else { return Turn::Over };
+        if self.is_complete(blob) {
+            return Turn::Over;
+        } else if self.replicas.is_copying(blob) {
+            return Turn::Postponed(now);
+        } else if self.urgency_of(blob) > urgency {
+            self.queue_copy(blob, now);
+            return Turn::Over;
         }
-        let (now, most) = (self.now, REPAIRS_PER_SLOT * self.topology().slots() as usize);
-        let mut loads = FxHashMap::<NodeId, usize>::default();
-        let ends = self.repair.ends_under_way().flatten();
-        ends.for_each(|end| *loads.entry(end).or_default() += 1);
-        // Blobs that have to wait go to the back, and only so many are looked at each time.
-        let mut postponed = Vec::new();
-        while self.repair.under_way.len() < 4 * most && postponed.len() < most {
-            let Some((blob, from)) = self.repair.waiting.pop_front() else { break };
-            if self.replicas.catalog_item(blob).is_none()
-                || self.is_complete(blob)
-                || self.replicas.is_copying(blob)
-            {
-                continue;
-            } else if self.can_wait(blob) {
-                self.third_copies.push(blob, from);
-                continue;
-            }
-            self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
-            let is_busy = |worker| loads.get(&worker).is_some_and(|load| *load >= most);
-            let mut senders = self.replicas.holders(blob).to_vec();
-            senders.retain(|it| !self.workers.is_out_of_reach(now, *it));
-            let has_sender = !senders.is_empty();
-            senders.retain(|it| !is_busy(*it));
-            if from <= now
-                && !senders.is_empty()
-                && let Some(ends) = self.start_repair(blob, Purpose::Repair, &senders, is_busy)
-            {
-                ends.into_iter().for_each(|end| *loads.entry(end).or_default() += 1);
-            } else if from > now || has_sender && loads.values().any(|load| *load >= most) {
-                postponed.push((blob, from));
-            } else {
+        self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
+        let holders = self.replicas.holders(blob).iter().copied();
+        let (busy, senders): (Vec<_>, Vec<_>) = holders
+            .chain(self.sources_of(blob).map(|(worker, _)| worker))
+            .filter(|id| !self.workers.is_out_of_reach(now, *id))
+            .partition(|id| load.is_busy(urgency, End::Sender, *id));
+        if senders.is_empty() && !busy.is_empty() {
+            return Turn::Postponed(now);
+        } else if senders.is_empty() {
+            self.repair.review_soon(now);
+            return Turn::Over;
+        }
+        let reaches =
+            |from: &[NodeId], to| from.iter().any(|from| !self.workers.are_cut_off(now, *from, to));
+        let must_wait = |to: &NodeId| {
+            load.is_busy(urgency, End::Receiver, *to)
+                || urgency.can_wait() && self.room_for_third_copies(*to) <= item.bytes()
+                || reaches(&busy, *to) && !reaches(&senders, *to)
+        };
+        let waiting = FxHashSet::from_iter(self.workers.ids().filter(must_wait));
+        match self.start_repair(blob, urgency.purpose(), &senders, |to| waiting.contains(&to)) {
+            Some(copying) => Turn::Began(copying),
+            // No worker is busy, so none will do for some time.
+            None if urgency.can_wait() && load.is_empty() => Turn::Postponed(now + REPAIR_GRACE),
+            None if !waiting.is_empty() => Turn::Postponed(now),
+            None if StandIn::has_id(blob) => Turn::Postponed(now + REPAIR_GRACE),
+            None => {
                 self.repair.review_soon(now);
+                Turn::Over
             }
         }
-        self.repair.waiting.extend(postponed);
+    }
+
+    pub(super) fn room_for_third_copies(&self, worker: NodeId) -> u64 {
+        let reserve = self.repair.reserves.get(worker.0 as usize);
+        reserve.map_or(0, |reserve| self.workers[worker].free_bytes.saturating_sub(*reserve))
+    }
+
+    /// Begins a blob's third copy between these workers, if they will do for it.
+    pub(super) fn start_passenger(&mut self, blob: BlobId, ends @ [from, to]: [NodeId; 2]) -> bool {
+        let will_do = self.replicas.is_held_by(blob, from)
+            && !self.replicas.is_copying(blob)
+            && self.urgency_of(blob) == Urgency::ThirdCopy
+            && self
+                .spread_of_staying(self.replicas.holders(blob))
+                .would_gain_from(self.workers[to].port);
+        let Some(item) = self.replicas.catalog_item(blob).filter(|_| will_do) else { return false };
+        self.want(Flow::Repair, Purpose::ThirdCopy, from, to, item);
+        self.replicas.note_copying(blob, to);
+        self.repair.began(blob, Copying { ends, size: Size::Passenger });
+        true
     }
 
     /// Copies a data set's blob once more, if its proof [waits for a slow disk](Cluster::needs_spare).
@@ -173,15 +212,24 @@ impl Cluster {
                     && self.first_arrival().is_some_and(|first| worker.since < Some(first)))
     }
 
+    /// The room that third copies leave free on a worker.
+    fn reserve_of(&self, worker: NodeId) -> u64 {
+        let room = self.workers[worker].free_bytes.saturating_add(self.replicas.bytes_on(worker));
+        room / THIRD_COPY_RESERVE_DIVISOR
+    }
+
     fn review_copies(&mut self) {
         self.repair.review_at = None;
-        self.repair.waiting.clear();
-        self.reset_third_copies();
+        self.repair.reserves = self.workers.ids().map(|id| self.reserve_of(id)).collect();
+        self.forget_replaced_copies();
         self.recover_from_trash();
         self.drop_replaced_copies();
         let has_one_domain =
             self.spread_of_staying(&Vec::from_iter(self.workers.ids())).copies() < 2;
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {
+            if !StandIn::has_id(blob) {
+                self.repair.queue.remove(Need::Blob(blob));
+            }
             let workers = &self.workers;
             let (holders, now) = (self.replicas.holders(blob), self.now);
             let is_expected = |holder: &NodeId| self.is_expected(*holder);
@@ -219,6 +267,8 @@ impl Cluster {
                     }
                 }
                 self.drop_damaged(blob);
+            } else if StandIn::has_id(blob) {
+                // The review of the adopted files knows when it is due.
             } else if expected() >= wanted.into()
                 || !self.is_confirmable(blob) && expected() >= self.needed_copies(blob).into()
             {
@@ -227,7 +277,7 @@ impl Cluster {
                 && self.spread_of_staying(holders).machines() >= self.needed_copies(blob).into()
             {
                 // Only another rack can help, and its return begins a review.
-            } else if self.can_wait(blob) || !self.replicas.is_copying(blob) {
+            } else if self.urgency_of(blob).can_wait() || !self.replicas.is_copying(blob) {
                 self.queue_copy(blob, now);
             }
         }

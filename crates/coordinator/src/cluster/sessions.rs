@@ -323,6 +323,7 @@ impl Cluster {
                 self.repair.review_soon(now);
                 return Some((node, message));
             }
+            ToLeader::CopiesInDoubt if is_worker => self.doubt_copies(node),
             ToLeader::BlobsRead((number, sound)) if is_worker => {
                 self.blobs_read(node, number, &sound)
             }

@@ -1,36 +1,41 @@
-//! Making and dropping the [stand-ins](StandIn) of adopted files that are short of copies.
+//! Which adopted files have [stand-ins](StandIn), and for how long.
 //!
-//! A file is *short* if a copy of it is missing, and the others could all be lost together. It then gets
-//! a stand-in in another failure domain, in [idle slots](super::third_copies). That is kept until the
-//! workers have seen enough of the file's own copies again, or until no data set that may be read has the file.
+//! A file is *short* if it has fewer copies than it [should](Entry::wanted_copies), and those could all be lost
+//! together. It then gets a stand-in. That is a blob of the catalog like any other: it is repaired, joined,
+//! drained and taken back from the trash. The file's own copies [count](super::copies) among the blob's.
 //!
-//! One review of the catalog decides all of this. It is repeated only while some file is short or has a
-//! stand-in, and otherwise waits for a worker or a copy to go missing. It looks only at the files that have stand-ins, and
-//! at those whose holders may be too few.
+//! | if | the stand-in is |
+//! |---|---|
+//! | enough of the file's own copies have been read, and are sound | moved to the trash |
+//! | a user has removed every file that has its content | deleted, from the trash too |
+//! | the catalog has its file but not the stand-in, as after a restore | taken back |
+//! | this log has never had it, and has no such file | set aside |
+//!
+//! One review of the catalog decides all of this. It is repeated only while some copy is in doubt or a stand-in
+//! exists. It looks only at the files that have stand-ins, and at those whose holders may be too few.
 
 use super::Cluster;
-use super::third_copies::{IdleSlots, MAX_PASSED_OVER};
-use crate::tuning::{STAND_IN_GRACE, THIRD_COPY_RESERVE_DIVISOR};
-use rand::Rng;
+use crate::tuning::STAND_IN_GRACE;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::{Change, Entry, StandIn};
-use sluice_protocol::{
-    BlobId, ContentHash, Copies, DataFile, FromLeader, Item, PlainFile, Purpose, Time,
-};
-use sluice_slots::{Flow, NodeId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use sluice_protocol::{BlobId, ContentHash, Copies, DataFile, PlainFile, Time};
+use sluice_slots::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// This bounds an entry of the log.
 const MAX_ADDED: usize = 4096;
+/// To compare the hashes of so many files costs about as much as a step of the survey.
+const HASHES_PER_STEP: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct StandInUpkeep {
     is_active: bool,
     next_review: Time,
-    /// From when a copy may be tried of each content that is short.
-    due: FxHashMap<ContentHash, Time>,
-    waiting: VecDeque<(StandIn, Shortage)>,
+    /// Since when each file has been short, by its identity.
+    short_since: FxHashMap<ContentHash, Time>,
+    /// The adopted files that have the content of each stand-in. Of those that the same workers have, one is enough.
+    files: FxHashMap<BlobId, Vec<DataFile>>,
     /// The bytes of stand-ins that each worker may yet be sent.
     room: Vec<u64>,
     /// Until then a worker's room does not grow, since what it says is free may not reflect its latest copies.
@@ -43,17 +48,19 @@ impl StandInUpkeep {
         self.is_active = true;
     }
 
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+    /// The files that a blob stands in for, as of the latest review.
+    pub fn files_of(&self, blob: BlobId) -> &[DataFile] {
+        self.files.get(&blob).map_or(&[], Vec::as_slice)
     }
-}
 
-/// What is left of a file that is short.
-struct Shortage {
-    /// Its sound copies that have been hashed.
-    sources: Vec<(NodeId, PlainFile)>,
-    /// All workers on which it was adopted. None of them gets its stand-in.
-    adopters: Vec<NodeId>,
+    pub fn has_room(&self, worker: NodeId, bytes: u64) -> bool {
+        self.room.get(worker.0 as usize).is_some_and(|room| *room > bytes)
+    }
+
+    pub fn take_room(&mut self, worker: NodeId, bytes: u64, now: Time) {
+        self.room[worker.0 as usize] -= bytes;
+        self.recount_at.insert(worker, now + STAND_IN_GRACE);
+    }
 }
 
 /// What a review has found.
@@ -62,8 +69,16 @@ struct Survey<'a> {
     /// How many files and lists of holders it has looked at.
     steps: u32,
     short: Vec<&'a DataFile>,
-    needed: FxHashSet<BlobId>,
+    files: FxHashMap<BlobId, Vec<DataFile>>,
+    /// The contents whose stand-ins must stay, and whether their workers have yet to see enough copies.
+    needed: FxHashMap<ContentHash, bool>,
+    /// The stand-ins that workers have and the catalog lacks: those to take back, and those to delete.
+    found: Vec<StandIn>,
+    removed: BTreeSet<BlobId>,
 }
+
+/// Says whether a worker's copy of a file passes some test.
+type CopyTest = fn(&Cluster, NodeId, &DataFile, &(String, PlainFile)) -> bool;
 
 impl Cluster {
     /// The workers that hold a file's stand-in.
@@ -71,13 +86,53 @@ impl Cluster {
         self.meta.stand_ins.of(file).map_or(&[], |stand_in| self.replicas.holders(stand_in.blob))
     }
 
-    /// Keeps the blobs that the catalog names as stand-ins, and gives up those that it has `dropped`.
-    pub(super) fn follow_stand_ins(&mut self, dropped: &BTreeSet<BlobId>) {
-        dropped.iter().for_each(|blob| self.replicas.give_up(*blob));
-        for StandIn { blob, bytes, hash, .. } in Vec::from_iter(self.meta.stand_ins.iter().copied())
-        {
-            self.keep_blob(blob, bytes, hash, Flow::Repair);
+    /// The workers whose own copies of a file pass a test.
+    pub(super) fn adopters(
+        &self,
+        file: &DataFile,
+        passes: CopyTest,
+    ) -> impl Iterator<Item = NodeId> + Clone {
+        file.adopted_copies().filter_map(move |copy| {
+            self.workers.find(&copy.0).filter(|id| passes(self, *id, file, copy))
+        })
+    }
+
+    /// The adopted copies from which a stand-in can be made.
+    pub(super) fn sources_of(&self, blob: BlobId) -> impl Iterator<Item = (NodeId, &PlainFile)> {
+        self.stand_ins.files_of(blob).iter().flat_map(move |file| {
+            file.proved_copies().iter().filter_map(move |copy| {
+                let worker = self.workers.find(&copy.0)?;
+                self.counts_copy(worker, file, copy).then_some((worker, &copy.1))
+            })
+        })
+    }
+
+    /// Takes the stand-ins and their holders from the log at the start of a term.
+    pub(super) fn recall_stand_ins(&mut self) {
+        for stand_in in self.meta.stand_ins.iter() {
+            for name in self.meta.stand_in_blobs.holders(stand_in.blob) {
+                self.replicas.add(stand_in.blob, self.workers.named(name));
+            }
+            self.replicas.keep_stand_in(stand_in);
         }
+        self.stand_ins.wake();
+    }
+
+    pub(super) fn follow_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
+        let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
+        for &blob in dropped {
+            self.stand_ins.files.remove(&blob);
+            for holder in self.replicas.forget(blob).holders {
+                trashed.entry(holder).or_default().push(blob);
+            }
+        }
+        trashed.into_iter().for_each(|(holder, blobs)| self.move_to_trash(holder, blobs));
+        for stand_in in added.iter().flat_map(|new| self.meta.stand_ins.with_hash(new.hash)) {
+            self.replicas.keep_stand_in(stand_in);
+            self.replicas.moved.insert(stand_in.blob);
+        }
+        self.recover(added.iter().map(|stand_in| stand_in.blob).collect());
+        self.replicas.version += 1;
     }
 
     pub(super) fn is_any_worker_missing(&self) -> bool {
@@ -85,67 +140,80 @@ impl Cluster {
         !self.meta.workers.iter().all(is_up)
     }
 
-    /// Proposes the stand-ins that are lacking or needless, and lists the copies to make.
+    /// The stand-ins of which anything is known, be they in use or not.
+    fn known_stand_ins(&self) -> impl Iterator<Item = BlobId> {
+        self.replicas.stand_ins().chain(self.trashed_from(StandIn::IDS.start))
+    }
+
+    /// Some reasons come with no event, such as a disk that has been silent for too long.
+    fn may_need_stand_ins(&self) -> bool {
+        self.stand_ins.is_active
+            || self.known_stand_ins().next().is_some()
+            || self
+                .workers
+                .iter()
+                .any(|(id, worker)| worker.draining || !self.doubts_no_copy_of(id))
+            || self.meta.datasets.values().any(|entry| entry.depleted().next().is_some())
+    }
+
+    /// Proposes the stand-ins that are lacking or needless, and queues the copies to make.
     pub fn review_stand_ins(&mut self) {
         let now = self.now;
-        if !self.stand_ins.is_active
-            || now < self.stand_ins.next_review
+        if now < self.stand_ins.next_review
             || !self.is_settled()
+            || !self.may_need_stand_ins()
             || self.proposed().any(|change| matches!(change, Change::StandIns { .. }))
         {
             return;
         }
-        let Survey { steps, short, needed } = self.survey_adopted_files();
-        let mut upkeep = StandInUpkeep {
-            is_active: !short.is_empty() || !self.meta.stand_ins.is_empty(),
-            // However many files there are, this takes a small part of the leader's time.
-            next_review: now + Duration::from_micros(50) * steps,
-            room: self.stand_ins.room.clone(),
-            recount_at: self.stand_ins.recount_at.clone(),
-            ..StandInUpkeep::default()
-        };
-        let (mut added, mut shortages) = (Vec::new(), BTreeMap::new());
+        let Survey { steps, short, files, mut needed, found: mut added, removed } =
+            self.survey_adopted_files();
+        let needless = self.meta.stand_ins.iter().filter(|own| !needed.contains_key(&own.hash));
+        let dropped = BTreeSet::from_iter(needless.map(|stand_in| stand_in.blob));
+        let (mut short_since, mut due, mut unhashed) =
+            (FxHashMap::default(), BTreeSet::new(), Vec::new());
         for file in short {
-            let Some(hash) = file.hash else { continue };
-            let stand_in = self.meta.stand_ins.of(file).copied();
-            let is_under_way = stand_in.is_some_and(|own| self.replicas.is_copying(own.blob));
-            let due = self.stand_ins.due.get(&hash).copied().filter(|_| !is_under_way);
-            let due = *upkeep.due.entry(hash).or_insert(due.unwrap_or(now + STAND_IN_GRACE));
-            let shortage = self.shortage_of(file);
-            let is_coming = |id: &NodeId| !self.workers[*id].up && self.is_expected(*id);
-            if now < due || shortage.adopters.iter().any(is_coming) {
-                continue;
-            }
-            if let Some(stand_in) = stand_in {
-                // Data sets that share a file may know of different copies. The worst off decides.
-                let others = shortages.remove(&stand_in.blob).into_iter();
-                let all = others.chain([(stand_in, shortage)]);
-                let worst = all.min_by_key(|(_, shortage): &(_, Shortage)| shortage.sources.len());
-                shortages.extend(worst.map(|worst| (stand_in.blob, worst)));
-            } else if !shortage.sources.is_empty() && added.len() < MAX_ADDED {
-                added.extend(StandIn::new(BlobId::default(), file));
-            }
-        }
-        for (stand_in, shortage) in shortages.into_values() {
-            match self.are_enough(self.counted(stand_in.blob, &shortage)) {
-                true => self.drop_surplus_stand_ins(stand_in, &shortage),
-                false => upkeep.waiting.push_back((stand_in, shortage)),
-            }
-        }
-        // Those that fit nowhere must not always be the first.
-        self.shuffle(upkeep.waiting.make_contiguous());
-        if upkeep.has_waiting() {
-            let left = std::mem::replace(&mut upkeep.room, self.room_for_stand_ins());
-            upkeep.recount_at.retain(|_, time| now < *time);
-            for index in upkeep.recount_at.keys().map(|worker| worker.0 as usize) {
-                upkeep.room[index] = upkeep.room[index].min(left[index]);
+            file.hash.inspect(|hash| _ = needed.remove(hash));
+            let since = self.stand_ins.short_since.get(&file.identity()).copied().unwrap_or(now);
+            short_since.insert(file.identity(), since);
+            let adopters = self.adopters(file, |_, _, _, _| true);
+            let is_any_coming = adopters
+                .chain(self.stand_in_holders(file).iter().copied())
+                .any(|id| !self.workers[id].up && self.is_expected(id));
+            let is_due = now - since >= STAND_IN_GRACE && !is_any_coming;
+            let counted = file.adopted_copies().find_map(|copy| {
+                let worker = self.workers.find(&copy.0)?;
+                self.counts_copy(worker, file, copy).then_some((worker, copy))
+            });
+            let exists =
+                file.hash.is_some_and(|hash| !self.meta.stand_ins.with_hash(hash).is_empty());
+            match (self.meta.stand_ins.of(file), counted.filter(|_| is_due)) {
+                (Some(stand_in), _) => due.extend(is_due.then_some(stand_in.blob)),
+                _ if file.difference().is_some() => {}
+                _ if exists => added.extend(self.meta.stand_ins.new_for(file)),
+                (None, Some((_, copy))) if file.proved_copies().contains(copy) => {
+                    added.extend(self.meta.stand_ins.new_for(file))
+                }
+                (None, Some((worker, (_, copy)))) if !file.unproved.copies.is_empty() => {
+                    unhashed.push((worker, copy.clone()))
+                }
+                (None, _) => {}
             }
         }
-        self.stand_ins = upkeep;
+        let upkeep = &mut self.stand_ins;
+        (upkeep.is_active, upkeep.short_since) = (!short_since.is_empty(), short_since);
+        // However many files there are, this takes a small part of the leader's time.
+        (upkeep.next_review, upkeep.files) = (now + Duration::from_micros(50) * steps, files);
+        self.adopted.have_read(&needed);
+        self.hash_at_once(unhashed);
 
-        let all = self.meta.stand_ins.iter().map(|stand_in| stand_in.blob);
-        let dropped = BTreeSet::from_iter(all.filter(|blob| !needed.contains(blob)));
-        added.iter_mut().for_each(|stand_in| stand_in.blob = self.fresh_stand_in_id());
+        due.retain(|blob| !self.is_complete(*blob) && !self.replicas.is_copying(*blob));
+        if !due.is_empty() {
+            self.count_room_for_stand_ins();
+        }
+        due.into_iter().for_each(|blob| self.queue_copy(blob, now));
+        self.delete_for_good(removed);
+        added.truncate(MAX_ADDED);
         if !added.is_empty() || !dropped.is_empty() {
             self.propose(Change::StandIns { added, dropped }, None);
         }
@@ -153,164 +221,107 @@ impl Cluster {
 
     fn survey_adopted_files(&self) -> Survey<'_> {
         let (mut survey, is_any_missing) = (Survey::default(), self.is_any_worker_missing());
-        for entry in self.meta.datasets.values() {
-            let totals = entry.totals();
-            if totals.adopted == 0 && entry.retired_files().next().is_none() {
-                continue;
-            }
-            let mut closed_copy = self.meta.closed_copy_finder(entry);
+        let with_stand_ins =
+            BTreeSet::from_iter(self.meta.stand_ins.iter().map(|own| (own.bytes, own.hash)));
+        for entry in self.meta.datasets.values().filter(|entry| may_have_adopted_files(entry)) {
             // A worker that was down at the adoption may have the second copy of any file.
             let least = if is_any_missing && is_laid_out_in_pairs(entry) { 2 } else { 1 };
-            let holders = totals.holders().map(|(holders, _)| holders);
-            let suspects = holders.filter(|holders| {
+            let suspects = entry.totals().holders().map(|(holders, _)| holders).filter(|holders| {
                 let workers = holders.iter().filter_map(|name| self.workers.find(name));
-                let sound =
-                    workers.filter(|id| self.workers[*id].up && self.doubts_no_copy_of(*id));
-                sound.clone().count() < holders.len().max(least) && !self.are_enough(sound)
+                let sound = workers.filter(|id| self.doubts_no_copy_of(*id));
+                self.are_too_few(sound, holders.len().max(least))
             });
-            let contents =
-                self.meta.stand_ins.iter().map(|stand_in| (stand_in.bytes, stand_in.hash));
-            let files =
-                entry.files_by_holders_or_content(suspects, contents).chain(entry.retired_files());
-            survey.steps += (totals.holders().count() + self.meta.stand_ins.iter().count()) as u32;
-            for file in files.filter(|file| file.adopted_copies().next().is_some()) {
-                survey.steps += 1;
-                let is_short_by = |counts: fn(&Cluster, NodeId, &DataFile, &_) -> bool| {
-                    let holders = file.adopted_copies().filter_map(|copy| {
-                        self.workers.find(&copy.0).filter(|id| counts(self, *id, file, copy))
-                    });
-                    holders.clone().count() < file.adopted_copies().count().max(least)
-                        && !self.are_enough(holders)
-                };
-                let is_short = is_short_by(Cluster::counts_copy);
-                let blob = self.meta.stand_ins.of(file).map(|stand_in| stand_in.blob);
-                if !is_short && blob.is_none() || closed_copy(file).is_some() {
-                    continue;
+            let contents = || with_stand_ins.iter().copied().chain(entry.depleted());
+            survey.steps += (entry.totals().holders().count() + contents().count()) as u32;
+            let files = entry.files_by_holders_or_content(suspects, contents());
+            for file in files.chain(entry.retired_files()) {
+                if file.adopted_copies().next().is_some() {
+                    self.survey_file(file, entry.wanted_copies(file).max(least), &mut survey);
                 }
-                survey.short.extend((is_short && file.difference().is_none()).then_some(file));
-                let may_be_reading = |id: &NodeId| self.workers[*id].mapping > 0;
-                survey.needed.extend(blob.filter(|blob| {
-                    is_short_by(Cluster::has_seen_copy)
-                        || self.replicas.holders(*blob).iter().any(may_be_reading)
-                }));
             }
         }
+        self.survey_strays(&mut survey);
         survey
     }
 
-    fn shortage_of(&self, file: &DataFile) -> Shortage {
-        let source = |copy: &(String, PlainFile)| {
-            let worker = self.workers.find(&copy.0)?;
-            self.counts_copy(worker, file, copy).then(|| (worker, copy.1.clone()))
-        };
-        Shortage {
-            sources: file.proved_copies().iter().filter_map(source).collect(),
-            adopters: file.adopted_copies().filter_map(|copy| self.workers.find(&copy.0)).collect(),
-        }
+    fn are_too_few(&self, holders: impl Iterator<Item = NodeId> + Clone, wanted: usize) -> bool {
+        let staying = self.lasting(holders);
+        staying.clone().count() < wanted && self.spread(staying).copies() < Copies::MIN.into()
     }
 
-    /// The workers whose copies of a file count, beginning with the adopted ones.
-    fn counted(&self, blob: BlobId, shortage: &Shortage) -> Vec<NodeId> {
-        let holders = self.replicas.holders(blob).iter().copied();
-        let staying = holders.filter(|id| self.workers[*id].is_staying());
-        shortage.sources.iter().map(|(worker, _)| *worker).chain(staying).collect()
-    }
-
-    fn are_enough(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
-        self.spread(holders).copies() >= Copies::MIN.into()
-    }
-
-    /// Deletes the copies of a stand-in without which its file still has enough.
-    fn drop_surplus_stand_ins(&mut self, StandIn { blob, hash, .. }: StandIn, shortage: &Shortage) {
-        for holder in self.replicas.holders(blob).to_vec() {
-            let others = self.counted(blob, shortage).into_iter().filter(|id| *id != holder);
-            // One that has only just joined may yet find that its disk is empty.
-            let others =
-                others.filter(|id| !shortage.adopters.contains(id) || self.has_looked(*id));
-            if self.workers[holder].up
-                && self.workers[holder].mapping == 0
-                && self.are_enough(others)
+    fn survey_file<'a>(&self, file: &'a DataFile, wanted: usize, survey: &mut Survey<'a>) {
+        survey.steps += 1;
+        let is_short_by = |test| self.are_too_few(self.adopters(file, test), wanted);
+        survey.short.extend(is_short_by(Cluster::counts_copy).then_some(file));
+        let Some(hash) = file.hash else { return };
+        for &StandIn { blob, .. } in self.meta.stand_ins.with_hash(hash) {
+            let files = survey.files.entry(blob).or_default();
+            let holders = |file| DataFile::adopted_copies(file).map(|(name, _)| name);
+            let counted = |file| self.adopters(file, Cluster::counts_copy);
+            if !files
+                .iter()
+                .any(|other| holders(other).eq(holders(file)) && counted(other).eq(counted(file)))
             {
-                self.replicas.remove(blob, holder);
-                self.send(holder, FromLeader::Delete(vec![(blob, Some(hash))]));
+                files.push(file.clone());
+            }
+            let may_be_reading = |id: &NodeId| self.workers[*id].mapping > 0;
+            if is_short_by(Cluster::has_read_copy_for_stand_in)
+                || self.replicas.holders(blob).iter().any(may_be_reading)
+            {
+                *survey.needed.entry(hash).or_default() |= is_short_by(Cluster::has_seen_copy);
             }
         }
-        self.drop_damaged(blob);
     }
 
-    /// Stand-ins take at most half of what a worker would have free without them, and leave it the same
-    /// reserve as third copies do.
-    fn room_for_stand_ins(&self) -> Vec<u64> {
-        let mut held = vec![0u64; self.workers.len()];
-        for StandIn { blob, bytes, .. } in self.meta.stand_ins.iter() {
-            for holder in self.replicas.holders(*blob) {
-                held[holder.0 as usize] = held[holder.0 as usize].saturating_add(*bytes);
-            }
-        }
-        let rooms = self.workers.iter().zip(held).map(|((id, worker), held)| {
-            let free = worker.free_bytes;
-            let reserve =
-                free.saturating_add(self.replicas.bytes_on(id)) / THIRD_COPY_RESERVE_DIVISOR;
-            (free.saturating_sub(held) / 2).min(free.saturating_sub(reserve))
-        });
-        rooms.collect()
-    }
-
-    pub(super) fn start_stand_ins(&mut self) {
-        if !self.stand_ins.has_waiting() {
+    /// Judges the stand-ins that workers have, and that the catalog does not.
+    fn survey_strays(&self, survey: &mut Survey) {
+        let (stand_ins, blobs) = (&self.meta.stand_ins, &self.meta.stand_in_blobs);
+        let strays =
+            self.known_stand_ins().filter(|blob| self.replicas.owned_item(*blob).is_none());
+        let strays = strays.filter_map(|blob| Some((blob, blobs.id_by_content(blob)?)));
+        let strays = BTreeMap::from_iter(strays);
+        if strays.is_empty() {
             return;
         }
-        let Some(mut idle) = self.idle_slots() else { return };
-        let mut passed_over = Vec::new();
-        while idle.slots > 0 && passed_over.len() < MAX_PASSED_OVER {
-            let Some((stand_in, shortage)) = self.stand_ins.waiting.pop_front() else { break };
-            match self.start_stand_in(stand_in, &shortage, &idle) {
-                Some(ends) => idle.take(ends),
-                // No worker is busy, so none will do before the next review.
-                None if idle.sending.is_empty() => {}
-                None => passed_over.push((stand_in, shortage)),
+        let (mut unclaimed, mut seen) = (FxHashSet::from_iter(strays.values().copied()), 0);
+        let entries = self.meta.datasets.values().filter(|entry| may_have_adopted_files(entry));
+        for file in entries.flat_map(Entry::kept_files).inspect(|_| seen += 1) {
+            let Some(blob) = file.hash.map(StandIn::id_of) else { continue };
+            if !file.proved_copies().is_empty()
+                && unclaimed.remove(&blob)
+                && strays.contains_key(&blob)
+                && (self.replicas.all_with(blob).next().is_some() || !blobs.has_had(blob))
+            {
+                survey.found.extend(stand_ins.new_for(file).filter(|new| new.blob == blob));
             }
         }
-        self.stand_ins.waiting.extend(passed_over);
+        survey.steps += seen / HASHES_PER_STEP + strays.len() as u32;
+        let orphans = strays.into_iter().filter(|(_, content)| unclaimed.contains(content));
+        survey.removed.extend(orphans.map(|(blob, _)| blob).filter(|blob| blobs.has_had(*blob)));
     }
 
-    fn start_stand_in(
-        &mut self,
-        StandIn { blob, bytes, hash, .. }: StandIn,
-        shortage: &Shortage,
-        idle: &IdleSlots,
-    ) -> Option<[NodeId; 2]> {
-        let (workers, now) = (&self.workers, self.now);
-        let adopted = shortage.sources.iter().map(|(worker, copy)| (*worker, Some(copy)));
-        let mut senders = adopted.chain(self.replicas.holders(blob).iter().map(|id| (*id, None)));
-        let (from, copy) =
-            senders.find(|(id, _)| workers[*id].can_send() && !idle.sending.contains(id))?;
-        let item = copy.map_or(Item::Blob { blob, bytes, hash }, |copy| Item::StandIn {
-            copy: copy.clone(),
-            blob,
-            bytes,
-            hash,
+    /// Stand-ins take at most half of what a worker would have free without them.
+    fn count_room_for_stand_ins(&mut self) {
+        let mut held = vec![0u64; self.workers.len()];
+        for item in self.replicas.stand_ins().filter_map(|blob| self.replicas.catalog_item(blob)) {
+            for holder in item.blob().into_iter().flat_map(|blob| self.replicas.holders(blob)) {
+                held[holder.0 as usize] = held[holder.0 as usize].saturating_add(item.bytes());
+            }
+        }
+        self.stand_ins.recount_at.retain(|_, time| self.now < *time);
+        let rooms = self.workers.iter().zip(held).map(|((id, worker), held)| {
+            let room = worker.free_bytes.saturating_sub(held) / 2;
+            match self.stand_ins.recount_at.contains_key(&id) {
+                true => room.min(self.stand_ins.room[id.0 as usize]),
+                false => room,
+            }
         });
-        let spread = self.spread(self.counted(blob, shortage));
-        let targets = workers.schedulable(now).filter(|(id, worker)| {
-            spread.would_gain_from(worker.port)
-                && self.stand_ins.room.get(id.0 as usize).is_some_and(|room| *room > bytes)
-                && !idle.receiving.contains(id)
-                && !shortage.adopters.contains(id)
-                && !workers.are_cut_off(now, from, *id)
-        });
-        let targets = targets.map(|(id, worker)| (worker.is_sick() || self.is_stalled(id), id));
-        let targets = Vec::from_iter(targets).into_iter();
-        let (_, to) =
-            targets.min_by_key(|(is_ailing, _)| (*is_ailing, self.rng.random::<u32>()))?;
-        self.stand_ins.room[to.0 as usize] -= bytes;
-        self.stand_ins.recount_at.insert(to, now + STAND_IN_GRACE);
-        self.stand_ins.due.insert(hash, now + STAND_IN_GRACE);
-        self.want(Flow::Repair, Purpose::StandIn, from, to, item);
-        self.replicas.note_copying(blob, to);
-        self.repair.began(blob, [from, to]);
-        Some([from, to])
+        self.stand_ins.room = rooms.collect();
     }
+}
+
+fn may_have_adopted_files(entry: &Entry) -> bool {
+    entry.totals().adopted > 0 || entry.retired_files().next().is_some()
 }
 
 /// Whether a data set's files seem meant to have two copies each. If one of three workers was down at

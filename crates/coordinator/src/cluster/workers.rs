@@ -109,11 +109,6 @@ impl WorkerInfo {
         self.up && !self.draining
     }
 
-    /// Whether it maps a split or has a partition of any job.
-    pub fn is_at_work(&self) -> bool {
-        self.mapping > 0 || self.partitions > 0
-    }
-
     pub fn has_idle_thread(&self) -> bool {
         self.mapping < self.threads
     }

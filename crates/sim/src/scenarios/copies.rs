@@ -11,7 +11,7 @@ const RACKS: [Range<usize>; 2] = [0..WORKERS / 2, WORKERS / 2..WORKERS];
 
 impl World {
     /// Restarts each worker in turn with its rack.
-    fn name_racks(&mut self) {
+    pub(super) fn name_racks(&mut self) {
         for (rack, workers) in RACKS.into_iter().enumerate() {
             for worker in workers {
                 self.worker(worker).rack = Some(format!("r{rack}"));
@@ -136,16 +136,14 @@ fn only_the_default_gets_a_third_copy_after_it_is_confirmed() {
 }
 
 #[test]
-fn third_copies_keep_off_workers_at_work_but_not_for_ever() {
+fn third_copies_are_made_beside_a_long_job() {
     let mut world = cluster(0);
     world.upload("reads", Copies::Default);
     // Each worker maps for hours.
     (0..WORKERS).for_each(|worker| world.worker(worker).speed = 5.0);
     world.checker.input = vec![100_000_000];
     let client = world.submit("ada", 0);
-    world.run(ms(600_000), |_| false);
-    assert_eq!(world.copies_of("reads"), [2]);
-    world.run(ms(3_600_000), |_| false);
+    world.run(ms(30_000), |_| false);
     assert_eq!(world.status(client).state, JobState::Running);
     assert_eq!(world.copies_of("reads"), [3]);
 }

@@ -85,7 +85,7 @@ impl SlotTable {
         self.actions.extend(unwanted.map(|(id, route)| Action::Abort(id, route)));
     }
 
-    /// Finds the transfers that a disk holds up. They give way if anything waits for them, as do stand-ins.
+    /// Finds the transfers that a disk holds up. They give way if anything waits for them.
     pub(super) fn review_disks(&mut self, now: Time) {
         self.stalled.retain(|_, stall| now - stall.seen < VERDICT_LASTS);
         let mut held_up = Vec::new();
@@ -96,29 +96,20 @@ impl SlotTable {
         for (id, worker) in held_up {
             self.note_stall(now, worker, id);
             if self.is_in_the_way(&self.transfers[&id]) {
-                self.give_way(now, id, SHORT_DISK_PATIENCE);
+                self.give_way(now, id);
             }
-        }
-        // A stand-in is a whole file, which may take minutes to cross.
-        let has_had_its_turn = |transfer: &Transfer| {
-            transfer.batch.route.purpose == Purpose::StandIn
-                && now - transfer.since > STAND_IN_TURN
-                && self.is_in_the_way(transfer)
-        };
-        for id in self.select(has_had_its_turn) {
-            self.give_way(now, id, STAND_IN_REST);
         }
     }
 
     /// Suspends a transfer until others have had the chance to take its slot and its ports.
-    fn give_way(&mut self, now: Time, id: TransferId, rest: Duration) {
+    pub(super) fn give_way(&mut self, now: Time, id: TransferId) {
         let mut batch = self.suspend(now, id);
         let until = self.grace_periods.last().map_or(now, |it| it.until);
         batch
             .resume
             .iter_mut()
             .for_each(|resume| resume.still += until + SHORT_DISK_PATIENCE - now);
-        self.queue.rest(batch, until + rest);
+        self.queue.rest(batch, until + SHORT_DISK_PATIENCE);
     }
 
     /// Ends a try that has not failed, and returns what is left to send.
@@ -151,7 +142,7 @@ impl SlotTable {
         self.stalled.insert(worker, Stall { since, seen: now, route, symptom });
     }
 
-    fn is_in_the_way(&self, Transfer { batch, claim, phase, .. }: &Transfer) -> bool {
+    pub(super) fn is_in_the_way(&self, Transfer { batch, claim, phase, .. }: &Transfer) -> bool {
         let total = self.admission.limits(self.topology.slots()).total;
         let is_full =
             claim.trunks().any(|link| self.trunks.is_booked_up(&self.topology, link, total));

@@ -1,9 +1,9 @@
 //! Transfers that nobody waits for give way when a user begins to wait: for a job, a request or loans.
 //!
-//! They are the third copies, the stand-ins, and the flows of [`IDLE_PRIORITY`]. One may hold two ports for seconds, which is
+//! They are those of the flows of [`IDLE_PRIORITY`]. One may hold two ports for seconds, which is
 //! longer than a small job or a look-up takes. So they are suspended, and rest until nobody waits any more, or until
 //! all have waited for [`YIELD_FOR`]. However many users come, a turn of [`UNHURRIED_TURN`] is never further off than that.
-//! So they keep moving in a cluster that is never idle, where a repair may be waiting behind one.
+//! So they keep moving in a cluster that is never idle. No copy that guards data is among them.
 //!
 //! Their ends are sound, and say when they have stopped. So their slots need not wait for the leases to end.
 
@@ -34,7 +34,6 @@ impl Yielding {
 impl SlotTable {
     fn is_unhurried(&self, route: Route) -> bool {
         match route.purpose {
-            Purpose::ThirdCopy | Purpose::StandIn => true,
             // Jobs share the broadcast of an attachment, so one may be waiting for it.
             Purpose::Broadcast => false,
             _ => self.queue.priority_of(route.flow) == Some(IDLE_PRIORITY),

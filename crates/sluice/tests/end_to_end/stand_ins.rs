@@ -28,6 +28,12 @@ fn holders(sandbox: &Sandbox) -> String {
     sandbox.shell("{ grep -rls '^@RG' cluster/worker-?/ || true; } | cut -c16 | tr -d '\\n'")
 }
 
+/// The copies of stand-ins that are in no trash.
+fn in_use(sandbox: &Sandbox) -> Vec<String> {
+    let found = sandbox.shell("grep -rls '^@RG' cluster/worker-?/blobs || true");
+    found.lines().map(String::from).collect()
+}
+
 fn copies_and_stand_ins(sandbox: &Sandbox) -> [u64; 2] {
     let all = sandbox.ok("data ls");
     let reads = all["datasets"].as_array().unwrap().iter().find(|set| set["name"] == "reads");
@@ -58,10 +64,13 @@ fn a_file_outlives_both_of_its_holders_and_stays_the_same_file() {
     until("the stand-in has a second copy", || holders(&sandbox) == "34");
 
     sandbox.restart();
-    until("it is dropped", || holders(&sandbox).is_empty());
+    until("it is in the trash", || in_use(&sandbox).is_empty());
     assert_eq!(copies_and_stand_ins(&sandbox), [2, 0]);
+    assert_eq!(holders(&sandbox), "34");
     let second = count(&sandbox, "");
     assert_eq!(second.reused_bytes, second.input_bytes, "it was taken for another file");
+    sandbox.ok("data rm reads");
+    until("nothing is left of it", || holders(&sandbox).is_empty());
 }
 
 #[test]
@@ -88,7 +97,7 @@ fn a_lazily_adopted_file_keeps_its_stand_in_though_its_holder_returns_empty_and_
 }
 
 #[test]
-fn a_stand_in_goes_with_its_file_and_with_the_right_to_it_even_from_a_worker_that_was_down() {
+fn a_stand_in_outlasts_a_share_but_goes_with_its_file_even_from_a_worker_that_was_down() {
     let sandbox = cluster(&["x"; 3]);
     sandbox
         .shell("for root in root-[12]; do sed s/SM:a/SM:b/ reads/a.sam >$root/reads/b.sam; done");
@@ -100,10 +109,61 @@ fn a_stand_in_goes_with_its_file_and_with_the_right_to_it_even_from_a_worker_tha
     sandbox.ok(&format!("data drop reads b.sam {ADA}"));
     until("one is left", || holders(&sandbox) == "3");
 
-    sandbox.signal("worker-3", Signal::KILL);
     sandbox.shell("sluice unshare $PWD/root-2/reads ada");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(in_use(&sandbox).len(), 1);
+
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.ok("data rm reads");
     sandbox.cluster().start_node("worker-3").unwrap();
     until("none is left", || holders(&sandbox).is_empty());
+}
+
+#[test]
+fn a_copy_that_vanishes_unread_gets_a_stand_in_which_adopting_again_does_not_end() {
+    let sandbox = cluster(&["x"; 3]);
+    sandbox.ok("data adopt reads reads a.sam");
+    // The copies are looked at once more, and then not for minutes.
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.restart();
+    count(&sandbox, "");
+    sandbox.shell("rm root-1/reads/a.sam");
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+
+    sandbox.ok("data add reads --adopt reads a.sam");
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    assert_eq!(copies_and_stand_ins(&sandbox), [2, 1]);
+    sandbox.signal("worker-2", Signal::KILL);
+    count(&sandbox, "--reuse none");
+
+    sandbox.restart();
+    sandbox.shell("cp reads/a.sam root-3/reads");
+    sandbox.ok("data add reads --adopt reads a.sam");
+    until("it needs none", || copies_and_stand_ins(&sandbox) == [2, 0]);
+}
+
+#[test]
+fn damaged_copies_of_a_stand_in_are_joined() {
+    let sandbox = cluster(&["x"; 4]);
+    sandbox.shell("{ echo @RG; seq 200000; } | tee root-1/reads/long >root-2/reads/long");
+    sandbox.ok("data adopt reads reads long");
+    for (copies, holder) in (1..).zip(["worker-1", "worker-2"]) {
+        sandbox.signal(holder, Signal::KILL);
+        until("it is copied", || {
+            in_use(&sandbox).len() == copies && copies_and_stand_ins(&sandbox) == [2, 1]
+        });
+    }
+    for (copy, offset) in in_use(&sandbox).iter().zip([100_000, 900_000]) {
+        sandbox.shell(&format!("printf X | dd of={copy} bs=1 seek={offset} conv=notrunc 2>&1"));
+    }
+    // The drain of a former holder has both read.
+    sandbox.ok("admin drain worker-1");
+    until("both are whole", || {
+        sandbox.shell("grep -rlx '[0-9]*X[0-9]*' cluster/worker-?/blobs || true").is_empty()
+            && in_use(&sandbox).len() == 2
+    });
+    sandbox.ok("run wordcount data:reads -o words");
+    assert_eq!(sandbox.shell("cat words/part-* | wc -l").trim(), "200001");
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use crate::files::plain::open_regular;
 use crate::input::Input;
-use crate::input::{look, set_aside, undeclared, unproved};
+use crate::input::{look, set_aside, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    AdoptedCopy, ContentHash, Examination, FileId, Finding, Question, Sighting, Stamp, ToLeader,
+    AdoptedCopy, ContentHash, CopyState, Examination, FileId, Finding, Question, Sighting, Stamp,
+    ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
@@ -70,6 +71,9 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             }
             Question::Soundness(copy) => {
                 let (state, needs_reading) = look::judge(worker, &copy);
+                if state != CopyState::Unsound {
+                    watch::add(&copy.listed.path);
+                }
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
             }

@@ -9,6 +9,7 @@ mod set_aside;
 pub(crate) mod shared_input;
 mod undeclared;
 pub(crate) mod unproved;
+pub(crate) mod watch;
 
 use crate::disk::remote_ranges::{FileContent, RemoteRange, RemoteRanges};
 use crate::files::chunks_read::ChunksRead;

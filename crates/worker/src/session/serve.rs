@@ -8,6 +8,7 @@ use crate::export::Exports;
 use crate::files::doubts;
 use crate::input::list::{Listing, Listings};
 use crate::input::unproved::UnprovedCopies;
+use crate::input::watch::watch_copies;
 use crate::item_store::WorkerItemStore;
 use crate::pool::Pool;
 use crate::session::schedulers::Schedulers;
@@ -95,6 +96,7 @@ pub async fn serve_until(
         never = scrub::read_damaged_again(&worker.store) => match never {},
         never = disks::tend_all(&worker) => match never {},
         never = sweep_kept(&worker) => match never {},
+        never = watch_copies(&worker) => match never {},
         never = watch_mounts(&worker) => match never {},
         () = end => {}
     }

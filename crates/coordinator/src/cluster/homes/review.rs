@@ -44,7 +44,6 @@ impl Cluster {
             }
         }
         self.count_steps(work as u64);
-        self.start_shipments();
     }
 
     /// A damaged copy whose worker has ceased to be a home is replaced by no shipment.

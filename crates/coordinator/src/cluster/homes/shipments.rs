@@ -1,14 +1,13 @@
 //! Sends the blobs of a range to a worker that is to have them, many in one transfer.
 //!
-//! A shipment is *urgent* if a blob has too few copies to be confirmed, if a drain waits for it, or if the
-//! range can be read nowhere. It then takes its turn at the slots, like any repair. All others, which
-//! make third copies and moves, wait for [idle slots](crate::cluster::third_copies).
+//! A shipment waits in the [queue of all copies](crate::cluster::repair_queue), and is as urgent as the most
+//! urgent of its blobs. It also cannot wait if the range can be read nowhere.
 
 use crate::cluster::Cluster;
 use crate::cluster::holdings::RangeId;
-use crate::tuning::{SHIPMENT_BLOBS, SHIPMENT_BYTES, SHIPMENTS_PER_WORKER};
-use rustc_hash::FxHashMap;
-use sluice_protocol::{BasePart, BlobId, Item, Purpose};
+use crate::cluster::repair_queue::{Copying, Load, Need, Size, Turn, Urgency};
+use crate::tuning::{SHIPMENT_BLOBS, SHIPMENT_BYTES};
+use sluice_protocol::{BasePart, BlobId, End, Item, Purpose};
 use sluice_slots::{Flow, NodeId};
 use std::collections::BTreeMap;
 
@@ -16,8 +15,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct Shipments {
     /// Those that wait, with their receivers.
-    urgent: BTreeMap<RangeId, NodeId>,
-    unhurried: BTreeMap<RangeId, NodeId>,
+    waiting: BTreeMap<RangeId, NodeId>,
     under_way: BTreeMap<RangeId, Shipment>,
 }
 
@@ -38,32 +36,35 @@ impl Cluster {
         self.homes.shipments.under_way.values().map(|shipment| shipment.ends)
     }
 
-    pub(in crate::cluster) fn has_unhurried_shipments(&self) -> bool {
-        !self.homes.shipments.unhurried.is_empty()
-    }
-
     /// Queues a range's next shipment. Returns false if there is nothing that could be sent.
     pub(super) fn plan_shipment(&mut self, id: RangeId) -> bool {
         let targets =
             || self.homes[id].targets().filter(|to| self.workers[*to].is_schedulable(self.now));
-        let urgent = targets().find(|to| self.cargo(id, *to, true).next().is_some());
-        let any =
-            urgent.or_else(|| targets().find(|to| self.cargo(id, *to, false).next().is_some()));
-        let Shipments { urgent: first, unhurried, .. } = &mut self.homes.shipments;
-        first.remove(&id);
-        unhurried.remove(&id);
-        let queue = if urgent.is_some() { first } else { unhurried };
-        queue.extend(any.map(|to| (id, to)));
-        any.is_some()
+        let shipment = |to, only_urgent| {
+            let cargo = self.cargo(id, to, only_urgent).take(SHIPMENT_BLOBS);
+            let urgency = cargo.map(|part| self.urgency_of(part.blob)).min()?;
+            Some(match self.homes[id].guest {
+                Some((guest, _)) if guest == to => (to, Urgency::Awaited),
+                _ if only_urgent => (to, urgency.min(Urgency::Short)),
+                _ => (to, urgency.max(Urgency::ThirdCopy)),
+            })
+        };
+        let urgent = targets().find_map(|to| shipment(to, true));
+        let Some((to, urgency)) = urgent.or_else(|| targets().find_map(|to| shipment(to, false)))
+        else {
+            self.homes.shipments.waiting.remove(&id);
+            return false;
+        };
+        self.homes.shipments.waiting.insert(id, to);
+        self.repair.queue.push(Need::Range(id), urgency, self.now);
+        true
     }
 
     /// The blobs that a worker lacks and could be sent.
     fn cargo(&self, id: RangeId, to: NodeId, only_urgent: bool) -> impl Iterator<Item = BasePart> {
         let state = &self.homes[id];
         let wants_all = !only_urgent || state.targets().next() == Some(to);
-        let is_short = move |blob| {
-            state.homes.contains(&to) && !self.is_complete(blob) && !self.can_wait(blob)
-        };
+        let is_short = move |blob| state.homes.contains(&to) && !self.urgency_of(blob).can_wait();
         self.lacking(id, to).filter(move |&BasePart { blob, .. }| {
             self.senders_to(blob, to).next().is_some() && (wants_all || is_short(blob))
         })
@@ -73,51 +74,23 @@ impl Cluster {
         self.senders_of(blob).filter(move |from| !self.workers.are_cut_off(self.now, *from, to))
     }
 
-    pub(super) fn start_shipments(&mut self) {
-        if !self.homes.shipments.urgent.is_empty() {
-            let mut loads = FxHashMap::<(usize, NodeId), usize>::default();
-            let ends = self.shipments().flat_map(|ends| ends.into_iter().enumerate());
-            ends.for_each(|end| *loads.entry(end).or_default() += 1);
-            let mut waiting = std::mem::take(&mut self.homes.shipments.urgent);
-            waiting.retain(|&id, &mut to| {
-                let is_free = |end| loads.get(&end).is_none_or(|load| *load < SHIPMENTS_PER_WORKER);
-                // A task waits for a guest's blobs, so they do not queue behind the repairs.
-                let guest = self.homes.get(id).and_then(|state| state.guest);
-                let is_free = |end| guest.is_some_and(|(guest, _)| guest == to) || is_free(end);
-                if !is_free((1, to)) || !self.has_sender(id, to, |from| is_free((0, from))) {
-                    return true;
-                }
-                let ends = self.ship(id, to, Purpose::Repair, |from| is_free((0, from)));
-                ends.into_iter()
-                    .flatten()
-                    .enumerate()
-                    .for_each(|end| *loads.entry(end).or_default() += 1);
-                false
-            });
-            self.homes.shipments.urgent = waiting;
-        }
-        if self.has_unhurried_shipments()
-            && let Some(mut idle) = self.idle_slots()
-            // A shipment has its ports for far longer than a job pauses between two of its stages.
-            && !idle.is_within_a_job
+    pub(in crate::cluster) fn start_shipment(
+        &mut self,
+        id: RangeId,
+        urgency: Urgency,
+        load: &Load,
+    ) -> Turn {
+        let Some(&to) = self.homes.shipments.waiting.get(&id) else { return Turn::Over };
+        let is_free = |from| !load.is_busy(urgency, End::Sender, from);
+        if load.is_busy(urgency, End::Receiver, to)
+            || urgency.can_wait() && !self.is_roomy(to)
+            || !self.has_sender(id, to, is_free)
         {
-            let mut waiting = std::mem::take(&mut self.homes.shipments.unhurried);
-            waiting.retain(|&id, &mut to| {
-                let is_free = |from| !idle.sending.contains(&from);
-                if idle.slots == 0
-                    || idle.receiving.contains(&to)
-                    || !self.is_roomy(to)
-                    || !self.has_sender(id, to, is_free)
-                {
-                    return true;
-                }
-                if let Some(ends) = self.ship(id, to, Purpose::ThirdCopy, is_free) {
-                    idle.take(ends);
-                }
-                false
-            });
-            self.homes.shipments.unhurried = waiting;
+            return Turn::Postponed(self.now);
         }
+        self.homes.shipments.waiting.remove(&id);
+        let ends = self.ship(id, to, urgency.purpose(), is_free);
+        ends.map_or(Turn::Over, |ends| Turn::Began(Copying { ends, size: Size::Bulky }))
     }
 
     /// Whether a free worker may have something to send. A range that is gone passes, to leave its queue.

@@ -111,15 +111,13 @@ fn a_draining_worker_keeps_its_copies_and_the_others_get_all_of_theirs() {
 }
 
 #[test]
-fn new_workers_get_their_share_but_only_in_idle_slots() {
+fn new_workers_get_their_share_while_a_client_is_served() {
     let mut rig = Rig::filled(4, 2);
     let client = Flow::Request(NodeId(1000), 1);
     rig.cluster.open_flow(client, "ada");
     rig.sent = 0;
     (0..4).for_each(|index| rig.add_worker(index % 2));
     rig.wait(30);
-    assert_eq!(rig.sent, 0);
-    rig.cluster.close_flow(client);
     rig.settles_at(3);
     assert!(
         rig.ranges_on_each().iter().all(|ranges| (8..=10).contains(ranges)),
@@ -127,19 +125,6 @@ fn new_workers_get_their_share_but_only_in_idle_slots() {
         rig.ranges_on_each()
     );
     assert!(rig.sent <= 3 * 3 * RANGES / 2, "{}", rig.sent);
-}
-
-#[test]
-fn a_third_copy_that_a_request_holds_back_keeps_a_fill_waiting_until_it_has_been_tried() {
-    let mut rig = Rig::filled(4, 2);
-    let (client, blob) = (Flow::Request(NodeId(1000), 1), rig.store().batches()[0].blobs[0].blob);
-    rig.cluster.open_flow(client, "ada");
-    rig.cluster.third_copies.push(blob, rig.cluster.now);
-    rig.wait(1);
-    assert!(rig.cluster.is_copying_blobs());
-    rig.cluster.close_flow(client);
-    rig.wait(1);
-    assert!(!rig.cluster.is_copying_blobs());
 }
 
 #[test]

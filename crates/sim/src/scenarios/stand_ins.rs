@@ -1,0 +1,220 @@
+//! Adopted files whose holders are lost, and copies that must return however busy the cluster is.
+
+use super::{WORKERS, cluster, put};
+use crate::client::spec;
+use crate::consensus::LeaderFault;
+use crate::world::{OPERATOR, World, ms};
+use rand::Rng;
+use sluice_coordinator::{Change, MetaState};
+use sluice_protocol::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const COHORT: &str = "cohort";
+const FILE_BYTES: u64 = 1_200_000;
+
+/// No other blob that outlasts its request has an id so high.
+fn is_stand_in(blob: &BlobId) -> bool {
+    blob.0 >= 1 << 63
+}
+
+/// A cluster in which these workers have an adopted file.
+fn adopted_on(seed: u64, holders: &[usize]) -> World {
+    let mut world = cluster(seed);
+    let plain = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
+    let copies = holders.iter().map(|worker| (format!("w{worker}"), plain.clone())).collect();
+    let hash = Some(ContentHash::of(b"a"));
+    let files = vec![DataFile::new("a".into(), FILE_BYTES, hash, Location::Adopted(copies))];
+    world.wait_a_minute();
+    world.add_public(Arc::new(Dataset { name: COHORT.into(), files, copies: Copies::Default }));
+    // Only the next leader knows of it.
+    world.depose(LeaderFault::Killed, ms(0));
+    world.wait_a_minute();
+    world
+}
+
+/// The same, after both of two holders have been lost in turn.
+fn with_only_stand_ins() -> World {
+    let mut world = adopted_on(0, &[0, 1]);
+    for holder in [0, 1] {
+        world.destroy(holder);
+        world.wait_a_minute();
+    }
+    assert_eq!(world.with_stand_in().len(), 2);
+    world
+}
+
+impl World {
+    fn wait_a_minute(&mut self) {
+        self.run(ms(60_000), |_| false);
+    }
+
+    fn destroy(&mut self, worker: usize) {
+        self.kill(worker);
+        self.worker(worker).disk.blobs.clear();
+        self.worker(worker).disk.trash.clear();
+        self.worker(worker).has_lost_adopted_files = true;
+    }
+
+    fn workers_that(&self, is_chosen: impl Fn(&crate::worker::Worker) -> bool) -> Vec<usize> {
+        (0..WORKERS).filter(|at| self.nodes[*at].worker.as_ref().is_some_and(&is_chosen)).collect()
+    }
+
+    fn with_stand_in(&self) -> Vec<usize> {
+        self.workers_that(|worker| worker.disk.blobs.iter().any(is_stand_in))
+    }
+
+    fn with_stand_in_in_trash(&self) -> Vec<usize> {
+        self.workers_that(|worker| worker.disk.trash.iter().any(is_stand_in))
+    }
+
+    fn operate(&mut self, request: Request) -> usize {
+        let operator = self.add_client(OPERATOR, request);
+        assert_eq!(self.refusal(operator), None);
+        operator
+    }
+
+    fn begin_drain(&mut self, worker: usize) {
+        self.operate(Request::Configure(Setting::Drain(format!("w{worker}"), true)));
+    }
+
+    fn is_any_drained(&mut self) -> bool {
+        let operator = self.operate(Request::Cluster);
+        self.client(operator).cluster.as_ref().unwrap().workers.iter().any(|worker| worker.drained)
+    }
+
+    fn count_the_cohort(&mut self) {
+        let job = spec("installments:cohort".into(), vec![Input::Dataset(COHORT.into())]);
+        let client = self.add_client("ada", Request::Submit(job));
+        self.commits_within(ms(60_000), client, "from a stand-in");
+    }
+}
+
+#[test]
+fn copies_return_within_two_minutes_of_each_loss_under_any_steady_load() {
+    for seed in 0..30 {
+        let mut world = adopted_on(seed, &[0, 1]);
+        let uploader = world.add_client("ada", put("reads"));
+        assert_eq!(world.refusal(uploader), None);
+        // The job either keeps every thread busy, or the switch, with transfers that may take minutes each.
+        match seed % 2 {
+            0 => (0..WORKERS).for_each(|worker| world.worker(worker).speed = 5.0),
+            _ => world.workload.selectivity = [1e3, 1e4][seed as usize / 2 % 2],
+        }
+        let job = world.submit("ada", 0);
+        let are_all_back = |world: &World| {
+            let own = world.workers_that(|worker| !worker.has_lost_adopted_files);
+            let own = own.into_iter().filter(|worker| *worker < 2);
+            let mut blocks = world.checker.promised["reads"].iter();
+            BTreeSet::from_iter(own.chain(world.with_stand_in())).len() >= 2
+                && blocks.all(|blob| world.machines_with(*blob).len() >= 3)
+        };
+        for round in 0..6 {
+            assert!(world.run(ms(120_000), are_all_back), "seed {seed}, round {round}");
+            let lost = if round < 2 { round } else { world.rng.random_range(0..WORKERS) };
+            world.destroy(lost);
+            let outage = world.between(100, 20_000);
+            world.restart(lost, outage);
+            if world.rng.random_bool(0.3) {
+                world.depose(LeaderFault::Killed, ms(0));
+            }
+        }
+        assert_eq!(world.status(job).state, JobState::Running, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_that_returns_empty_takes_a_stand_in_and_jobs_read_it_there() {
+    let mut world = adopted_on(0, &[0, 1]);
+    (3..WORKERS).for_each(|worker| world.kill(worker));
+    for worker in 0..2 {
+        world.destroy(worker);
+        world.start(worker);
+        world.wait_a_minute();
+    }
+    world.destroy(2);
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in(), [0, 1]);
+    world.count_the_cohort();
+}
+
+#[test]
+fn the_last_rack_takes_a_stand_in_and_another_rack_does_when_it_is_back() {
+    let mut world = adopted_on(0, &[0, WORKERS - 1]);
+    world.name_racks();
+    (0..WORKERS / 2).for_each(|worker| world.destroy(worker));
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 1);
+    world.start(1);
+    world.wait_a_minute();
+    assert!(world.with_stand_in().contains(&1));
+}
+
+#[test]
+fn a_stand_in_goes_to_the_trash_once_its_file_is_whole_and_for_good_with_its_file() {
+    let mut world = with_only_stand_ins();
+    let holders = world.with_stand_in();
+    for worker in [0, 1] {
+        assert_eq!(world.with_stand_in(), holders);
+        world.worker(worker).has_lost_adopted_files = false;
+        world.start(worker);
+        world.wait_a_minute();
+    }
+    assert_eq!((world.with_stand_in(), world.with_stand_in_in_trash()), (vec![], holders.clone()));
+
+    world.kill(holders[0]);
+    world.operate(Request::Remove(COHORT.into()));
+    world.depose(LeaderFault::Killed, ms(0));
+    world.wait_a_minute();
+    world.start(holders[0]);
+    world.wait_a_minute();
+    assert!(world.with_stand_in_in_trash().is_empty());
+}
+
+#[test]
+fn a_restore_takes_back_the_stand_ins_of_its_files_and_sets_others_aside() {
+    for has_the_file in [true, false] {
+        let mut world = with_only_stand_ins();
+        let mut backup = world.quorum.meta.clone();
+        (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+        if !has_the_file {
+            backup.apply(&Change::Remove(COHORT.into()));
+        }
+        world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+        world.wait_a_minute();
+        assert_eq!(world.with_stand_in().len(), 2);
+        assert_eq!(world.quorum.meta.stand_ins.is_empty(), !has_the_file);
+    }
+}
+
+#[test]
+fn a_holder_is_drained_only_once_the_file_is_in_two_racks_without_it() {
+    let mut world = adopted_on(0, &[0, WORKERS - 2, WORKERS - 1]);
+    world.name_racks();
+    world.begin_drain(0);
+    for _ in 0..60 {
+        if world.is_any_drained() {
+            return assert!(matches!(world.with_stand_in()[..], [1..4]));
+        }
+        world.run(ms(1000), |_| false);
+    }
+    panic!("the drain did not end");
+}
+
+#[test]
+fn no_leader_calls_a_worker_drained_that_is_down_with_the_last_stand_in() {
+    let mut world = with_only_stand_ins();
+    let holders = world.with_stand_in();
+    let others = Vec::from_iter((2..WORKERS).filter(|worker| !holders.contains(worker)));
+    others.iter().for_each(|worker| world.kill(*worker));
+    holders.iter().for_each(|worker| world.begin_drain(*worker));
+    world.wait_a_minute();
+    holders.iter().for_each(|worker| world.kill(*worker));
+    world.depose(LeaderFault::Killed, ms(0));
+    others.iter().for_each(|worker| world.start(*worker));
+    world.wait_a_minute();
+    assert!(!world.is_any_drained());
+    world.start(holders[0]);
+    world.wait_a_minute();
+    assert!(world.is_any_drained());
+}

@@ -1,0 +1,69 @@
+//! Repair's share of the slots.
+
+use super::*;
+
+impl Scenario {
+    /// Has repair ask for a copy from worker 0 to worker 1, which takes so many seconds.
+    fn want_copy(&mut self, purpose: Purpose, seconds: u64) {
+        self.table.open(Flow::Repair, "", 0);
+        let [from, to] = [0, 1].map(|node| Endpoint { node: NodeId(node), port: Port(node) });
+        let item = Item::Blob { blob: BlobId(0), bytes: seconds * RATE, hash: Default::default() };
+        self.table.want(Route { flow: Flow::Repair, purpose, from, to }, item);
+        self.settle();
+    }
+}
+
+#[test]
+fn a_long_copy_takes_turns_with_a_job_and_goes_on_from_where_it_was() {
+    for purpose in [Purpose::StandIn, Purpose::ThirdCopy] {
+        let mut scenario = Scenario::with_slots(1);
+        scenario.want_copy(purpose, 100);
+        scenario.want(2, 2, 3);
+        for tenth in 1..=21 {
+            assert_eq!(scenario.granted.len(), 1);
+            scenario.receiver_says(0, TransferEvent::Progress(tenth * RATE / 10));
+            scenario.pass(Duration::from_millis(100));
+        }
+        scenario.sender_says(0, TransferEvent::Stopped);
+        scenario.pass(Duration::from_millis(500));
+        assert_eq!(scenario.granted[1].1.flow, Flow::Job(JobId(2)));
+
+        scenario.receiver_says(1, TransferEvent::Drained);
+        scenario.received_bytes = 2 * RATE;
+        scenario.pass(Duration::from_millis(2500));
+        assert_eq!(scenario.granted[2].1.purpose, purpose);
+        assert_eq!(scenario.resumed_at, [2 * RATE]);
+    }
+}
+
+#[test]
+fn a_job_that_always_has_one_of_its_two_ports_does_not_starve_a_copy() {
+    let mut scenario = Scenario::with_slots(4);
+    for _ in 0..40 {
+        scenario.want(1, 0, 2);
+        scenario.want(1, 3, 1);
+    }
+    scenario.want_copy(Purpose::Repair, 1);
+    for nth in 0..10 {
+        scenario.pass(Duration::from_millis(400));
+        scenario.receiver_says(nth, TransferEvent::Drained);
+    }
+    assert!(scenario.granted.iter().any(|(_, route)| route.flow == Flow::Repair));
+}
+
+#[test]
+fn a_jobs_long_transfer_gives_way_to_a_copy_that_has_waited_for_its_slot_or_its_port() {
+    for sender in [0, 2] {
+        let mut scenario = Scenario { item_bytes: 600 * RATE, ..Scenario::with_slots(1) };
+        scenario.want(1, sender, 3);
+        scenario.want_copy(Purpose::Repair, 1);
+        for tenth in 1..=52 {
+            assert_eq!(scenario.granted.len(), 1);
+            scenario.receiver_says(0, TransferEvent::Progress(tenth * RATE / 10));
+            scenario.pass(Duration::from_millis(100));
+        }
+        scenario.sender_says(0, TransferEvent::Stopped);
+        scenario.pass(Duration::from_millis(500));
+        assert_eq!(scenario.granted[1].1.flow, Flow::Repair);
+    }
+}
