@@ -395,7 +395,10 @@ impl MetaState {
             return;
         };
         let present = entry.files_named(added.files.iter().map(|file| &file.name));
-        let left_out = added.files.iter().filter(|file| !present.contains_key(&file.name));
+        let left_out = added
+            .files
+            .iter()
+            .filter(|file| present.get(&file.name).is_none_or(|other| other.hash != file.hash));
         self.note_removed(&Vec::from_iter(left_out.cloned()));
     }
 }

@@ -150,3 +150,16 @@ fn a_file_that_came_and_went_in_her_absence_is_let_in_when_she_is_readmitted() {
     sandbox.ok("data add cohort cohort/mixed.sam");
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S1 S2");
 }
+
+#[test]
+fn her_upload_under_the_name_of_anothers_file_is_erased() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok("data withdraw cohort S1");
+    sandbox.shell("cp cohort/one.sam two.sam");
+    sandbox.ok("data add cohort --replace two.sam");
+    until("her reads are gone", || {
+        sandbox.shell("grep -rlsa SM:S1 cluster/worker-*/ || true").is_empty()
+    });
+    sandbox.shell("sluice data get cohort -o back; cmp back/two.sam cohort/two.sam");
+}
