@@ -253,7 +253,7 @@ def new_output(lab: Lab) -> Path:
 def fetch(lab: Lab, job: int, flags: list[str], of_changes: bool = False, **piece: str | list[str] | None) -> None:
     output, words = new_output(lab), ["fetch", job, *flags, *["--deliver=changes"] * of_changes]
     if region := piece.get("region"):
-        words += ["--regions", region]
+        words += ["--regions", region, "--allow-partial"]
     if samples := piece.get("samples"):
         words += ["--samples", ",".join(samples)]
     note_delivery(lab, lab.insist(*words, "-o", output), job, output, of_changes, **piece)

@@ -40,6 +40,7 @@ class Question(NamedTuple):
         values |= {flag: ",".join(names or []) for flag, names in lists.items()}
         kind = {"variants": [], "sites": ["--no-samples"]}.get(self.kind, [f"--{self.kind}"])
         kind += ["--frequencies"] * self.frequencies
+        kind += ["--allow-partial"] * bool(self.region and self.kind != "coverage")
         thresholds = [f"--thresholds={','.join(map(str, THRESHOLDS))}"] * (self.kind == "coverage")
         return [*kind, *thresholds, *(f"--{flag}={value}" for flag, value in values.items() if value)]
 

@@ -76,6 +76,16 @@ fn write(changes: &Changes, out: &mut dyn Write) -> io::Result<()> {
     let mut out = BufWriter::new(out);
     let since = since.map_or("none".into(), |job| format!("job-{job}"));
     writeln!(out, "#since\t{since}\nsample\tchange")?;
-    lines.iter().try_for_each(|(sample, change)| writeln!(out, "{sample}\t{change}"))?;
+    lines
+        .iter()
+        .try_for_each(|(sample, change)| writeln!(out, "{}\t{change}", super::tsv_cell(sample)))?;
     out.flush()
+}
+
+#[cfg(test)]
+#[test]
+fn a_name_is_no_formula() {
+    let mut text = Vec::new();
+    write(&Changes { added: vec!["=1+1".into()], ..Changes::default() }, &mut text).unwrap();
+    assert!(text.ends_with(b"\n'=1+1\tadded\n"));
 }
