@@ -27,7 +27,7 @@ Where a CRAM writer has dropped the names of those reads, their qualities decide
 ## Merged files
 
 A merge that keeps its read groups matches each lane, whatever the groups are called. One that has made a single group of them, or has none, is the sum of some of the sample's other
-files. That is a subset sum. A depth-first search by the number of reads finds it, within 2²³ steps for the whole job, so that thousands of pooled files cannot hold the leader up.
+files. That is a subset sum. A depth-first search by the number of reads looked for it, within 2²³ steps for the whole job, and passed when those ran out. The samples below have replaced it.
 
 ## Regions and kept pileups
 
@@ -35,7 +35,7 @@ This was the case that a sum does not settle. A job with `--regions` may take th
 each window would not help, since regions end anywhere. Never reusing whole pileups would cost every query of a region its speed. So the leader maps a file again only if its
 sample has several files, and has both kinds of run (`coordinator/src/job/input/same_reads.rs`).
 
-## Cost
+## Cost of the sums
 
 Against 43c42085, on one thread and generated reads of 150 bases. Instructions were counted by cachegrind on one file, of 39 MB as BAM. User CPU is for four files, 191 MB as BAM, in five
 alternating runs on a machine with a load of 200 on 32 cores. The ranges overlap, so the instructions are the better guide. The rows were equal.
@@ -51,6 +51,54 @@ Small splits of CRAM cost more, since each decodes the names of a slice. The fir
 
 The job's revision was raised, since older kept pileups have no sums. The first night after the upgrade therefore maps everything.
 
+## Samples of reads
+
+**Problem.** One read more or less changes a sum. An independent test got doubled counts from [eight kinds of copy](bugs/the-same-reads-count-twice-in-part.md).
+
+| option | why, or why not |
+|---|---|
+| Shuffle a hash of every read. | It is exact, but sends bytes for every read, and a night would have to read them for the whole cohort. Not built. |
+| Sample by a hash of the name. | A renamed copy chooses other reads, and CRAM would decode all names. Not built. |
+| Sample by a hash of place, strand and bases. | Chosen (`protocol/src/read_sample/`). Names and qualities are looked at only for the chosen reads. |
+
+128 reads would miss a small chromosome, or one sample of a plate, so the first three of each are added. A split of a large file takes only the hashes under a ceiling that follows from the file's size. Otherwise
+each split would report 128 reads, and decode the names and the qualities of most slices.
+
+**What counts as the same.** Equal content is common in deep data, so each rule asks for more.
+
+- Qualities that vary are evidence even across samples. Flat ones, and ones that the file repeats, are none.
+- Names are evidence only within a sample, and only if most equal contents have them, since simulators number each file's reads from 0.
+- Without either, nearly all contents that occur once must agree. By chance at most 1/e of them do. That fails for reads that tile a genome, and for deep lanes without their duplicates, so those are excepted.
+- Touching regions share the reads that cross their border. Those are told by one file's reads lying before them and the other's after.
+
+Files are sorted by content and mark, and only neighbours are compared. So there is no budget to run out of.
+
+**Wrong guesses.** The first test of whether qualities are related counted the steps that go opposite ways. Two lanes with few levels of quality have hardly any of those, so it now counts the steps that agree. And sampled reads,
+and reads with `=`, at first left the loop for plain reads, which then took under half of a test's reads.
+
+**Older pileups.** A store's files may be archived, so neither the revision of `variants` nor that of its pileups was raised for this. The sums are still made, and a new file is compared with an older one by those, and by their first reads.
+
+**What is found.** A random twentieth of 20,000 reads with varied qualities was found in at least 495 of 500 tries, which a test asserts. From files of 80 MB of three simulated platforms it was found in all 18 tries, beside the BAM or its CRAM. The
+guide's 10% and 20% for weaker evidence are worked out from the rules' 3 and 16 of 128.
+
+**Cost.** User CPU against df2fab9d, on four threads of an idle machine, as the median and range of three alternating runs. The rows were equal.
+
+| input | before | after |
+|---|---|---|
+| One BAM of 1.28 GB | 6.85 s (6.60 to 7.19) | 7.75 s (7.17 to 7.75) |
+| The same as CRAM, 551 MB | 8.96 s (8.34 to 9.32) | 9.99 s (9.92 to 10.37) |
+| 32 BAM files, 1.23 GB | 6.32 s (6.13 to 6.44) | 7.66 s (7.19 to 7.76) |
+| The same as CRAM, 533 MB | 8.39 s (7.86 to 8.43) | 16.22 s (15.56 to 16.71) |
+| `kmers` on 176 MB of FASTQ | 4.62 s (4.22 to 4.75) | 4.65 s (4.30 to 4.70) |
+
+Small CRAM files take twice the time, since nearly every slice has a sampled read, and decodes its names and true qualities. CRAM with `--regions` has no ceiling and should be like them, but was not timed.
+
+A file of 25 contigs adds 4.8 kB to a ledger. Every night compares all members, which took 4.1 s for 100,000 such files, in one run of a lightly optimized build on a busy machine. A map output's description grows likewise, so
+one has at most 4,096 runs, and one of over about 200 whole files no longer fits into a checkpoint.
+
 ## Left
 
-Files that overlap only in part, and copies whose reads were renamed, are counted as they are. The refusal comes when the mapping ends, not when the job begins.
+A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places or trimmed, and a part of a FASTA file. A copy with flat qualities under another sample's name
+cannot be told from a simulated twin. The refusal comes when the mapping ends, not when the job begins.
+
+With `--regions`, pileups that were kept of whole files are compared as wholes. The job may then be refused for reads outside its regions, or miss a copy that has another sample's name.

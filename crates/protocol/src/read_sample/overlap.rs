@@ -255,10 +255,22 @@ impl<'a> Pair<'a> {
         let [ours, theirs] = self.sides.each_ref().map(|side| side.sample.totals);
         // Simulated people may have the same places, and differ in a few bases.
         let is_copy = match is_one_persons || ours.records != theirs.records {
-            true => are_scattered(&same),
+            true => are_scattered(&same) && !self.is_saturated(&same),
             false => ours == theirs,
         };
         is_copy.then_some(same)
+    }
+
+    /// Whether a file has each content once, and a read for nearly every position among these matches. Deep lanes
+    /// without their duplicates are so, and cannot help agreeing.
+    fn is_saturated(&self, same: &[&Match]) -> bool {
+        let contigs = same.chunk_by(|one, other| one.start().contig == other.start().contig);
+        let span = |all: &[&Match]| all[all.len() - 1].start().position - all[0].start().position;
+        let positions: u64 = contigs.map(|all| u64::from(span(all))).sum();
+        self.sides.iter().any(|side| {
+            side.sample.totals.records >= positions - positions / 5
+                && side.reads.iter().all(|(_, read)| read.count == 1)
+        })
     }
 
     /// Whether these are only the reads that cross from one file's regions into the other's.
@@ -303,15 +315,15 @@ impl<'a> Pair<'a> {
     }
 }
 
-/// Whether their qualities rise and fall independently, as in two readings of the same molecules.
+/// Whether their qualities rise and fall independently, as in two readings of the same molecules. Binned ones
+/// change only where the original ones do.
 fn were_read_apart(matches: &[&Match]) -> bool {
-    let (mut along, mut against) = (0, 0);
-    for found in matches {
-        let [[rises, falls], [also_rises, also_falls]] = found.reads.map(|(_, read)| read.slopes);
-        along += (rises & also_rises | falls & also_falls).count_ones();
-        against += (rises & also_falls | falls & also_rises).count_ones();
-    }
-    2 * against > along
+    let count = |steps: fn([u16; 2]) -> u16| -> u32 {
+        let slopes = |found: &&Match| found.reads.map(|(_, read)| u16::from_le_bytes(read.slopes));
+        matches.iter().map(|found| steps(slopes(found)).count_ones()).sum()
+    };
+    let fewest = count(|[ours, _]| ours).min(count(|[_, theirs]| theirs));
+    3 * count(|[ours, theirs]| ours & theirs) < 2 * fewest
 }
 
 /// Whether their places look like chance. Simulated reads that tile a genome agree without being copies.

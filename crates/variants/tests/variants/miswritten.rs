@@ -33,7 +33,7 @@ fn tiles() -> impl Iterator<Item = (usize, bool)> {
 
 fn write_cram(bench: &Bench, options: &str) {
     bench.shell(&format!(
-        "(samtools dict ref.fa; grep -v ^@ s.sam) | samtools view -T ref.fa -O cram,{options} -o s.cram"
+        "(samtools dict ref.fa; grep -v ^@ s.sam) | REF_PATH=/nonexistent samtools view -T ref.fa -O cram,{options} -o s.cram"
     ));
 }
 
@@ -64,8 +64,11 @@ fn cram_that_lacks_its_consensus_is_refused_and_other_embedded_references_are_re
             write_cram(&bench, &format!("embed_ref=1,{layout}"));
             assert_eq!(bench.run("", &["s.cram"]).unwrap().rows(), rows, "{layout}");
             write_cram(&bench, &format!("embed_ref=2,{layout}"));
-            let bases =
-                |file| bench.shell(&format!("samtools view -T ref.fa {file} | cut -f10 || true"));
+            let bases = |file| {
+                bench.shell(&format!(
+                    "REF_PATH=/nonexistent samtools view -T ref.fa {file} | cut -f10 || true"
+                ))
+            };
             if bases("s.cram") == bases("s.sam") {
                 assert_eq!(bench.run("", &["s.cram"]).unwrap().rows(), rows, "{layout}");
             } else {

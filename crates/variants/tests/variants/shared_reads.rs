@@ -129,6 +129,21 @@ fn lanes_and_twins_pass_at_any_depth() {
 }
 
 #[test]
+fn deep_lanes_pass_although_each_has_one_read_left_at_every_place() {
+    let mut bench = bench!();
+    simulate(&bench, "one", &["s"], 100, [0, 0]);
+    simulate(&bench, "two", &["s"], 100, [1, 1]);
+    let drop_duplicates = "awk '/^@/ || !seen[$2, $3, $4]++'";
+    for qualities in ["cat", FLATTEN] {
+        bench.shell(&format!(
+            "{drop_duplicates} one.sam | {qualities} > a.sam
+            {RENAME} two.sam | {drop_duplicates} | {qualities} > b.sam"
+        ));
+        assert_verdict(&mut bench, &["a.sam", "b.sam"], true, qualities);
+    }
+}
+
+#[test]
 fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
     let mut bench = bench!();
     simulate(&bench, "all", &["s"], 19_900, [0, 0]);
