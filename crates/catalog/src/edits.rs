@@ -52,6 +52,9 @@ pub struct History {
     /// its length and the number of copies that it had.
     #[serde(with = "encoding::since::Field::<7>")]
     pub(super) depleted: BTreeMap<ContentHash, (u64, usize)>,
+    /// Whether it dates from before version 6, when two copies were the default.
+    #[serde(with = "encoding::since::Field::<7>")]
+    pub(super) predates_third_copies: bool,
 }
 
 /// An edit takes some files out of the list, and appends the new ones.
@@ -88,6 +91,13 @@ impl Entry {
     /// Every file that has to be kept for it.
     pub fn kept_files(&self) -> impl Iterator<Item = &DataFile> {
         self.dataset.files.iter().chain(self.retired_files())
+    }
+
+    /// How many copies its blobs get.
+    pub fn copies(&self) -> Copies {
+        let has_old_default = self.history.predates_third_copies
+            && self.dataset.copies == Copies::Exactly(Copies::MIN);
+        if has_old_default { Copies::Default } else { self.dataset.copies }
     }
 
     /// How many copies of its own an adopted file should have. No later listing lowers that.
@@ -524,6 +534,17 @@ mod tests {
         assert_eq!(removed_by(&[same, None], &meta), [1]);
         assert_eq!(removed_by(&[None, renewed], &meta), [1]);
         assert_eq!(removed_by(&[new, renewed], &meta), [1, 3]);
+    }
+
+    #[test]
+    fn two_copies_from_before_version_6_mean_the_default() {
+        for (version, wanted) in [(5, Copies::Default), (6, Copies::Exactly(2))] {
+            let (mut meta, owner, token, absences): (MetaState, _, _, _) = Default::default();
+            let (files, copies) = (vec![file("a", ("old", 1))], Copies::Exactly(2));
+            let dataset = Dataset { name: "reads".into(), files, copies }.into();
+            meta.replay(version, &[Change::Add { dataset, owner, token, absences }]);
+            assert_eq!(meta.datasets["reads"].copies(), wanted);
+        }
     }
 
     #[test]

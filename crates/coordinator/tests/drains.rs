@@ -303,3 +303,19 @@ fn a_file_gets_a_stand_in_when_a_holder_stops_answering_about_it() {
     (0..30).for_each(|_| site.pass_time());
     assert!(!site.log.stand_ins.is_empty());
 }
+
+#[test]
+fn a_forgotten_workers_damaged_copy_is_forgotten_with_it() {
+    let (blob, holders) = (BlobId(7), vec!["lost".into()]);
+    let block = Block { blob, hash: ContentHash::default(), range: 0..9, holders };
+    let mut site =
+        Site::new(vec![DataFile::new("a".into(), 9, None, Location::Blocks(vec![block]))]);
+    site.join_with("old", "b", Inventory { damaged: vec![blob], ..Inventory::default() });
+    site.drain();
+    site.sessions.remove("old");
+    (0..3).for_each(|_| site.pass_time());
+    assert!(!site.is_drained(), "its copy could be joined");
+    site.ask(Request::EditRoster(RosterEdit::Forget("old".into())));
+    site.drain();
+    assert!(site.is_drained());
+}

@@ -92,6 +92,9 @@ impl MetaState {
                 }
             }
         }
+        if self.replays(5) {
+            self.datasets.values_mut().for_each(|entry| entry.history.predates_third_copies = true);
+        }
         self.replayed = None;
     }
 

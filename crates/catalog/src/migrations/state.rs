@@ -223,7 +223,12 @@ impl Migrate for History {
     type Live = crate::edits::History;
 
     fn migrate(self) -> Self::Live {
-        Self::Live { made: self.made, undo: self.undo.migrate(), ..Default::default() }
+        Self::Live {
+            made: self.made,
+            undo: self.undo.migrate(),
+            predates_third_copies: true,
+            ..Default::default()
+        }
     }
 }
 

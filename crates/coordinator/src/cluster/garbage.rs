@@ -91,7 +91,9 @@ impl Cluster {
     /// Asks for the blobs in the trash that the catalog has, and that lack copies.
     pub(super) fn recover_from_trash(&mut self) {
         let mut blobs = Vec::from_iter(
-            self.replicas.catalog_blobs().filter(|blob| self.may_be_in_trash(*blob)),
+            self.replicas
+                .catalog_blobs()
+                .filter(|blob| self.may_be_in_trash(*blob) && !self.has_given_way(*blob)),
         );
         blobs.sort_unstable();
         self.recover(blobs);

@@ -22,6 +22,7 @@
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
 //! | `stand_ins` | the copies that are made of adopted files whose own have run low |
+//! | `making_room` | when third copies give their room up to second ones |
 //! | `drains` | when a draining worker may be wiped |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
 //! | `memos` | which memos the workers have been sent |
@@ -46,6 +47,7 @@ mod joins;
 pub(crate) mod kept;
 mod lapses;
 mod links;
+mod making_room;
 mod memos;
 mod missing_files;
 mod pending_uploads;

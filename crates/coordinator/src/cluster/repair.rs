@@ -16,6 +16,7 @@ use sluice_slots::{Flow, NodeId};
 pub(super) struct Repair {
     review_at: Option<Time>,
     pub queue: RepairQueue,
+    pub cramped: super::making_room::Cramped,
     under_way: Vec<(BlobId, Copying)>,
     /// The room that each worker keeps from third copies, for jobs and for copies that are needed.
     reserves: Vec<u64>,
@@ -148,6 +149,7 @@ impl Cluster {
             None if !waiting.is_empty() => Turn::Postponed(now),
             None if StandIn::has_id(blob) => Turn::Postponed(now + REPAIR_GRACE),
             None => {
+                self.repair.cramped.blobs.insert(blob);
                 self.repair.review_soon(now);
                 Turn::Over
             }
@@ -224,6 +226,7 @@ impl Cluster {
         self.forget_replaced_copies();
         self.recover_from_trash();
         self.drop_replaced_copies();
+        self.make_room();
         let has_one_domain =
             self.spread_of_staying(&Vec::from_iter(self.workers.ids())).copies() < 2;
         for blob in self.replicas.catalog_blobs().collect::<Vec<_>>() {

@@ -590,7 +590,7 @@ impl Leader {
         let (version, fewest_in_store) = version.unzip();
         let (own, asked) = match version {
             Some(_) => (&[][..], self.cluster.store_copies()),
-            None => (&dataset.files[..], dataset.copies),
+            None => (&dataset.files[..], entry.copies()),
         };
         // Adopted files are counted by their holders, unless some copies do not count or may have stand-ins.
         let totals = entry.totals();

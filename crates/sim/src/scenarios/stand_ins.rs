@@ -218,3 +218,22 @@ fn no_leader_calls_a_worker_drained_that_is_down_with_the_last_stand_in() {
     world.wait_a_minute();
     assert!(world.is_any_drained());
 }
+
+#[test]
+fn copies_that_cannot_cross_a_known_cut_do_not_hold_up_last_copies() {
+    let mut world = cluster(0);
+    world.name_racks();
+    let mut request = crate::client::put("reads", vec![("f0".into(), 6_000_000)], 10_000);
+    let Request::Put { copies, .. } = &mut request else { unreachable!() };
+    *copies = Copies::Exactly(2);
+    let uploader = world.add_client("ada", request);
+    assert!(world.answers_within(ms(600_000), &[uploader]));
+    for near in 0..WORKERS / 2 {
+        let pairs = (WORKERS / 2..WORKERS).map(|far| ((near, far), Time(u64::MAX)));
+        world.transfers.blocked_pairs.extend(pairs);
+    }
+    world.destroy(0);
+    assert!(world.run(ms(60_000), |world| {
+        world.checker.promised["reads"].iter().all(|blob| world.machines_with(*blob).len() >= 2)
+    }));
+}

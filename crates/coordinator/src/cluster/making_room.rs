@@ -1,0 +1,85 @@
+//! Third copies give their room up to blobs that would otherwise stay on too few machines.
+//!
+//! One goes to the trash only once the blob's other copies have been read, and only from a worker on which that
+//! makes enough room. It is made again when that worker has more than its reserve.
+
+use super::Cluster;
+use sluice_protocol::{BlobId, Time};
+use sluice_slots::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct Cramped {
+    /// The blobs that no worker could take since the last review.
+    pub blobs: BTreeSet<BlobId>,
+    /// Since when there have been any.
+    since: Option<Time>,
+    /// Those whose third copies were given up.
+    given_way: BTreeSet<BlobId>,
+}
+
+impl Cluster {
+    /// Whether a blob's copy is to stay in the trash, since it would take that room again.
+    pub(super) fn has_given_way(&self, blob: BlobId) -> bool {
+        self.repair.cramped.given_way.contains(&blob) && self.is_confirmable(blob)
+    }
+
+    pub(super) fn make_room(&mut self) {
+        self.repair.cramped.given_way.retain(|blob| self.replicas.catalog_item(*blob).is_some());
+        let (now, blobs) = (self.now, std::mem::take(&mut self.repair.cramped.blobs));
+        // Of each worker: the bytes that it could have free, and those that it is to take.
+        let mut rooms = BTreeMap::<NodeId, (u64, u64)>::new();
+        for blob in blobs {
+            let spread = self.spread_of_staying(self.replicas.holders(blob));
+            let lacks_machines = spread.machines() < self.needed_copies(blob).into();
+            let Some(item) = self.replicas.catalog_item(blob).filter(|_| lacks_machines) else {
+                continue;
+            };
+            for (id, worker) in
+                self.workers.schedulable(now).filter(|(_, worker)| !spread.contains(worker.port))
+            {
+                let (most, taken) = rooms.entry(id).or_insert_with(|| {
+                    let spare = self.third_copies_on(id).map(|(_, bytes)| bytes);
+                    (spare.fold(worker.free_bytes, u64::saturating_add), 0)
+                });
+                if *most - *taken > item.bytes() {
+                    *taken += item.bytes();
+                    break;
+                }
+            }
+        }
+        rooms.retain(|id, (_, taken)| *taken > 0 && *taken >= self.workers[*id].free_bytes);
+        let since = self.repair.cramped.since.unwrap_or(now);
+        self.repair.cramped.since = (!rooms.is_empty()).then_some(since);
+        let mut unproved = Vec::new();
+        for (worker, (_, taken)) in rooms {
+            let mut free = self.workers[worker].free_bytes;
+            for (blob, bytes) in BTreeSet::from_iter(self.third_copies_on(worker)) {
+                if free > taken {
+                    break;
+                }
+                free += bytes;
+                let others = self.proved_holders(blob, since).filter(|holder| *holder != worker);
+                if self.spread(others).copies() < self.needed_copies(blob).into() {
+                    unproved.push((blob, since));
+                } else {
+                    self.repair.cramped.given_way.insert(blob);
+                    self.replicas.remove(blob, worker);
+                    self.move_to_trash(worker, vec![blob]);
+                }
+            }
+        }
+        self.prove(None, unproved);
+    }
+
+    /// A worker's blobs that could be confirmed without it, and their sizes.
+    fn third_copies_on(&self, worker: NodeId) -> impl Iterator<Item = (BlobId, u64)> {
+        self.replicas.plain_on(worker).filter(move |(blob, _)| {
+            let mut others = self.replicas.holders(*blob).to_vec();
+            others.retain(|holder| *holder != worker);
+            self.replicas.catalog_item(*blob).is_some()
+                && !self.replicas.pinned.contains(blob)
+                && self.spread_of_staying(&others).copies() >= self.needed_copies(*blob).into()
+        })
+    }
+}
