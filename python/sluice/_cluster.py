@@ -166,13 +166,16 @@ class Cluster:
         return table_of_samples(self._ask(["data", "ls"], [name], {"samples": True})["samples"])
 
     # `outputs` is off by default: see --outputs in crates/sluice/src/data.rs, and journal/samples-not-files.md.
-    def withdraw(self, name: str, samples: str | Iterable[str], *, outputs: bool = False) -> dict[str, Any]:
+    def withdraw(
+        self, name: str, samples: str | Iterable[str], *, outputs: bool = False, names_of: Job | int | None = None
+    ) -> dict[str, Any]:
         """Leaves samples out of all later jobs. With `outputs`, it also deletes those that are certain to hold them.
 
         Returns what `sluice data withdraw --json` prints. Its `outputs` lists each job that holds any of them, or may.
+        If jobs disagree on whose a file is, `names_of` is the job that is right.
         """
         listed = [samples] if isinstance(samples, str) else samples
-        return self._ask(["data", "withdraw"], [name, *listed], {"outputs": outputs})
+        return self._ask(["data", "withdraw"], [name, *listed], {"outputs": outputs, "names_of": names_of})
 
     def readmit(self, name: str, samples: str | Iterable[str]) -> None:
         """Undoes `withdraw`. The files that it has dropped must be added anew."""
@@ -298,6 +301,7 @@ class Job(Questions):
         overwrite: bool = False,
         allow_unguarded: bool = False,
         regions: Names = None,
+        allow_partial: bool = False,
         samples: Names = None,
         deliver: Literal["all", "changes"] | None = None,
         format: Literal["vcf", "bcf", "parquet"] | None = None,
@@ -320,6 +324,7 @@ class Job(Questions):
         if regions is None and samples is None and format is None:
             return _folder_in(self.cluster._ask(["wait"], [str(self.id)], options, jobs=[self]))
         self._committed_kind()
+        options["allow_partial"] = allow_partial
         return _folder_in(_fetch(self.cluster, str(self.id), options, regions, samples, jobs=[self]))
 
     def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:
@@ -348,6 +353,7 @@ class NewestOutput(Questions):
         overwrite: bool = False,
         allow_unguarded: bool = False,
         regions: Names = None,
+        allow_partial: bool = False,
         samples: Names = None,
         deliver: Literal["all", "changes"] | None = None,
         format: Literal["vcf", "bcf", "parquet"] | None = None,
@@ -355,7 +361,7 @@ class NewestOutput(Questions):
     ) -> Path | str:
         """Like `Job.fetch`, where the options are explained, but it gives the whole output unless you ask for the changes."""
         options: dict[str, Option] = {"output": folder, "overwrite": overwrite, "allow_unguarded": allow_unguarded}
-        options |= {"deliver": deliver, "format": format, "shard_size": shard_size}
+        options |= {"deliver": deliver, "format": format, "shard_size": shard_size, "allow_partial": allow_partial}
         return _folder_in(_fetch(self.cluster, f"data:{self.name}", options, regions, samples))
 
     def _look_up(self, options: dict[str, Any]) -> dict[str, Any]:

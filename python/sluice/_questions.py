@@ -35,6 +35,7 @@ class Questions(ABC):
         regions: Some = None,
         alleles: Some = None,
         new_since: Job | int | None = None,
+        allow_partial: bool = False,
         samples: Some = None,
         exclude_samples: Some = None,
     ) -> pyarrow.Table:
@@ -42,7 +43,7 @@ class Questions(ABC):
 
         `alleles`, such as `"chr7:55191822:T:G"`, are counted whether or not the output has rows for them.
         """
-        rows = {"regions": regions, "alleles": alleles, "new_since": new_since}
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since, "allow_partial": allow_partial}
         return self._table({**rows, "samples": samples, "exclude_samples": exclude_samples})
 
     def to_pandas(
@@ -51,12 +52,13 @@ class Questions(ABC):
         regions: Some = None,
         alleles: Some = None,
         new_since: Job | int | None = None,
+        allow_partial: bool = False,
         samples: Some = None,
         exclude_samples: Some = None,
     ) -> pandas.DataFrame:
         """The same, as a data frame."""
         table = self.to_arrow(
-            regions=regions, alleles=alleles, new_since=new_since, samples=samples, exclude_samples=exclude_samples
+            regions=regions, alleles=alleles, new_since=new_since, allow_partial=allow_partial, samples=samples, exclude_samples=exclude_samples
         )
         frame = table.to_pandas()
         frame.attrs["sluice_job"] = int(table.schema.metadata[b"sluice_job"])
@@ -68,16 +70,17 @@ class Questions(ABC):
         regions: Some = None,
         alleles: Some = None,
         new_since: Job | int | None = None,
+        allow_partial: bool = False,
         samples: Some = None,
         exclude_samples: Some = None,
     ) -> pyarrow.Table:
         """Those rows of `to_arrow` in which the sample's own reads meet the job's thresholds."""
-        rows = {"regions": regions, "alleles": alleles, "new_since": new_since}
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since, "allow_partial": allow_partial}
         return self._table({**rows, "samples": samples, "exclude_samples": exclude_samples, "carriers": True})
 
-    def sites(self, *, regions: Some = None, alleles: Some = None, new_since: Job | int | None = None) -> pyarrow.Table:
+    def sites(self, *, regions: Some = None, alleles: Some = None, new_since: Job | int | None = None, allow_partial: bool = False) -> pyarrow.Table:
         """A row for each allele, with the sums over all samples."""
-        return self._table({"regions": regions, "alleles": alleles, "new_since": new_since, "no_samples": True})
+        return self._table({"regions": regions, "alleles": alleles, "new_since": new_since, "allow_partial": allow_partial, "no_samples": True})
 
     def frequencies(
         self,
@@ -86,6 +89,7 @@ class Questions(ABC):
         regions: Some = None,
         alleles: Some = None,
         new_since: Job | int | None = None,
+        allow_partial: bool = False,
         samples: Some = None,
         exclude_samples: Some = None,
     ) -> pyarrow.Table:
@@ -93,7 +97,7 @@ class Questions(ABC):
 
         `groups` adds those for each group. It gives each sample's group, or is a table such as `"samples.tsv:population"`.
         """
-        rows = {"regions": regions, "alleles": alleles, "new_since": new_since, "no_samples": True}
+        rows = {"regions": regions, "alleles": alleles, "new_since": new_since, "allow_partial": allow_partial, "no_samples": True}
         columns = {"samples": samples, "exclude_samples": exclude_samples}
         return self._table({**rows, **columns, "frequencies": True, "groups": groups})
 
@@ -148,8 +152,9 @@ def as_option(name: str, value: Any, scratch: Path) -> tuple[str, Any]:
     names_samples = name in ("samples", "exclude_samples")
     if name == "groups" and hasattr(value, "items"):
         with file.open("w", encoding="utf-8", newline="") as table:
-            known = (value.dropna() if hasattr(value, "dropna") else value).items()
-            csv.writer(table, delimiter="\t").writerows([("sample", "group"), *known])
+            # The first column keeps a name that begins with `#` from being a comment.
+            rows = ((line, sample, _label(group)) for line, (sample, group) in enumerate(value.items()))
+            csv.writer(table, delimiter="\t").writerows([("line", "sample", "group"), *rows])
         return name, file
     if isinstance(value, os.PathLike) and names_samples:
         return f"{name}_file", value
@@ -164,3 +169,8 @@ def as_option(name: str, value: Any, scratch: Path) -> tuple[str, Any]:
         raise ValueError("a comma separates samples; give a name that has one as a string, not in a list")
     file.write_text("".join(f"{sample}\n" for sample in listed), encoding="utf-8")
     return f"{name}_file", file
+
+
+def _label(group: object) -> str:
+    """A group as a cell, which is empty for a missing value of Python, NumPy or pandas."""
+    return "" if not isinstance(group, str) and str(group) in ("None", "nan", "<NA>", "NaT") else str(group)

@@ -127,6 +127,22 @@ class Client(unittest.TestCase):
             self.assertEqual(sum(not line.startswith("#") for line in vcf), len(alleles(whole)))
         self.assertTrue((cohort.fetch("piece-of-newest", regions="chr1", format="bcf") / "variants.bcf").exists())
 
+    def test_an_answer_has_its_jobs_warnings_and_no_group_of_missing_values(self):
+        Path("some-sexes").write_text("S001 F\n")
+        options = {"reference": "cohort/reference.fa", "genotypes": True, "sexes": "some-sexes"}
+        job = self.cluster.submit("variants", self.cluster.put("warned", Path("cohort").glob("*.bam")), **options)
+        cohort, groups = self.cluster.output("warned"), {"S001": "a", "S002": float("nan"), "S003": None}
+        for ask in job.wait, cohort.carriers, lambda: cohort.fetch("warned"), lambda: cohort.frequencies(groups=groups):
+            with self.assertWarnsRegex(UserWarning, "--sexes does not list"):
+                answer = ask()
+        self.assertEqual([name for name in answer.column_names if name.startswith("AC_")], ["AC_a"])
+
+    def test_a_place_that_was_not_counted_is_answered_only_on_purpose(self):
+        job = self.cluster.submit("variants", Path("cohort").glob("*.bam"), reference="cohort/reference.fa", regions="chr1")
+        self.assertRaisesRegex(sluice.SluiceError, "has not counted", job.carriers, regions="chr2")
+        with self.assertWarnsRegex(UserWarning, "has not counted"):
+            self.assertEqual(len(job.carriers(regions="chr2", allow_partial=True)), 0)
+
     def test_an_empty_selection_is_not_everything(self):
         bams, reference = list(Path("cohort").glob("*.bam")), "cohort/reference.fa"
         job = self.cluster.submit("variants", bams, reference=reference)

@@ -48,15 +48,18 @@ pub async fn run(
         }
     }
     let inquiry = Inquiry { job, output, look_up, registry };
+    let of_report = status.report.warnings.iter().map(|warning| on_one_line(warning));
+    let warnings = Vec::from_iter(show::doubts(&status.report).into_iter().chain(of_report));
     let Some(mut destination) = destination else {
-        let warnings = show::doubts(&status.report).into_iter().chain(status.report.warnings);
-        warnings.for_each(|warning| say(format_args!("warning: {}", on_one_line(&warning))));
+        warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
         client.print_answer(inquiry, std::io::stdout()).await?;
         return Ok(Outcome::default());
     };
     destination.deliver = what;
     let Some(look_up) = &inquiry.look_up else {
-        return Ok(deliver(&mut client, &status, Some(destination), registry).await);
+        return Ok(deliver(&mut client, &status, Some(destination), registry)
+            .await
+            .warning(warnings));
     };
     destination.spare(look_up.files())?;
     destination.format = look_up.whole_as();
@@ -64,5 +67,7 @@ pub async fn run(
         Some(_) => client.fetch(&format!("job-{job}"), &destination, registry).await?,
         None => client.fetch_answer(inquiry, &destination).await?,
     }
-    Ok(delivered(&status, &destination).with_cluster_of(&client))
+    // An answer is no delivery of the output.
+    let outcome = delivered(&status, &destination).with("delivered", status.delivered);
+    Ok(outcome.warning(warnings).with_cluster_of(&client))
 }

@@ -31,6 +31,7 @@ mod lost_schedulers;
 mod misreported;
 mod nights;
 mod old_disks;
+mod one_answer;
 mod output_folder;
 mod overwrites;
 mod own_copies;

@@ -149,12 +149,7 @@ fn sequence(
 fn each_planted_fault_is_flagged_and_nothing_else() {
     let (sandbox, rng) =
         (Sandbox::with_cluster("--threads 1 --schedulers 1"), &mut StdRng::seed_from_u64(1));
-    sandbox.write(
-        "cohort/reference.fa",
-        String::from_iter(
-            CONTIGS.map(|(name, length)| format!(">{name}\n{}\n", "A".repeat(length))),
-        ),
-    );
+    write_reference(&sandbox);
     let people = Vec::from_iter((0..20).map(|number| person(number % 2 == 0, rng)));
     let mut sexes = String::from("swapped M\n");
     for (number, person) in people[..14].iter().enumerate() {
@@ -218,4 +213,36 @@ fn each_planted_fault_is_flagged_and_nothing_else() {
     assert_eq!(flags("3 --samples thin,dirty").0, ["thin is thin", "dirty is contaminated"]);
     sandbox.ok("report 3 --html report.html");
     assert!(sandbox.shell("cat report.html").contains("its reads are a woman's"));
+}
+
+fn write_reference(sandbox: &Sandbox) {
+    sandbox.write(
+        "cohort/reference.fa",
+        String::from_iter(
+            CONTIGS.map(|(name, length)| format!(">{name}\n{}\n", "A".repeat(length))),
+        ),
+    );
+}
+
+#[test]
+fn contamination_is_judged_only_beside_another_person() {
+    let (sandbox, rng) =
+        (Sandbox::with_cluster("--threads 1 --schedulers 1"), &mut StdRng::seed_from_u64(1));
+    write_reference(&sandbox);
+    let [ann, bob, eve] = [false, true, false].map(|is_male| person(is_male, rng));
+    sequence(&sandbox, ("ann", 1), &[(&ann, 20.0)], rng);
+    sequence(&sandbox, ("twin", 1), &[(&ann, 12.0)], rng);
+    sequence(&sandbox, ("thin", 1), &[(&bob, 2.0)], rng);
+    sequence(&sandbox, ("mixed", 1), &[(&bob, 24.0), (&eve, 6.0)], rng);
+    for other in ["ann", "twin", "thin", "mixed"] {
+        let second = if other == "ann" { String::new() } else { format!("cohort/{other}-1.sam") };
+        let job = &sandbox.ok(&format!("run {VARIANTS} cohort/ann-1.sam {second}"))["job"];
+        let text = sandbox.shell(&format!("sluice fetch {job} --sample-stats 2> said"));
+        let is_judged = other == "mixed";
+        assert_eq!(table(&text)[0]["FOREIGN_READS"] != ".", is_judged, "{text}");
+        assert_eq!(sandbox.shell("cat said").contains("cannot be judged"), !is_judged, "{text}");
+        for line in table(&text) {
+            assert_eq!(line["FLAGS"].contains("contaminated"), line["SAMPLE"] == "mixed", "{text}");
+        }
+    }
 }

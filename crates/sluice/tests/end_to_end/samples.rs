@@ -323,7 +323,9 @@ fn a_pooled_job_does_not_answer_for_its_data_set_and_a_regional_one_says_what_it
     assert_eq!(sandbox.ok("fetch data:cohort --no-samples -o sites")["job"], 1);
     let said = |words: &str| sandbox.shell(&format!("sluice fetch {words} 2>&1 > /dev/null"));
     for question in ["", "--carriers", "--new-since 1"] {
-        let outside = said(&format!("3 --regions c:200-300,c:2000-3000 {question}"));
+        let words = format!("3 --regions c:200-300,c:2000-3000 {question}");
+        sandbox.fails(&format!("fetch {words} -o none"), "has not counted all of c:2000-3000;");
+        let outside = said(&format!("{words} --allow-partial"));
         assert!(outside.contains("job 3 has not counted all of c:2000-3000;"), "{outside}");
     }
     assert_eq!(said("3 --regions c:200-300,c:9500") + &said("1 --regions c:2000-3000"), "");

@@ -24,6 +24,12 @@ use std::fmt::{self, Display};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
+/// An indel's other spellings are looked for within so many bases on either side.
+const MAX_SHIFT: u64 = 1000;
+
+/// An allele's contig, position and change, which are all that tell its row from others.
+pub type AlleleKey = (String, u64, Change);
+
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NamedAllele {
     pub contig: String,
@@ -58,6 +64,66 @@ impl NamedAllele {
     pub fn of(row: &Row<'_>) -> NamedAllele {
         let (contig, reference) = (row.contig.into(), row.letters[..1].into());
         NamedAllele { contig, position: row.position, reference, change: row.change.clone() }
+    }
+
+    pub fn key(&self) -> AlleleKey {
+        (self.contig.clone(), self.position, self.change.clone())
+    }
+
+    /// The indels at other positions that give the same sequence as this one.
+    pub fn other_spellings(&self, reference: &Reference) -> Result<Vec<NamedAllele>> {
+        let contig = self.contig_in(reference)?;
+        let length = reference.contigs()[contig as usize].length;
+        let (inserted, deleted) = match &self.change {
+            Change::Snv(_) => return Ok(Vec::new()),
+            Change::Insertion(inserted) => (&inserted[..], 0),
+            Change::Deletion(length) => (&[][..], *length as usize),
+        };
+        let (first, mut letters) = ((self.position - 1).saturating_sub(MAX_SHIFT), Vec::new());
+        let span = first..self.position + deleted as u64 + MAX_SHIFT;
+        read_normalized(reference, contig, span, &mut letters)?;
+        let own = (self.position - 1 - first) as usize;
+        let unit = if deleted > 0 { &letters[own + 1..][..deleted] } else { inserted };
+        // The indel can move as far as the reference repeats its bases.
+        let due =
+            |at: usize| unit[(at as i64 - own as i64 - 1).rem_euclid(unit.len() as i64) as usize];
+        let repeats = |at: usize| letters[at] != b'N' && letters[at] == due(at);
+        let left = (0..own).rev().take_while(|anchor| repeats(anchor + 1));
+        let right =
+            (own + 1..letters.len() - deleted).take_while(|anchor| repeats(anchor + deleted));
+        let spell = |anchor: usize| NamedAllele {
+            contig: self.contig.clone(),
+            position: first + anchor as u64 + 1,
+            reference: letters[anchor..=anchor + deleted].into(),
+            change: match deleted {
+                0 => Change::Insertion((anchor + 1..).take(unit.len()).map(due).collect()),
+                _ => self.change.clone(),
+            },
+        };
+        Ok(left.chain(right).map(spell).filter(|other| other.end() <= length).collect())
+    }
+
+    /// The last position of its `REF`.
+    fn end(&self) -> u64 {
+        self.position - 1 + self.reference.len() as u64
+    }
+
+    fn contig_in(&self, reference: &Reference) -> Result<u32> {
+        let contig = reference.contig_id(self.contig.as_bytes());
+        contig.ok_or_else(|| self.refusal(unknown_contig(&self.contig)))
+    }
+
+    /// Whether its `REF` is longer than that of its row.
+    fn is_padded(&self) -> bool {
+        let deleted = if let Change::Deletion(length) = self.change { length } else { 0 };
+        self.reference.len() > 1 + deleted as usize
+    }
+
+    /// Compares its `REF` with that of the row which has its key.
+    pub fn check_row(&self, row: &Row<'_>) -> io::Result<()> {
+        let letters = row.reference()?;
+        let shared = &letters[..letters.len().min(self.reference.len())];
+        self.check_letters(0, shared).map_err(io::Error::other)
     }
 
     /// Finds its contig, given their numbers, and their names and lengths.
@@ -196,7 +262,7 @@ impl Findings {
         alleles.iter().enumerate().filter(|(place, _)| !self.with_rows.contains(place))
     }
 
-    /// Makes the checks that no holder could, of alleles that were counted from pileups. The job's `options`
+    /// Makes the checks that no holder could. The job's `options`
     /// are fetched only if one is due.
     pub fn check_the_rest(
         &self,
@@ -206,23 +272,24 @@ impl Findings {
         let is_unchecked = |(place, allele): &(usize, &NamedAllele)| {
             self.checked_letters.get(place) != Some(&allele.reference.len())
         };
-        let unchecked = Vec::from_iter(self.without_rows(alleles).filter(is_unchecked));
+        let beyond_rows = |(place, allele): &(usize, &NamedAllele)| {
+            !self.with_rows.contains(place) || allele.is_padded()
+        };
+        let unchecked = alleles.iter().enumerate().filter(beyond_rows).filter(is_unchecked);
         let in_regions = self.without_rows(alleles).filter(|_| self.is_regional);
-        let doubtful = Vec::from_iter(unchecked.into_iter().chain(in_regions));
+        let doubtful = Vec::from_iter(unchecked.chain(in_regions));
         let Some((_, first)) = doubtful.first() else { return Ok(()) };
         let options = options()?;
         let prepared = &options.prepared.0;
         let reference =
             Reference::of_user(&options.reference, prepared.reference).map_err(|failure| {
                 first.refusal(format_args!(
-                    "this has no row, and can be checked only with the job's reference ({failure})"
+                    "this can be checked only with the job's reference ({failure})"
                 ))
             })?;
         let mut letters = Vec::new();
         for (_, allele) in doubtful {
-            let contig = reference.contig_id(allele.contig.as_bytes());
-            let contig = contig.ok_or_else(|| allele.refusal(unknown_contig(&allele.contig)))?;
-            let span = allele.position - 1..allele.position - 1 + allele.reference.len() as u64;
+            let (contig, span) = (allele.contig_in(&reference)?, allele.position - 1..allele.end());
             if prepared.regions.as_ref().is_some_and(|all| !all.contains(contig, span.start)) {
                 return Err(
                     allele.refusal("this lies outside the regions that the job has counted")
@@ -288,8 +355,7 @@ fn add_rows_from_sums(
                 *findings.checked_letters.entry(place).or_default() += count;
             }
             if home == window {
-                let end = named.position - 1 + named.reference.len() as u64;
-                if end > *contig_length && !findings.with_rows.contains(&place) {
+                if named.end() > *contig_length && !findings.with_rows.contains(&place) {
                     return Err(named
                         .refusal(format_args!("{} has only {contig_length} bases", named.contig)));
                 }

@@ -5,6 +5,7 @@ use super::client::Asked;
 use super::coverage::Coverage;
 use super::groups::Groups;
 use super::names::SampleNames;
+use super::partial::IfPartial;
 use super::{Query, Question};
 use crate::ploidy::Ploidy;
 use clap::{ArgMatches, FromArgMatches};
@@ -139,6 +140,7 @@ impl FetchOptions {
             since,
             format,
             is_whole,
+            if_partial: if allow_partial { IfPartial::Warn } else { IfPartial::Refuse },
             files,
             sexes,
         })))
@@ -152,7 +154,7 @@ impl FetchOptions {
                 let thresholds =
                     if thresholds.is_empty() { &USUAL_THRESHOLDS[..] } else { thresholds };
                 let thresholds = BTreeSet::from_iter(thresholds).into_iter().copied().collect();
-                Question::Coverage(Coverage { thresholds, is_by_region: *by_region })
+                Question::Coverage(Coverage { thresholds, is_by_region: *by_region, skipped: 0 })
             }
             FetchOptions { no_samples: true, .. } => Question::Sites,
             _ => Question::Rows,

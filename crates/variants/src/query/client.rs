@@ -3,11 +3,11 @@
 use super::alleles::{Findings, NamedAllele};
 use super::args::AnswerFormat;
 use super::frame::TableFile;
-use super::plan::Plan;
-use super::{Query, Question, quality};
+use super::partial::{IfPartial, with_reads};
+use super::{MAX_PLANNED_REGIONS, Query, Question, quality};
 use crate::Variants;
 use crate::options::Format;
-use crate::output::{AsOneFile, Header, Part, Places, Rendering, Table};
+use crate::output::{AsOneFile, Header, Part, Places, Rendering, Row, Table};
 use crate::ploidy::Ploidy;
 use rustc_hash::FxHashSet;
 use sluice_mapreduce::{
@@ -24,6 +24,7 @@ pub(super) struct Asked {
     pub format: Option<AnswerFormat>,
     /// Whether it asks for nothing but a format.
     pub is_whole: bool,
+    pub if_partial: IfPartial,
     pub files: Vec<PathBuf>,
     /// The sexes that the samples are checked against, if not the job's.
     pub sexes: Option<Ploidy>,
@@ -101,6 +102,13 @@ impl Asked {
         };
         Ok(match self.query.question {
             Question::Sites => Rendering::Sites(format),
+            _ if format == Format::Parquet && self.query.frequencies.is_some() => {
+                return Err(Failure::Input(
+                    "in Parquet, only the table of sites has AC, AN and AF; add --no-samples, or \
+                     give --format vcf or bcf"
+                        .into(),
+                ));
+            }
             _ => format.into(),
         })
     }
@@ -116,38 +124,54 @@ impl Asked {
     /// The parts' answers, about exactly the rows that are meant.
     fn ask(&self, holders: &mut dyn Holders) -> Result<Vec<PathBuf>> {
         match (&self.query.alleles, self.since) {
-            (Some(alleles), _) => ask_alleles(holders, &self.query, alleles),
-            (None, None) => ask_rows(holders, Reach::Rows, &self.query),
-            (None, Some(earlier)) if holders.also_hold(earlier)? => {
-                ask_rows(holders, Reach::Since(earlier), &self.query)
+            (Some(alleles), _) => {
+                let (answers, reach) = ask_alleles(holders, &self.query, alleles)?;
+                self.if_partial.check_spellings(holders, reach, alleles).map(|()| answers)
+            }
+            (None, None) => self.ask_rows(holders, Reach::Rows, &self.query),
+            (None, Some(earlier))
+                if self.query.regions.len() <= MAX_PLANNED_REGIONS
+                    && holders.also_hold(earlier)? =>
+            {
+                self.ask_rows(holders, Reach::Since(earlier), &self.query)
             }
             (None, Some(earlier)) => {
-                let alleles = Some(new_alleles(holders, &self.query, earlier)?);
+                let alleles = Some(self.new_alleles(holders, earlier)?);
                 let query = Query { alleles, regions: Vec::new(), ..self.query.clone() };
                 let mut answers = holders.ask(Reach::Rows, query.selection())?;
                 Findings::take_from(&mut answers).map(|_| answers)
             }
         }
     }
+
+    /// `query` is its own, or has the same regions.
+    fn ask_rows(
+        &self,
+        holders: &mut dyn Holders,
+        reach: Reach,
+        query: &Query,
+    ) -> Result<Vec<PathBuf>> {
+        let answers = holders.ask(reach, query.selection())?;
+        self.if_partial.check_regions(holders, &self.query).map(|()| answers)
+    }
+
+    /// The alleles that an earlier output lacks, for outputs that are not divided alike or lie on other workers.
+    /// Only their sites are moved.
+    fn new_alleles(&self, holders: &mut dyn Holders, earlier: JobId) -> Result<Vec<NamedAllele>> {
+        let (sites, mut old, mut new) = (self.query.of_sites(), FxHashSet::default(), Vec::new());
+        let then = holders.ask_about(earlier, sites.selection())?;
+        let then = for_each_row(&then, |row| _ = old.insert(NamedAllele::of(row)))?;
+        let now = for_each_row(&self.ask_rows(holders, Reach::Rows, &sites)?, |row| {
+            new.extend(Some(NamedAllele::of(row)).filter(|allele| !old.contains(allele)));
+        })?;
+        let other = || Failure::Input(format!("--new-since: job {earlier} has another reference"));
+        (then == now).then_some(new).ok_or_else(other)
+    }
 }
 
 pub(super) fn options_of(holders: &mut dyn Holders) -> Result<Variants> {
     serde_json::from_str(&holders.options()?)
         .map_err(|error| Failure::Fatal(format!("the job's options cannot be read: {error}")))
-}
-
-/// Warns if the job has not counted all of the regions, since no row there then says nothing.
-fn ask_rows(holders: &mut dyn Holders, reach: Reach, query: &Query) -> Result<Vec<PathBuf>> {
-    let answers = holders.ask(reach, query.selection())?;
-    let plan = holders.last_plan().filter(|_| !query.regions.is_empty()).map(Plan::decode);
-    if let Some(Plan { targets, .. }) = plan.transpose().map_err(disk(holders.scratch()))?
-        && !targets.is_empty()
-        && let Some(counted) = options_of(holders)?.prepared.0.regions
-        && let Some(lack) = targets.lack(&counted, holders.job())
-    {
-        holders.warn(&lack);
-    }
-    Ok(answers)
 }
 
 /// Asks what only the pileups can tell. `need` says why the rows will not do.
@@ -168,49 +192,39 @@ pub(super) fn ask_records(
     holders.ask(Reach::Records, query.selection())
 }
 
+/// Also returns how far the answers reach.
 fn ask_alleles(
     holders: &mut dyn Holders,
     query: &Query,
     alleles: &[NamedAllele],
-) -> Result<Vec<PathBuf>> {
+) -> Result<(Vec<PathBuf>, Reach)> {
     let mut need = String::new();
     if !matches!(holders.records(), StoredRecords::In(_)) {
         let mut answers = holders.ask(Reach::Rows, query.selection())?;
         let findings = Findings::take_from(&mut answers)?;
-        let Some((_, first)) = findings.without_rows(alleles).next() else { return Ok(answers) };
+        let Some((_, first)) = findings.without_rows(alleles).next() else {
+            findings.check_the_rest(alleles, || options_of(holders))?;
+            return Ok((answers, Reach::Rows));
+        };
         first.check_shifted_left()?;
         need = format!("the output has no row for {first}");
     }
     let mut answers = ask_records(holders, query, &need)?;
     let findings = Findings::take_from(&mut answers)?;
     findings.check_the_rest(alleles, || options_of(holders))?;
-    findings.without_rows(alleles).try_for_each(|(_, allele)| allele.check_shifted_left())?;
-    Ok(answers)
-}
-
-/// The alleles that an earlier output lacks, for outputs that are not divided alike or lie on other workers.
-/// Only their sites are moved.
-fn new_alleles(
-    holders: &mut dyn Holders,
-    query: &Query,
-    earlier: JobId,
-) -> Result<Vec<NamedAllele>> {
-    let (regions, region_files) = (query.regions.clone(), query.region_files.clone());
-    let sites = Query { question: Question::Sites, regions, region_files, ..Query::default() };
-    let (mut old, mut new) = (FxHashSet::default(), Vec::new());
-    let then = holders.ask_about(earlier, sites.selection())?;
-    let then = for_each_allele(&then, |allele| _ = old.insert(allele))?;
-    let now = ask_rows(holders, Reach::Rows, &sites)?;
-    let now =
-        for_each_allele(&now, |allele| new.extend((!old.contains(&allele)).then_some(allele)))?;
-    let other = || Failure::Input(format!("--new-since: job {earlier} has another reference"));
-    (then == now).then_some(new).ok_or_else(other)
+    let unshifted = findings.without_rows(alleles).map(|(_, allele)| allele.clone());
+    let unshifted = Vec::from_iter(unshifted.filter(|allele| allele.check_shifted_left().is_err()));
+    // Such a spelling is of use only if reads show it.
+    let with_reads = with_reads(holders, Reach::Records, &unshifted)?;
+    let mut useless = unshifted.iter().filter(|allele| !with_reads.contains(&allele.key()));
+    useless.try_for_each(NamedAllele::check_shifted_left)?;
+    Ok((answers, Reach::Records))
 }
 
 /// Visits the rows of some parts, and returns what their header says of the reference.
-fn for_each_allele(
+pub(super) fn for_each_row(
     parts: &[PathBuf],
-    mut visit: impl FnMut(NamedAllele),
+    mut visit: impl FnMut(&Row<'_>),
 ) -> Result<Option<String>> {
     let mut reference = None;
     for path in parts {
@@ -223,7 +237,7 @@ fn for_each_allele(
             reference = header.value_of("reference").map(String::from);
         }
         let visited = part.for_each_row(&Places::ALL, &mut |row| {
-            visit(NamedAllele::of(&row));
+            visit(&row);
             Ok(())
         });
         visited.map_err(disk(path))?;

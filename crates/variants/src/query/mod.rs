@@ -16,6 +16,7 @@
 //! | [`holder`] | that part's answer to each question |
 //! | [`alleles`] | alleles that are asked for by name, and may have no row |
 //! | [`coverage`], [`quality`] | the questions whose answers have a line for each sample |
+//! | [`partial`] | refusing an answer that would lack something unseen |
 //! | [`client`] | asking, and putting the answers together |
 
 mod alleles;
@@ -26,6 +27,7 @@ mod frame;
 mod groups;
 mod holder;
 mod names;
+mod partial;
 mod piece;
 mod plan;
 mod quality;
@@ -45,6 +47,9 @@ use std::path::Path;
 
 /// A query or a plan comes from a client, and may grow to this much when it is unpacked.
 const MAX_UNPACKED_BYTES: u64 = 256 << 20;
+
+/// A plan that only workers can answer has so many regions at most, so that it fits in a request to them.
+const MAX_PLANNED_REGIONS: usize = 30_000;
 
 /// What is asked about some rows and samples.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +83,12 @@ struct Query {
 }
 
 impl Query {
+    /// Asks for all sites in the same regions.
+    fn of_sites(&self) -> Query {
+        let (regions, region_files) = (self.regions.clone(), self.region_files.clone());
+        Query { question: Question::Sites, regions, region_files, ..Query::default() }
+    }
+
     fn selection(&self) -> Selection {
         Selection(pack(self))
     }

@@ -3,7 +3,7 @@
 //! Of an ordinary part, only the blocks that have those rows are read. Of a version, only their windows are, and
 //! only in the pileups of those samples. Each row keeps the `INFO` of the whole cohort.
 
-use super::alleles::{Findings, rows_for};
+use super::alleles::{Findings, NamedAllele, rows_for};
 use super::names::Samples;
 use super::plan::Plan;
 use super::quality::Markers;
@@ -23,8 +23,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// A run ends when its blocks have about so many cells.
 const RUN_BYTES: u64 = 1 << 20;
 
-/// Some alleles, and whether each has been met.
-type Wanted<'a> = FxHashMap<(&'a str, u64, &'a Change), AtomicBool>;
+/// Some rows, whether each has been met, and the alleles that ask for it.
+type Wanted<'a> =
+    FxHashMap<(&'a str, u64, &'a Change), (AtomicBool, Vec<(usize, &'a NamedAllele)>)>;
 
 pub struct Piece<'a> {
     pub plan: &'a Plan,
@@ -33,7 +34,7 @@ pub struct Piece<'a> {
     table: &'a dyn Table,
     /// The places of the samples among the table's, unless it has no others.
     picks: Option<&'a [usize]>,
-    /// The rows that are meant, if the table may have others at the plan's places.
+    /// The rows that are meant, if the plan names alleles.
     wanted: Option<&'a Wanted<'a>>,
     /// The version, if more than its rows may be shown.
     records: Option<&'a Version<'a>>,
@@ -71,7 +72,8 @@ impl Piece<'_> {
         };
         let preamble = summary.manifest.preamble.take();
         let table = &View::of(version, summary, scope, rows);
-        answer(&Piece { plan, preamble, table, picks: None, wanted: None, records })?;
+        let wanted = wanted_by(plan);
+        answer(&Piece { plan, preamble, table, picks: None, wanted: wanted.as_ref(), records })?;
         Ok(findings)
     }
 
@@ -87,15 +89,12 @@ impl Piece<'_> {
             let place = |name: &String| all.binary_search(&&**name).unwrap_or(usize::MAX);
             of_names = Some(Vec::from_iter(names.iter().map(place)));
         }
-        let named = plan.alleles.iter().flatten().map(|allele| &allele.named);
-        let keys = named.map(|allele| (&*allele.contig, allele.position, &allele.change));
-        let met = Wanted::from_iter(keys.clone().map(|key| (key, AtomicBool::new(false))));
-        let (picks, wanted) = (places.or(of_names.as_deref()), plan.alleles.as_ref().map(|_| &met));
+        let (picks, wanted) = (places.or(of_names.as_deref()), wanted_by(plan));
         let preamble = Header::find(table.text())?.map(|header| header.preamble);
-        answer(&Piece { plan, preamble, table, picks, wanted, records: None })?;
+        answer(&Piece { plan, preamble, table, picks, wanted: wanted.as_ref(), records: None })?;
         let mut findings = Findings::default();
-        let with_rows = keys.enumerate().filter(|(_, key)| met[key].load(Relaxed));
-        findings.with_rows.extend(with_rows.map(|(place, _)| place));
+        let met = wanted.iter().flat_map(Wanted::values).filter(|(met, _)| met.load(Relaxed));
+        findings.with_rows.extend(met.flat_map(|(_, asking)| asking).map(|(place, _)| *place));
         Ok(findings)
     }
 
@@ -157,6 +156,15 @@ impl Piece<'_> {
     }
 }
 
+fn wanted_by(plan: &Plan) -> Option<Wanted<'_>> {
+    let mut wanted = Wanted::default();
+    for (place, named) in plan.alleles.as_ref()?.iter().map(|allele| &allele.named).enumerate() {
+        let (_, asking) = wanted.entry((&named.contig, named.position, &named.change)).or_default();
+        asking.push((place, named));
+    }
+    Some(wanted)
+}
+
 /// The error for a question that parts of text cannot answer.
 pub fn too_old() -> io::Error {
     mistake("this output is too old for anything but regions and samples; run its job again")
@@ -210,7 +218,7 @@ impl Run<'_> {
     pub fn for_each_row(&self, visit: &mut RowVisitor<'_>) -> io::Result<()> {
         let mut counts = Vec::new();
         let mut cut = |row: Row<'_>| {
-            if !self.has(&row) {
+            if !self.has(&row)? {
                 return Ok(());
             }
             let Some((picks, cells)) = self.picks else { return visit(row) };
@@ -221,10 +229,13 @@ impl Run<'_> {
         self.blocks.iter().try_for_each(|block| block.for_each_row(&mut cut))
     }
 
-    fn has(&self, &Row { contig, position, change, .. }: &Row<'_>) -> bool {
+    /// Whether a row is meant. Fails if it is asked for with another `REF`.
+    fn has(&self, row @ &Row { contig, position, change, .. }: &Row<'_>) -> io::Result<bool> {
         let Some(wanted): Option<&Wanted<'_>> = self.wanted else {
-            return self.places.has_any(contig.as_bytes(), position, position);
+            return Ok(self.places.has_any(contig.as_bytes(), position, position));
         };
-        wanted.get(&(contig, position, change)).inspect(|met| met.store(true, Relaxed)).is_some()
+        let Some((met, asking)) = wanted.get(&(contig, position, change)) else { return Ok(false) };
+        met.store(true, Relaxed);
+        asking.iter().try_for_each(|(_, allele)| allele.check_row(row)).map(|()| true)
     }
 }

@@ -84,12 +84,14 @@ impl Plan {
         }
         let frequencies = query.frequencies.map(|groups| groups.of(&names, &mut warnings));
         let is_regional = header.value_of("sluice_regions").is_some();
+        let options = header.value_of("sluice_options").unwrap_or_default();
+        let has_gaps = is_regional || options.split(' ').any(|word| word == "--only-sites");
         let targets = match coverage {
             Some(asked) => asked.targets(&regions, &contigs, names.len())?,
-            None if is_regional && alleles.is_none() => Targets::within(regions.clone(), &contigs),
+            None if has_gaps && alleles.is_none() => Targets::within(regions.clone(), &contigs),
             None => Targets::default(),
         };
-        let regions = Regions::new(regions);
+        let regions = if coverage.is_some() { targets.joined() } else { Regions::new(regions) };
         let plan = Plan {
             targets,
             question: query.question,

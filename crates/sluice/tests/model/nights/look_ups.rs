@@ -29,6 +29,9 @@ impl Study<'_> {
         let comparable =
             earlier.iter().filter(|night| reference(night.vcf) == reference(tonight.vcf));
         let (mut words, mut rows) = ("--carriers".to_owned(), table.rows);
+        words.extend(
+            (options.regions.is_some() || options.only_sites).then_some(" --allow-partial"),
+        );
         if let Some(since) = comparable.choose(rng).filter(|_| rng.random()) {
             let old = output::parse_vcf(since.vcf.into(), &self.genome.contigs).table.rows;
             let old = BTreeSet::from_iter(old.into_iter().map(|(allele, _)| allele));
@@ -83,8 +86,10 @@ impl Study<'_> {
         let names =
             Vec::from_iter(expected.rows.iter().rev().map(|(allele, _)| self.spelt(allele, ":")));
         if !names.is_empty() {
-            let found =
-                self.sandbox.shell(&format!("sluice fetch {job} --alleles '{}'", names.join(",")));
+            let found = self.sandbox.shell(&format!(
+                "sluice fetch {job} --allow-partial --alleles '{}'",
+                names.join(",")
+            ));
             assert_same_rows(&output::parse_vcf(found, contigs).table, &expected, &self.story);
         }
         let without_rows = expected.rows.iter().filter(|(allele, _)| !with_rows.contains(allele));

@@ -413,8 +413,11 @@ impl Study<'_> {
                 let region = options::regions(&self.genome, &mut self.rng).remove(0);
                 let (contig, positions) =
                     (&self.genome.contigs[region.contig].name, region.positions);
-                let mut words =
-                    format!("--regions {contig}:{}-{}", positions.start(), positions.end());
+                let mut words = format!(
+                    "--allow-partial --regions {contig}:{}-{}",
+                    positions.start(),
+                    positions.end()
+                );
                 words.extend(samples.iter().map(|(_, name)| format!(" --samples {name}")));
                 let fixed = if samples.is_empty() { titles.split('\t').count() } else { 9 };
                 let columns = (0..fixed).chain(samples.iter().map(|(column, _)| *column));

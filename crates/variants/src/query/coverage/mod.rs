@@ -1,7 +1,8 @@
 //! Each sample's mean depth in some regions, and the share of their positions that reach some thresholds.
 //!
 //! The depth is that of the counting rules, at every position and not only at rows. So the holders read
-//! pileups, and only those of the windows that the regions touch. The client adds their integer sums up.
+//! pileups, and only those of the windows that the regions touch. The client adds their integer sums up. It asks
+//! about many regions in several rounds.
 
 mod sums;
 
@@ -9,7 +10,7 @@ pub use sums::answer;
 
 use super::client::{ask_records, options_of};
 use super::frame::{Frame, Kind, Value};
-use super::{Query, read_packed};
+use super::{MAX_PLANNED_REGIONS, Query, Question, read_packed};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Holders, JobId, Result};
 use sluice_pileups::selection::{Region, Regions};
@@ -24,6 +25,8 @@ const MAX_LINES: usize = 10_000_000;
 pub struct Coverage {
     pub thresholds: Vec<u64>,
     pub is_by_region: bool,
+    /// How many of the regions earlier rounds have covered.
+    pub skipped: usize,
 }
 
 /// The regions of a plan.
@@ -32,6 +35,8 @@ pub struct Targets {
     /// In ascending order, and within their contigs. They overlap only if each gets lines of its own.
     regions: Vec<Region>,
     contigs: BTreeMap<u32, String>,
+    /// Whether more are left for another round.
+    has_more: bool,
 }
 
 /// One part's answer.
@@ -52,7 +57,7 @@ struct Heading {
 }
 
 impl Coverage {
-    /// Cuts the regions that are asked for to their contigs. If there are none, all contigs are meant.
+    /// This round's share of the regions that are asked for. If there are none, all contigs are meant.
     pub fn targets(
         &self,
         asked: &[Region],
@@ -72,7 +77,9 @@ impl Coverage {
                 "--by-region gives {MAX_LINES} lines at most; ask for fewer regions or samples at a time"
             )));
         }
-        Ok(targets)
+        let left = targets.regions.get(self.skipped..).unwrap_or_default();
+        let (now, later) = left.split_at(left.len().min(MAX_PLANNED_REGIONS));
+        Ok(Targets { has_more: !later.is_empty(), ..Targets::within(now.into(), contigs) })
     }
 
     /// How many sums each sample has.
@@ -82,17 +89,15 @@ impl Coverage {
 
     /// Asks the holders, and makes the table.
     pub(super) fn ask(&self, holders: &mut dyn Holders, query: &Query) -> Result<Vec<Frame>> {
-        let (mut heading, mut sums) = (None, BTreeMap::<usize, Vec<u64>>::new());
-        for path in ask_records(holders, query, "coverage needs the depth at every position")? {
-            let part: PartSums = read_packed(&path)?;
-            heading = heading.or(part.heading);
-            for (place, more) in part.sums {
-                let so_far = sums.entry(place).or_insert_with(|| vec![0; more.len()]);
-                so_far.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
-            }
+        let mut sums = BTreeMap::new();
+        let mut heading = self.ask_round(holders, query, 0, &mut sums)?;
+        while heading.targets.has_more {
+            let Targets { regions, contigs, has_more } = &mut heading.targets;
+            let next = self.ask_round(holders, query, regions.len(), &mut sums)?.targets;
+            regions.extend(next.regions);
+            contigs.extend(next.contigs);
+            *has_more = next.has_more;
         }
-        let heading =
-            heading.ok_or_else(|| Failure::Fatal("the first part has not answered".into()))?;
         let counted =
             if heading.is_regional { options_of(holders)?.prepared.0.regions } else { None };
         let name = |region| heading.targets.name(region);
@@ -106,6 +111,28 @@ impl Coverage {
             }
             _ => Ok(self.frames(&heading, &sums)),
         }
+    }
+
+    /// Adds the sums of the regions that follow those which are `skipped`.
+    fn ask_round(
+        &self,
+        holders: &mut dyn Holders,
+        query: &Query,
+        skipped: usize,
+        sums: &mut BTreeMap<usize, Vec<u64>>,
+    ) -> Result<Heading> {
+        let question = Question::Coverage(Coverage { skipped, ..self.clone() });
+        let (query, mut heading) = (Query { question, ..query.clone() }, None);
+        for path in ask_records(holders, &query, "coverage needs the depth at every position")? {
+            let part: PartSums = read_packed(&path)?;
+            heading = heading.or(part.heading);
+            for (place, more) in part.sums {
+                let place = if self.is_by_region { skipped + place } else { 0 };
+                let so_far = sums.entry(place).or_insert_with(|| vec![0; more.len()]);
+                so_far.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+            }
+        }
+        heading.ok_or_else(|| Failure::Fatal("the first part has not answered".into()))
     }
 
     fn frames(
@@ -137,8 +164,14 @@ impl Coverage {
             ];
             samples.iter().zip(sums.get(&number).unwrap_or(nothing).chunks(self.width())).map(
                 move |(sample, sums)| {
-                    let means =
-                        sums.iter().map(move |sum| Value::Float(*sum as f64 / bases as f64));
+                    // A window without reads has no pileup, but its positions reach a depth of 0 too.
+                    let reaching = self.thresholds.iter().zip(&sums[1..]);
+                    let reaching =
+                        reaching.map(move |(least, sum)| if *least == 0 { bases } else { *sum });
+                    let means = [sums[0]]
+                        .into_iter()
+                        .chain(reaching)
+                        .map(move |sum| Value::Float(sum as f64 / bases as f64));
                     let place = place.into_iter().filter(|_| self.is_by_region);
                     place.chain([Value::Text(sample), Value::Integer(bases)]).chain(means)
                 },
@@ -160,7 +193,21 @@ impl Targets {
         let numbers = BTreeSet::from_iter(regions.iter().map(|region| region.contig));
         let contigs =
             numbers.into_iter().map(|contig| (contig, contigs[contig as usize].0.into())).collect();
-        Targets { regions, contigs }
+        Targets { regions, contigs, has_more: false }
+    }
+
+    pub fn joined(&self) -> Regions {
+        Regions::new(self.regions.clone())
+    }
+
+    pub fn contig_numbers(&self) -> BTreeMap<&str, u32> {
+        self.contigs.iter().map(|(number, name)| (name.as_str(), *number)).collect()
+    }
+
+    /// The first of which nothing is counted.
+    pub fn untouched(&self, counted: &Regions) -> Option<&Region> {
+        let mut all = self.regions.iter();
+        all.find(|region| !counted.overlaps(region.contig, region.start.into()..region.end.into()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -173,7 +220,9 @@ impl Targets {
 
     /// Says so if a job with these regions has not counted all of them.
     pub fn lack(&self, counted: &Regions, job: JobId) -> Option<String> {
-        let region = self.name(self.first_outside(counted)?).replace(['{', '}'], "");
+        let region = self
+            .name(self.untouched(counted).or(self.first_outside(counted))?)
+            .replace(['{', '}'], "");
         Some(format!(
             "job {job} has not counted all of {region}; keep to its regions, or ask another job"
         ))

@@ -14,6 +14,9 @@ const TOLERATED_SHARE: f64 = 0.01;
 const PER_OTHER_READ: f64 = 3.0;
 /// The natural logarithm of how much likelier a larger share must be.
 const MIN_EVIDENCE: f64 = 12.0;
+/// The alleles' frequencies come from the cohort's reads. Unless the others differ from her at this share of the
+/// markers, those frequencies are just her own genotypes, by which any person looks like an even mixture of two.
+const MIN_CONTRAST: f64 = 0.15;
 /// From this share on, a whole lane is a likelier cause than a dirty tube.
 const LANE_SHARE: f64 = 0.15;
 /// The sex is told only if two copies of X would give so many reads at so many markers.
@@ -56,7 +59,7 @@ struct Figures {
 
 impl Figures {
     fn of(
-        SampleSums { on: [autosomes, x, y], other_reads, mixture, .. }: &SampleSums,
+        SampleSums { on: [autosomes, x, y], other_reads, contrast, mixture, .. }: &SampleSums,
         markers: [u64; 3],
     ) -> Figures {
         let depth = ratio(autosomes.depth, markers[0]).unwrap_or(0.0);
@@ -83,7 +86,7 @@ impl Figures {
             depth,
             missing: ratio(markers[0] - autosomes.called, markers[0]),
             heterozygous: ratio(autosomes.heterozygous, autosomes.called),
-            foreign_reads: (autosomes.called > 0).then_some(share),
+            foreign_reads: (ratio(contrast[1], contrast[0]) >= Some(MIN_CONTRAST)).then_some(share),
             is_contaminated: evidence >= MIN_EVIDENCE,
             x_depth,
             y_depth,
@@ -112,7 +115,7 @@ impl Figures {
                 format!("about {:.0}% of its reads are another person's{cause}", 100.0 * share),
             ));
         }
-        if let Some((given @ ("M" | "F"), seen)) = given_sex.zip(self.sex)
+        if let Some((given, seen)) = given_sex.zip(self.sex)
             && given != seen
         {
             let whose = if seen == "M" { "man" } else { "woman" };
@@ -155,21 +158,31 @@ pub fn table(
     if figures.iter().any(is_unjudged) {
         doubts.push("some samples lack so many genotypes (see MISSING) that a duplicate or contamination may be overlooked");
     }
+    if figures.iter().any(|hers| hers.heterozygous.is_some() && hers.foreign_reads.is_none()) {
+        doubts.push("contamination cannot be judged where FOREIGN_READS is missing; count such a sample together with unrelated people");
+    }
     let (twins, listed) = (
         twins.unwrap_or_default(),
         BTreeSet::from_iter(sexes.into_iter().flat_map(Ploidy::samples)),
     );
+    let given_sex = |name: &String| {
+        let given = sexes.filter(|_| listed.contains(name)).map(|sexes| sexes.sex_of(name));
+        given.filter(|sex| matches!(*sex, "M" | "F"))
+    };
     let is_checked =
-        |(name, figures): (&String, &Figures)| listed.contains(name) && figures.sex.is_some();
+        |(name, figures): (&String, &Figures)| given_sex(name).is_some() && figures.sex.is_some();
     if !listed.is_empty() && !totals.names.iter().zip(&figures).any(is_checked) {
         doubts
-            .push("no sex was checked: --sexes lists none of these samples, or X has too few SNVs");
+            .push("no sex was checked: --sexes gives M or F for none of these samples, or X has too few SNVs");
+    } else if !listed.is_empty() && totals.names.iter().any(|name| given_sex(name).is_none()) {
+        doubts
+            .push("--sexes does not list every sample as M or F, and the others were not checked");
     }
     let judge = |(sample, (name, figures)): (usize, (&String, &Figures))| {
-        let given = sexes.filter(|_| listed.contains(name)).map(|sexes| sexes.sex_of(name));
         let hers =
             twins.get(&sample).into_iter().flatten().map(|twin| totals.names[*twin].as_str());
-        let (flags, sentences) = figures.findings(usual_depth, given, &Vec::from_iter(hers));
+        let (flags, sentences) =
+            figures.findings(usual_depth, given_sex(name), &Vec::from_iter(hers));
         [flags.join(","), sentences.join("; ")]
     };
     let words = Vec::from_iter(totals.names.iter().zip(&figures).enumerate().map(judge));

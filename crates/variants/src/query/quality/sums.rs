@@ -34,6 +34,9 @@ pub struct SampleSums {
     pub on: [Calls; 3],
     /// Her autosomal reads that have neither of a marker's alleles.
     pub other_reads: u64,
+    /// Her called autosomal markers, but those at which nobody is seen to have the reference's allele. Then those
+    /// of them at which all other samples' reads together give another genotype.
+    pub contrast: [u64; 2],
     pub mixture: Costs,
     pub fingerprint: Fingerprint,
 }
@@ -61,6 +64,7 @@ impl Totals {
                 calls.heterozygous += more.heterozygous;
             }
             ours.other_reads += theirs.other_reads;
+            add(&mut ours.contrast, &theirs.contrast);
             add(&mut ours.mixture.0, &theirs.mixture.0);
             ours.fingerprint.append(&theirs.fingerprint);
         }
@@ -81,11 +85,10 @@ impl Totals {
         }
         let (costs, identifies) =
             (mixture::Table::of(frequency(&info)), markers.identifies(row.position, &info));
+        let (all_with, all_reads) = reads_of(&info.sums);
         for (sums, counts @ Counts { site, .. }) in self.samples.iter_mut().zip(row.counts) {
-            let with = counts.allele_reads();
-            let reads = with + site.reference[0] + site.reference[1];
-            let copies = (reads >= MIN_READS)
-                .then(|| u8::from(20 * with > 3 * reads) + u8::from(20 * with >= 17 * reads));
+            let (with, reads) = reads_of(counts);
+            let copies = copies_in(with, reads);
             let calls = &mut sums.on[chromosome as usize];
             calls.depth += site.depth;
             calls.called += u64::from(copies.is_some());
@@ -94,6 +97,13 @@ impl Totals {
                 sums.other_reads += site.depth.saturating_sub(reads);
                 if copies.is_some() {
                     costs.add(with, reads, &mut sums.mixture);
+                    let others =
+                        copies_in(all_with.saturating_sub(with), all_reads.saturating_sub(reads));
+                    let differs = others.is_some() && others != copies;
+                    add(
+                        &mut sums.contrast,
+                        &[differs || copies != Some(2), differs].map(u64::from),
+                    );
                 }
                 if identifies {
                     sums.fingerprint.push(copies);
@@ -101,6 +111,17 @@ impl Totals {
             }
         }
     }
+}
+
+/// The reads with a marker's allele, and those with either of its two.
+fn reads_of(counts @ Counts { site, .. }: &Counts) -> (u64, u64) {
+    (counts.allele_reads(), counts.allele_reads() + site.reference[0] + site.reference[1])
+}
+
+/// The genotype that such reads suggest, if they are enough.
+fn copies_in(with: u64, reads: u64) -> Option<u8> {
+    (reads >= MIN_READS)
+        .then(|| u8::from(20 * with > 3 * reads) + u8::from(20 * with >= 17 * reads))
 }
 
 fn add(sums: &mut [u64], more: &[u64]) {

@@ -1,0 +1,128 @@
+//! A question gets the same answer, or the same refusal, from an ordinary output and from a version of a store.
+
+use crate::sandbox::{Sandbox, VARIANTS};
+use std::fmt::Write;
+
+/// It has a run of `T` from position 5 to 8, and one of `AC` from 11 to 16.
+const REFERENCE: &str = "GACGTTTTGGACACACTGCATCGA";
+
+/// Counts three reads with this CIGAR and these bases for each sample: job 1 as files, and job 2 on a store.
+fn counted_twice(samples: &[(&str, &str, &str)], options: &str) -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}{}\n", "G".repeat(9976)));
+    sandbox.write("sites.vcf", "c\t2\t.\tA\tT\n");
+    for (number, (name, cigar, bases)) in samples.iter().enumerate() {
+        let mut sam = format!("@SQ\tSN:c\tLN:10000\n@RG\tID:g\tSM:{name}\n");
+        for read in 0..3 {
+            writeln!(sam, "r{number}.{read}\t0\tc\t1\t60\t{cigar}\t*\t0\t0\t{bases}\t*\tRG:Z:g")
+                .unwrap();
+        }
+        sandbox.write(&format!("cohort/{number}.sam"), sam);
+    }
+    sandbox.ok(&format!("run {VARIANTS} {options} cohort/*.sam"));
+    sandbox.ok("data put reads cohort/*.sam");
+    sandbox.ok(&format!("run {VARIANTS} {options} --deliver changes data:reads"));
+    sandbox
+}
+
+/// Each carrier's position and name.
+fn carriers(sandbox: &Sandbox, words: &str) -> String {
+    sandbox.shell(&format!("sluice fetch {words} --carriers | tail -n +2 | cut -f2,5"))
+}
+
+#[test]
+fn a_wrong_ref_is_refused_though_a_row_has_the_same_change() {
+    let sandbox = counted_twice(&[("ann", "18M2D4M", "GTCGTTTTGGACACACTGTCGA")], "");
+    for job in [1, 2] {
+        let right = format!("{job} --alleles c:2:AC:TC,c:18:GCA:G");
+        assert_eq!(carriers(&sandbox, &right), "2\tann\n18\tann\n");
+        for wrong in ["c:2:G:T", "c:2:AG:TG", "c:18:GCT:G", "c:2:A:T,c:2:C:T"] {
+            sandbox.fails(&format!("fetch {job} --alleles {wrong} -o none"), "REF is wrong");
+        }
+    }
+}
+
+#[test]
+fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
+    let samples = [
+        ("left", "4M1D5M", "GACGTTTGG"),
+        ("right", "7M1D3M", "GACGTTTGGA"),
+        ("inserts", "13M2I5M", "GACGTTTTGGACACACACTG"),
+    ];
+    for (options, jobs) in [("", &[1, 2][..]), ("--min-alt-reads 9", &[2])] {
+        let sandbox = counted_twice(&samples, options);
+        for job in jobs {
+            sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "for c:7:TT:T too");
+            let both = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T"));
+            assert_eq!(both.matches(":0,3:0,3:0,0").count(), 2, "{both}");
+            sandbox.ok(&format!("fetch {job} --alleles c:4:GT:G --allow-partial -o part-{job}"));
+        }
+        sandbox.fails("fetch 2 --alleles c:10:G:GAC -o none", "for c:13:A:ACA too");
+        assert_eq!(carriers(&sandbox, "2 --alleles c:10:GAC:G,c:4:G:GT,c:4:GTT:G"), "");
+    }
+}
+
+#[test]
+fn carriers_are_refused_where_the_job_has_not_counted() {
+    let sandbox = counted_twice(&[("ann", "4M", "GTCA")], "--sites sites.vcf --only-sites");
+    for job in [1, 2] {
+        assert_eq!(carriers(&sandbox, &format!("{job} --regions c:2-2")), "2\tann\n");
+        for words in ["--carriers --regions c:1-9", "--regions c:4-4"] {
+            sandbox.fails(&format!("fetch {job} {words} -o none"), "has not counted all of c:");
+        }
+        let said = sandbox.shell(&format!("sluice fetch {job} --regions c:1-9 2>&1 > /dev/null"));
+        assert!(said.contains("warning: job"), "{said}");
+    }
+
+    // So many sites are not made the job's regions.
+    let sites = (1..=1_100_000).map(|number| format!("c\t{}\t.\tG\tT\n", 2 * number));
+    sandbox.write("many.vcf", String::from_iter(sites));
+    sandbox.write("long.fa", format!(">c\n{}\n", "G".repeat(2_200_000)));
+    sandbox.write("long.sam", "@SQ\tSN:c\tLN:2200000\nr\t0\tc\t2\t60\t2M\t*\t0\t0\tTT\t*\n");
+    sandbox.ok(
+        "run variants --reference long.fa --min-alt-reads 1 --sites many.vcf --only-sites long.sam",
+    );
+    assert_eq!(carriers(&sandbox, "3 --regions c:2-2"), "2\tlong\n");
+    sandbox.fails("fetch 3 --carriers --regions c:3-3 -o none", "has not counted all of c:3-3");
+}
+
+#[test]
+fn names_stay_text_and_no_figure_is_dropped() {
+    let samples = [("\"Al", "2M", "GT"), ("'=1", "3M", "GTC"), ("=1+1", "4M", "GTCG")];
+    let sandbox = counted_twice(&samples, "--genotypes");
+    for job in ["1", "2"] {
+        assert_eq!(carriers(&sandbox, job), "2\t\"\"\"Al\"\n2\t''=1\n2\t'=1+1\n");
+        sandbox.fails(&format!("fetch {job} --frequencies --format parquet -o no"), "--no-samples");
+    }
+    let shares = sandbox.shell("sluice fetch 2 --coverage --thresholds 0,1 | tail -1 | cut -f4-");
+    assert_eq!(shares, "1\t0.0004\n");
+    assert_eq!(sandbox.ok("fetch 2 --format bcf -o whole")["delivered"], false);
+}
+
+#[test]
+fn more_regions_than_one_request_holds_are_answered() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    let regions =
+        (0..200_000u64).map(|step| (100 * step + step * step % 47, 100 * step + 50 + step % 43));
+    let bed = regions.clone().map(|(start, end)| format!("c\t{start}\t{end}\n"));
+    sandbox.write("exome.bed", String::from_iter(bed));
+    sandbox.write("cohort/reference.fa", format!(">c\n{}\n", "G".repeat(20_000_000)));
+    let reads = [49, 19_999_949].map(|at| format!("r{at}\t0\tc\t{at}\t60\t1M\t*\t0\t0\tT\t*\n"));
+    sandbox.write("ann.sam", "@SQ\tSN:c\tLN:20000000\n".to_owned() + &reads.concat());
+    sandbox.ok("data put reads ann.sam");
+    for least in [2, 1] {
+        let options = format!("--regions exome.bed --min-alt-reads {least} --deliver changes");
+        sandbox.ok(&format!("run {VARIANTS} {options} data:reads"));
+    }
+    let bases: u64 = regions.map(|(start, end)| end - start).sum();
+    assert_eq!(
+        sandbox.shell("sluice fetch 1 --coverage | tail -1 | cut -f2"),
+        format!("{bases}\n")
+    );
+    let covered = "sluice fetch 1 --coverage --by-region | awk 'NR > 1 && $6 > 0 { print NR - 1 }'";
+    assert_eq!(sandbox.shell(covered), "1\n200000\n");
+    assert_eq!(
+        carriers(&sandbox, "2 --regions exome.bed --new-since 1"),
+        "49\tann\n19999949\tann\n"
+    );
+}
