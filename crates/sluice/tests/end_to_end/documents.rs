@@ -80,6 +80,14 @@ fn the_python_client_installs_is_typed_and_works() {
 }
 
 #[test]
+fn random_questions_get_one_answer_in_every_format_and_from_python() {
+    let Some(sandbox) = prepared_sandbox() else { return };
+    sandbox.shell(
+        r#"PYTHONPATH="$REPOSITORY/python:$REPOSITORY/python/tests" python -B -m unittest random_questions"#,
+    );
+}
+
+#[test]
 fn the_snakemake_example_runs_its_job_on_the_cluster_once() {
     let Some(sandbox) = prepared_sandbox() else { return };
     let expected = sandbox.cohort(3_000_000);
