@@ -19,6 +19,7 @@ impl MetaState {
     pub fn input_paths<'a>(
         &'a self,
         adopting: impl Iterator<Item = (&'a str, &'a str, &'a AdoptOptions)>,
+        expect_workers: u32,
         job: Option<JobId>,
         destination: &str,
         doomed: &[FileStamp],
@@ -71,7 +72,7 @@ impl MetaState {
         for (name, folder, options) in adopting.chain(growing) {
             let is_of_kind = |kind: &FileKind| doomed.iter().any(|file| kind.matches(&file.name));
             if options.kind.as_ref().map_or(!doomed.is_empty(), is_of_kind) {
-                is_read |= self.may_reach(folder, options, destination.as_ref());
+                is_read |= self.may_reach(folder, options, destination.as_ref(), expect_workers);
                 // Only the client can follow links, and its notes show where they have led.
                 sure.extend(may_see(&Resource::in_catalog(name)).then(|| format!("data:{name}")));
             }
@@ -84,14 +85,24 @@ impl MetaState {
     }
 
     /// Whether an adoption of `folder` may take files in the `destination`, by their paths alone.
-    fn may_reach(&self, folder: &str, options: &AdoptOptions, destination: &Path) -> bool {
+    fn may_reach(
+        &self,
+        folder: &str,
+        options: &AdoptOptions,
+        destination: &Path,
+        expect_workers: u32,
+    ) -> bool {
         let steps = Path::new(folder).components();
         let folder = PathBuf::from_iter(steps.filter(|step| *step != Component::CurDir));
         let roots = self.workers.storage.values().flat_map(|storage| &storage.roots);
         let roots = roots.map(String::as_str).chain(folder.is_absolute().then_some("/"));
         let mut tops = BTreeSet::from_iter(roots.map(|root| Path::new(root).join(&folder)));
         // A worker that has never joined may have any root.
-        let may_be_it = |above: &&Path| folder.file_name().is_some() && above.ends_with(&folder);
+        let size = self.workers.size(expect_workers);
+        let lacks_workers = size.is_none_or(|size| self.workers.storage.len() < size as usize);
+        let may_be_it = |above: &&Path| {
+            lacks_workers && folder.file_name().is_some() && above.ends_with(&folder)
+        };
         tops.extend(destination.ancestors().filter(may_be_it).map(PathBuf::from));
         tops.iter().any(|top| match destination.strip_prefix(top) {
             Ok(below) if options.only.is_empty() => !options.is_flat || below == Path::new(""),

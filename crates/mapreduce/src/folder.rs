@@ -3,7 +3,7 @@
 //! Hidden files, indexes, the markers of other programs and files of another kind are passed over.
 //! Every other file is either read or refused, so no input is left out unless the user has asked.
 
-use crate::packing::{packing, unpacked_name};
+use crate::packing::{is_plain_text, packing, unpacked_name};
 use crate::{Failure, Result};
 use flate2::read::MultiGzDecoder;
 use sluice_protocol::{FileKind, INDEX_EXTENSIONS, STAGING_PREFIX, Subfolders, has_extension};
@@ -25,6 +25,9 @@ const OTHER_KINDS: [&str; 31] = [
 ];
 /// The same for the archives that FastQC and MultiQC leave beside reads.
 const REPORTS: [&str; 2] = ["_fastqc", "multiqc_data"];
+/// What other programs derive from a file of reads, and name by adding to its name.
+const DERIVED: [&str; 10] =
+    ["bigwig", "bri", "bw", "fxi", "idx", "pbi", "png", "sbi", "splitting-bai", "tdf"];
 /// What `--overwrite` leaves in a folder that it puts aside.
 pub const RECEIPT: &str = ".replaced-by-sluice";
 /// The length of the random end that the name of such a folder may have.
@@ -161,11 +164,19 @@ fn content_of(kind: &FileKind, name: &str, head: &[u8]) -> Content {
     let begins_with = |any: &[&[u8]]| any.iter().any(|beginning| content.starts_with(beginning));
     let is_sam_for_fastq = *kind == FileKind::Sequences && begins_with(&[b"@HD\t", b"@SQ\t"]);
     let unpacked = unpacked_name(name);
-    let is_named_otherwise = has_extension(unpacked, &OTHER_KINDS)
+    let is_archive = packing(own_name, content) == Some("tar") || has_extension(name, &["zip"]);
+    let is_named_otherwise = has_extension(unpacked, &OTHER_KINDS) && !is_archive
         || REPORTS.iter().any(|report| unpacked.ends_with(report))
         || [FileKind::Alignments, FileKind::Sequences].iter().any(|other| other.matches(unpacked));
     let is_packed = packing(own_name, content).is_some_and(|format| format != "CRAM");
-    if kind.matches(unpacked) || is_packed && !is_named_otherwise {
+    // Such a name as `B.bam.xyz` may stand for any packing. FASTA has too many kinds of index for this.
+    let stem = unpacked.rsplit_once('.').map_or("", |(stem, _)| unpacked_name(stem));
+    let is_derived =
+        has_extension(stem, &["fa", "fasta", "fna"]) || has_extension(unpacked, &DERIVED);
+    let is_known =
+        is_derived || is_named_otherwise || begins_with(beginnings) || is_plain_text(content);
+    let is_wrapped = kind.matches(stem) && !is_known;
+    if kind.matches(unpacked) || is_wrapped || is_packed && !is_named_otherwise {
         Content::Packed
     } else if begins_with(beginnings) && !is_sam_for_fastq {
         Content::OfTheKind

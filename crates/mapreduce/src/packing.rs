@@ -37,14 +37,19 @@ const BEGINNINGS: [(&str, &[u8]); 26] = [
 /// Where an archive of `tar` says that it is one.
 const TAR_MARK_AT: usize = 257;
 /// How their names end. Some of these formats have no beginning by which to know them.
-const EXTENSIONS: [&str; 32] = [
+const EXTENSIONS: [&str; 38] = [
     "7z",
+    "aes",
+    "age",
     "bgz",
     "br",
     "bz2",
     "c4gh",
+    "cip",
     "deflate",
     "dsrc",
+    "enc",
+    "fqz",
     "genozip",
     "gpg",
     "gz",
@@ -55,6 +60,7 @@ const EXTENSIONS: [&str; 32] = [
     "lzo_deflate",
     "ora",
     "orc",
+    "pgp",
     "rar",
     "snappy",
     "spring",
@@ -102,7 +108,7 @@ pub(crate) fn unpacked_name(mut name: &str) -> &str {
 }
 
 /// Its last letter may be cut off.
-fn is_plain_text(head: &[u8]) -> bool {
+pub(crate) fn is_plain_text(head: &[u8]) -> bool {
     let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
     !head.iter().any(is_control)
         && !str::from_utf8(head).is_err_and(|error| error.error_len().is_some())

@@ -10,23 +10,20 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-/// Adds the lines of `lists` to `inputs`, and replaces each folder with those of its files that are
-/// [input](is_input). Returns those paths, and what `stamp` has noted of them.
+/// Replaces each folder among `inputs` with those of its files that are [input](is_input). Returns
+/// those paths, and what `stamp` has noted of them. The folder for the job's `output` is rightly empty.
 pub fn expand<T>(
-    mut inputs: Vec<PathBuf>,
-    lists: &[PathBuf],
+    inputs: Vec<PathBuf>,
+    output: Option<&Path>,
     kind: &FileKind,
     subfolders: Subfolders,
     stamp: impl FnOnce(&[PathBuf]) -> Result<T>,
 ) -> Result<(Vec<PathBuf>, T)> {
-    for list in lists {
-        inputs.extend(read_list(list)?);
-    }
-    let paths = expand_folders(&inputs, kind, subfolders)?;
+    let paths = expand_folders(&inputs, output, kind, subfolders)?;
     let stamps = stamp(&paths)?;
     // If a folder was replaced in between, the stamps are of only some of the new one's files.
     ensure!(
-        expand_folders(&inputs, kind, subfolders)? == paths,
+        expand_folders(&inputs, output, kind, subfolders)? == paths,
         "a folder among the inputs changed while it was listed; run again once it is complete"
     );
     Ok((paths, stamps))
@@ -34,6 +31,7 @@ pub fn expand<T>(
 
 fn expand_folders(
     inputs: &[PathBuf],
+    output: Option<&Path>,
     kind: &FileKind,
     subfolders: Subfolders,
 ) -> Result<Vec<PathBuf>> {
@@ -42,7 +40,7 @@ fn expand_folders(
         let name = input.to_string_lossy();
         let is_path = !sluice_client::is_s3(input) && !name.starts_with("data:");
         if is_path && input.is_dir() {
-            expanded.extend(files_in(input, kind, subfolders)?);
+            expanded.extend(files_in(input, output, kind, subfolders)?);
         } else {
             ensure!(
                 name.contains(['/', '.', ':']) || input.symlink_metadata().is_ok(),
@@ -75,8 +73,18 @@ pub fn read_list(list: &Path) -> Result<Vec<PathBuf>> {
 
 /// The input in a folder, sorted. A broken link stays in, so that it is reported instead of silently
 /// costing a sample.
-fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<PathBuf>> {
+fn files_in(
+    top: &Path,
+    output: Option<&Path>,
+    kind: &FileKind,
+    subfolders: Subfolders,
+) -> Result<Vec<PathBuf>> {
     let (mut files, mut folders, mut doubt) = (Vec::new(), vec![PathBuf::new()], None);
+    let is_for_output = |folder: &Path| {
+        let nearest = output
+            .and_then(|output| output.ancestors().find_map(|above| above.canonicalize().ok()));
+        nearest.is_some() && nearest == folder.canonicalize().ok()
+    };
     while let Some(folder) = folders.pop() {
         let (here, is_top) = (top.join(&folder), folder.as_os_str().is_empty());
         let advice = if is_top { "" } else { " (--flat leaves subfolders out)" };
@@ -84,7 +92,7 @@ fn files_in(top: &Path, kind: &FileKind, subfolders: Subfolders) -> Result<Vec<P
             .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
             .with_context(|| format!("cannot list the folder {}{advice}", here.display()))?;
         names.sort();
-        if !is_top && !names.iter().any(|name| shows_use(name)) {
+        if !is_top && !names.iter().any(|name| shows_use(name)) && !is_for_output(&here) {
             doubt = doubt.or_else(|| doubt_of_empty(&here));
         }
         for below in names.iter().map(|name| folder.join(name)).filter(|below| !is_hidden(below)) {
@@ -159,7 +167,9 @@ fn a_folder_that_has_other_files_by_the_time_of_the_stamps_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let write = |name| Ok(fs::write(folder.path().join(name), "")?);
     let expand_while_writing = |name| {
-        expand(vec![folder.path().into()], &[], &FileKind::Any, Subfolders::Refuse, |_| write(name))
+        expand(vec![folder.path().into()], None, &FileKind::Any, Subfolders::Refuse, |_| {
+            write(name)
+        })
     };
     write("part-0").unwrap();
     expand_while_writing(".hidden").unwrap();

@@ -283,7 +283,14 @@ impl Submission {
             [Subfolders::Read, Subfolders::Refuse].map(|usual| args.subfolders_or(usual));
         let stamp =
             |paths: &[PathBuf]| Ok(sluice_client::inputs_of_kind(paths, &file_kind, on_s3)?);
-        let (paths, inputs) = input_args::expand(named.clone(), &[], &file_kind, on_disk, stamp)?;
+        let output = matches.try_get_one::<PathBuf>("output").ok().flatten();
+        let (paths, inputs) = input_args::expand(
+            named.clone(),
+            output.map(PathBuf::as_path),
+            &file_kind,
+            on_disk,
+            stamp,
+        )?;
         let urls = BTreeSet::from_iter(
             named.iter().map(PathBuf::as_path).filter(|path| sluice_client::is_s3(path)),
         );

@@ -32,7 +32,7 @@ pub async fn run(submission: Submission, registry: &Registry) -> Result<Outcome>
     destination.spare_adopted(None)?;
     let mut staging = destination.stage()?;
     if let Some(token) = &submission.args.token {
-        staging.identify(&(token, &submission.program, &submission.inputs));
+        staging.identify(&(token, &submission.program, &submission.args.inputs));
     }
     let subfolders = submission.args.subfolders_or(sluice_protocol::Subfolders::Read);
     let (urls, paths): (Vec<_>, Vec<_>) = copy_objects(

@@ -305,7 +305,14 @@ impl Leader {
                     Operation::Adoption(adoption) => Some(adoption.scope()),
                     _ => None,
                 });
-                Reply::Paths(meta.input_paths(adopting, job, &destination, &doomed, may_see))
+                Reply::Paths(meta.input_paths(
+                    adopting,
+                    self.cluster.settings().expect_workers,
+                    job,
+                    &destination,
+                    &doomed,
+                    may_see,
+                ))
             }
             Request::Sharings => Reply::Sharings(caller.sharings(meta)),
             Request::Audit { last } => {

@@ -29,6 +29,15 @@ fn a_repeat_is_no_second_overwrite_wherever_its_first_try_has_ended() {
 }
 
 #[test]
+fn a_repeat_without_a_cluster_is_known_though_its_input_was_touched() {
+    let sandbox = Sandbox::new();
+    overwrite_with(&sandbox, "one");
+    let run = "sluice run wordcount -o out --overwrite text --token t";
+    sandbox.shell(&format!("echo two >text; {run}; touch -d yesterday text; {run}"));
+    assert_eq!(sandbox.shell("cat out.previous/*"), "one\t1\n");
+}
+
+#[test]
 fn a_repeat_mends_an_output_that_has_lost_a_part_and_keeps_the_one_before() {
     let sandbox = Sandbox::with_cluster(SMALL);
     overwrite_with(&sandbox, "one");
@@ -56,6 +65,9 @@ fn overwrite_spares_the_folder_of_an_adoption_that_no_worker_has_listed() {
         sandbox.fails("wait 99 -o other --overwrite", "no job");
         sandbox.ok("data rm kept");
     }
+    // This folder has the output's name, but no root leads from it to the output.
+    sandbox.ok("data adopt --lazy kept other --timeout 3s");
+    sandbox.fails("wait 99 -o other --overwrite", "no job");
 }
 
 #[test]

@@ -570,6 +570,8 @@ fn a_failed_delivery_keeps_its_objects_gets_no_late_success_and_is_completed_by_
     sandbox.set("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", server.ports[6]));
     assert_eq!(visible_keys(&sandbox, "out"), ["out/part-00000.tsv"]);
     sandbox.fails("run wordcount s3://lab/out -o next", "has not ended");
+    sandbox.write("other", "other");
+    sandbox.fails("run wordcount other -o s3://lab/out", "is not empty");
     sandbox.ok(run);
     assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
     sandbox.fails(run, "is not empty");

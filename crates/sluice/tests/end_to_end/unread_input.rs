@@ -76,7 +76,7 @@ fn packed_files_are_neither_passed_over_nor_read_as_text() {
         ("nameless", python("zlib.compress(b)")),
         ("raw.deflate", python("zlib.compress(b)[2:-4]")),
         ("run.tar", "tar c b.fq".into()),
-        ("run.tgz", "tar cz b.fq".into()),
+        ("star.out.tgz", "tar cz b.fq".into()),
         ("twice.gz", "gzip <b.fq | gzip".into()),
     ] {
         sandbox.shell(&format!("{packer} >reads/{name}"));
@@ -85,9 +85,12 @@ fn packed_files_are_neither_passed_over_nor_read_as_text() {
             .fails(&format!("run wordcount reads/{name} -o out --split-size 7"), "only plain text");
         sandbox.shell(&format!("rm reads/{name}"));
     }
+    sandbox.write("reads/b.fq.gz.xyz", b"\x01\xff");
+    sandbox.fails("run kmers -k 4 reads -o out", "b.fq.gz.xyz");
+    sandbox.shell("mv reads/b.fq.gz.xyz reads/a.fq.fxi; mkdir reads/out");
     sandbox.shell(
         "echo report >report; python3 -m zipfile -c reads/a_fastqc.zip report; cd reads
         cp a_fastqc.zip sheet.xlsx; gzip <../report >notes.txt.gz; gzip </dev/null >none.gz",
     );
-    sandbox.ok("run kmers -k 4 reads -o out");
+    sandbox.ok("run kmers -k 4 reads -o reads/out");
 }

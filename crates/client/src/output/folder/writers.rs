@@ -28,7 +28,7 @@ impl Writers {
         let is_remote = NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file)?.f_type as u32));
         let Err(error) = take_lease(&file) else { return Ok(false) };
         match error.kind() {
-            io::ErrorKind::PermissionDenied => Err(error),
+            io::ErrorKind::PermissionDenied if !is_remote => Err(error),
             io::ErrorKind::WouldBlock if !is_remote => Ok(true),
             _ => Ok(self.0.get_or_init(written_inodes).contains(&file.metadata()?.ino())),
         }

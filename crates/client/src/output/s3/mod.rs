@@ -78,6 +78,8 @@ pub(crate) struct S3Output {
     /// The URLs of the plans under which an unanswered request may have begun an upload.
     open_plans: Vec<String>,
     is_spoiled: AtomicBool,
+    /// Whether this very command has tried before.
+    is_retry: bool,
 }
 
 struct Upload {
@@ -122,6 +124,7 @@ impl S3Output {
             keeps_vouchers,
             open_plans,
             is_spoiled: false.into(),
+            is_retry: false,
         };
         if output.prefix.is_bucket() {
             return Err(output.refuse("is a whole bucket; name a prefix inside it"));
@@ -145,7 +148,9 @@ impl S3Output {
         let S3Output { overwrite, allows_unguarded, .. } = self;
         let url = self.prefix.url();
         drop(self);
-        S3Output::new(&url, overwrite, allows_unguarded)
+        let mut again = S3Output::new(&url, overwrite, allows_unguarded)?;
+        again.is_retry = true;
+        Ok(again)
     }
 
     /// Checks that the user may write there, and leaves nothing.
@@ -317,6 +322,15 @@ impl S3Output {
 
     fn replace_objects(&mut self, claim: &Claim, first: &BTreeSet<String>) -> Result<()> {
         let mut old = self.contents(self.overwrite)?;
+        // What a failed delivery has left is replaced unasked only by the same bytes.
+        let is_repeated = |name: &String| {
+            let foreseen =
+                self.uploads.get(name).map(|own| voucher(name, etag_of_chunks(own.etags.values())));
+            foreseen.is_some_and(|foreseen| old.vouchers.contains(&foreseen))
+        };
+        if !self.overwrite && !self.is_retry && !old.files.keys().all(is_repeated) {
+            return Err(self.occupied());
+        }
         let is_tried = !old.files.is_empty();
         if is_tried {
             self.check_store()?;
@@ -335,11 +349,11 @@ impl S3Output {
                 self.check_store()?;
             }
         }
-        if let Some(success) = old.files.remove(SUCCESS) {
-            self.check_turn(claim)?;
-            Object::delete_unchanged(&success)?;
-        }
-        let Err(error) = self.put_in_place(claim, first, &old.files) else {
+        self.check_turn(claim)?;
+        let deleted = old.files.remove(SUCCESS).as_ref().map_or(Ok(()), Object::delete_unchanged);
+        let placed =
+            deleted.map_err(Error::from).and_then(|()| self.put_in_place(claim, first, &old.files));
+        let Err(error) = placed else {
             self.keeps_vouchers = false;
             return Ok(());
         };
