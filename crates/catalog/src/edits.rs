@@ -409,6 +409,7 @@ impl MetaState {
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
         let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
+        let ends_adoption = self.replays(6);
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -418,6 +419,8 @@ impl MetaState {
         let was_lazy = entry.note_first_files();
         entry.withdrawals = entry.withdrawals_after(edit, self.last_job);
         let places = entry.places_named(displaced);
+        entry.adoption.take_if(|_| ends_adoption);
+        entry.narrow_adoption(places.iter().copied());
         let files = &mut Arc::make_mut(&mut entry.dataset).files;
         let removed = take_out(files, places.iter().copied());
         files.extend_from_slice(added);
@@ -430,8 +433,6 @@ impl MetaState {
             true => dataset_identity(&entry.dataset),
             false => toggled.fold(entry.identity, toggle),
         };
-        // A worker that answered only now might have a file as it was before this edit.
-        entry.adoption = None;
 
         let absences = entry.absences.clone();
         entry.absences.extend(edit.absences.clone());

@@ -13,8 +13,10 @@
 use super::limits::{MAX_LAZY_FILES, MAX_NOTED_DIFFERENCES, MAX_REMEMBERED_READERS};
 use super::{Change, Entry, MetaState, Origin, dataset_names, hash_of};
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A lazy adoption that may still hear from workers, or that has failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,18 @@ pub struct LazyAdoption {
     /// The workers whose listings are in the data set.
     pub answered: BTreeSet<String>,
     pub state: AdoptionState,
+    /// Set by the first edit of the data set.
+    #[serde(with = "since::Field::<7>")]
+    pub edited: Option<Edited>,
+}
+
+/// What an adoption must know in order to go on beside edits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edited {
+    /// The data set's identity before them, by which the steps go on naming it.
+    identity: ContentHash,
+    /// How many of the adopted files are left. They come before all that edits have added.
+    files: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +57,7 @@ pub type Listings = BTreeMap<String, Vec<FoundFile>>;
 /// none can reach a later data set of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
+#[allow(clippy::large_enum_variant, reason = "a change holds its step in a box")]
 pub enum AdoptionStep {
     /// Adds a data set without files, unless its name is taken.
     Begin { name: String, owner: String, token: String, adoption: LazyAdoption },
@@ -67,6 +82,27 @@ pub enum AdoptionStep {
 pub struct Supposed(Option<(String, Option<Entry>)>);
 
 impl Entry {
+    /// What the steps of its adoption call it.
+    pub fn adopted_as(&self) -> ContentHash {
+        let edited = self.adoption.as_ref().and_then(|adoption| adoption.edited);
+        edited.map_or(self.identity, |edited| edited.identity)
+    }
+
+    /// An edit is about to take out the files in these places. A worker that answers only later may have
+    /// them as they were, so it is asked only about the others.
+    pub(super) fn narrow_adoption(&mut self, places: impl Iterator<Item = usize>) {
+        let (Some(adoption), files) = (&mut self.adoption, &self.dataset.files) else { return };
+        let unedited = Edited { identity: self.identity, files: files.len() };
+        let edited = adoption.edited.get_or_insert(unedited);
+        for place in Vec::from_iter(places.filter(|place| *place < edited.files)) {
+            Arc::make_mut(&mut adoption.options.only).remove(&files[place].name);
+            edited.files -= 1;
+        }
+        if edited.files == 0 {
+            self.adoption = None;
+        }
+    }
+
     /// Whether it may yet gain files.
     pub fn is_growing(&self) -> bool {
         self.adoption.as_ref().is_some_and(|it| it.state == AdoptionState::Growing)
@@ -117,6 +153,7 @@ impl Entry {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
         let (by_operator, mut found) = (adoption.by_operator, BTreeMap::<_, Vec<_>>::new());
+        let adopted = adoption.edited.map_or(usize::MAX, |edited| edited.files);
         for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
             files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
@@ -130,7 +167,7 @@ impl Entry {
             }
         };
         let files = self.files_mut();
-        for file in files.iter_mut() {
+        for file in files.iter_mut().take(adopted) {
             add_copies(file, found.remove(&file.name).unwrap_or_default());
         }
         for (name, copies) in found.into_iter().filter(|_| is_growing) {
@@ -210,8 +247,10 @@ impl MetaState {
     pub(super) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
         let AdoptionStep::Begin { name, token, adoption, .. } = step else { return Ok(()) };
         let Some(entry) = self.added_by(name, token)? else { return Ok(()) };
-        let is_same =
-            |it: &LazyAdoption| (&it.folder, &it.options) == (&adoption.folder, &adoption.options);
+        let is_same = |it: &LazyAdoption| {
+            it.edited.is_some()
+                || (&it.folder, &it.options) == (&adoption.folder, &adoption.options)
+        };
         entry.adoption.as_ref().is_none_or(is_same).then_some(()).ok_or(entry.token_conflict())
     }
 
@@ -280,7 +319,7 @@ impl MetaState {
     fn with_adoption(&mut self, dataset: &ContentHash, change: impl FnOnce(&mut Entry)) {
         let is_open = |it: &&mut Entry| it.adoption.is_some() && it.failure().is_none();
         let mut open = self.datasets.values_mut().filter(is_open);
-        if let Some(entry) = open.find(|entry| entry.identity == *dataset) {
+        if let Some(entry) = open.find(|entry| entry.adopted_as() == *dataset) {
             change(entry);
             let name = entry.dataset.name.clone();
             self.review_readers(&name);
@@ -338,16 +377,32 @@ impl MetaState {
         }
     }
 
+    /// A night has committed. Its store does not say from which copies it was filled.
+    pub(super) fn note_night(&mut self, job: JobId, name: &str) {
+        let entry = self.datasets.get(name).filter(|entry| entry.is_in_doubt() && !self.replays(6));
+        if let Some((entry, record)) = entry.zip(self.jobs.get_mut(&job)) {
+            let (marks, mark) = (&mut record.fingerprint.datasets, entry.mark_for_readers());
+            marks.extend((!marks.contains(&mark)).then_some(mark));
+        }
+    }
+
     /// Tells the committed readers of a data set which of their files have copies that differ, and
     /// forgets the readers of files that can no longer turn out to have any.
     pub(super) fn review_readers(&mut self, name: &str) {
         let Some(entry) = self.datasets.get_mut(name) else { return };
-        if entry.unsettled_files().all(|file| file.unproved.readers.is_empty()) {
+        if entry
+            .unsettled_files()
+            .all(|file| file.unproved.readers.is_empty() && file.difference().is_none())
+        {
             return;
         }
         let (may_gain_copies, mark) = (entry.adoption.is_some(), entry.mark_for_readers());
         let marked = self.jobs.iter().filter(|it| it.1.fingerprint.datasets.contains(&mark));
         let mut displaced = Vec::from_iter(marked.map(|(job, _)| *job));
+        let is_night = |job: &JobId| {
+            self.jobs[job].end.as_ref().is_some_and(|(.., report)| report.store.is_some())
+        };
+        let mut nights = Vec::from_iter(displaced.iter().copied().filter(is_night));
         for file in entry.kept_files_mut() {
             let Some(difference) = file.difference() else {
                 if file.unproved.copies.is_empty() && !may_gain_copies {
@@ -366,9 +421,9 @@ impl MetaState {
                 }
                 has_room
             };
-            if file.unproved.readers.len() >= MAX_REMEMBERED_READERS {
-                displaced.retain(|job| tell(job, format_args!("may have read either copy")));
-            }
+            let is_full = file.unproved.readers.len() >= MAX_REMEMBERED_READERS;
+            let unlisted = if is_full { &mut displaced } else { &mut nights };
+            unlisted.retain(|job| tell(job, format_args!("may have read either copy")));
             for (job, worker) in &file.unproved.readers {
                 tell(job, format_args!("read the copy on {worker}"));
             }
@@ -425,7 +480,7 @@ mod tests {
     fn sealed() -> MetaState {
         let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
         let (folder, options, by_operator, answered, owner, token) = Default::default();
-        let adoption = LazyAdoption { folder, options, by_operator, answered, state };
+        let adoption = LazyAdoption { folder, options, by_operator, answered, state, edited: None };
         take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
         let (name, bytes, hash, file) = Default::default();
         let found = FoundFile {

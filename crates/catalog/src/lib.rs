@@ -966,6 +966,9 @@ impl MetaState {
             }
         }
         for name in dataset_names(&inputs) {
+            if report.store.is_some() && state == JobState::Committed {
+                self.note_night(job, name);
+            }
             self.review_readers(name);
             self.forget_old_versions(name);
         }

@@ -272,6 +272,7 @@ impl Migrate for LazyAdoption {
             options: self.options.migrate(),
             by_operator: self.by_operator,
             answered: self.answered,
+            edited: None,
             state: self.state,
         }
     }

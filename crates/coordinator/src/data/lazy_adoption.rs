@@ -55,9 +55,12 @@ impl LazyAdoptions {
 
     fn follow(&mut self, cluster: &Cluster, name: &str) {
         let Some((entry, _)) = open_adoption(cluster, name) else { return };
-        if self.open.get(name).is_none_or(|search| search.dataset != entry.identity) {
-            let search =
-                Search { dataset: entry.identity, last_news: cluster.now(), ..Search::default() };
+        if self.open.get(name).is_none_or(|search| search.dataset != entry.adopted_as()) {
+            let search = Search {
+                dataset: entry.adopted_as(),
+                last_news: cluster.now(),
+                ..Search::default()
+            };
             self.open.insert(name.into(), search);
         }
     }
@@ -265,7 +268,13 @@ impl Search {
         let is_overdue = cluster.now() - self.last_news > timeout;
         let all_have_answered = silent_workers(cluster, adoption).is_none();
         if !entry.is_growing() {
-            return (all_have_answered || is_overdue).then_some(AdoptionStep::Close(dataset));
+            // A worker on the roster is asked however late it is, since its copies may differ or be needed.
+            let is_done = |name: &String| {
+                adoption.answered.contains(name) || options.roll_call.excused().contains(name)
+            };
+            let is_over =
+                all_have_answered || is_overdue && cluster.meta().workers.iter().all(is_done);
+            return is_over.then_some(AdoptionStep::Close(dataset));
         }
         let has_files = !entry.dataset.files.is_empty();
         Some(match missing_files(entry, adoption) {

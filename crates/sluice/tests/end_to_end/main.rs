@@ -27,6 +27,7 @@ mod isolation;
 mod job_kinds;
 mod kept;
 mod large_messages;
+mod late_copies;
 mod lost_schedulers;
 mod misreported;
 mod nights;

@@ -6,7 +6,7 @@
 
 use super::*;
 use crate::cluster::examinations::Examined;
-use sluice_catalog::dataset_names;
+use sluice_catalog::{LazyAdoption, dataset_names};
 
 /// A report names at most so many unproved copies.
 const MAX_REPORTED: usize = 10;
@@ -134,11 +134,22 @@ impl MapStage {
     }
 
     /// Names the first few copies of the input that have yet to be hashed, and counts the others.
-    pub fn unproved_copies(&self) -> Vec<String> {
+    pub fn unproved_copies(&self, job: &JobCore, cluster: &Cluster) -> Vec<String> {
         let files = (0..self.input.file_count() as u32).map(|file| self.locality.file(file));
-        let mut copies = files.flat_map(|it| it.unproved.copies.iter().map(move |on| (it, &on.0)));
+        let listed =
+            files.flat_map(|it| it.unproved.copies.iter().map(move |on| (&*it.name, &on.0)));
+        let inputs = dataset_names(&job.spec.inputs).flat_map(|name| cluster.meta().entry(name));
+        let open = inputs.filter_map(|entry| entry.adoption.as_ref());
+        let of_own_disks = open.filter(|adoption| adoption.options.roll_call != RollCall::AnyOne);
+        let silent = of_own_disks.flat_map(|LazyAdoption { answered, options, .. }| {
+            let is_silent = |name: &&String| {
+                !answered.contains(*name) && !options.roll_call.excused().contains(*name)
+            };
+            cluster.meta().workers.iter().filter(is_silent)
+        });
+        let mut copies = listed.chain(silent.map(|worker| ("any", worker)));
         let first = copies.by_ref().take(MAX_REPORTED);
-        let mut named = Vec::from_iter(first.map(|(file, on)| format!("{} on {on}", file.name)));
+        let mut named = Vec::from_iter(first.map(|(file, on)| format!("{file} on {on}")));
         named.extend(Some(copies.count()).filter(|it| *it > 0).map(|it| format!("{it} more")));
         named
     }
