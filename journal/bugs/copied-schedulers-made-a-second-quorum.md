@@ -10,6 +10,8 @@
 
 The first idea was to treat every copy so. But then a cluster whose folders are all put back from file backups would not start, although nothing is in doubt: a process that has its predecessor's address on the same machine knows that it is dead. So a process's id now includes a hash of that place, and only a copy in another place must wait. The same rule stops an outdated folder on a machine from which its scheduler has since moved.
 
+A review of the fix made two quorums from block snapshots, which keep a file's inode. So among several schedulers a new address is enough now.
+
 **Test.** `nor_do_they_if_they_have_copies_of_the_old_folders`, and `one_member_may_move_with_a_copy_of_its_folder` for the sound case.
 
-**Cost.** Moving most schedulers at once, or the only one, to other machines with copies of their folders needs `--force-join` for one start.
+**Cost.** Moving most schedulers at once, or the only one with a copy of its folder, needs `--force-join` for one start.

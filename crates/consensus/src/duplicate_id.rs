@@ -18,6 +18,7 @@
 //!
 //! A process that has a copy of that file, or an older one, knows that the voter is dead only if it has
 //! taken over its *place*: its address on its machine. Anywhere else it is a newcomer, as one without a log is.
+//! A snapshot of a disk looks like the file itself, so another address alone makes a newcomer too.
 //!
 //! A restart is never refused, whatever the process has forgotten and however late its
 //! predecessor's last messages arrive.
@@ -35,21 +36,30 @@ const MAX_REPLACED: usize = 256;
 pub struct ProcessId(u128);
 
 impl ProcessId {
-    /// The first 32 bits of an id whose next 32 stand for its place. Before version 7 all were random.
+    /// The first 32 bits of an id that goes on with 24 for its address, 24 for its machine, and 48 random
+    /// ones. Before version 7 all were random.
     const HAS_PLACE: u128 = 0x706c_6163;
 
     /// A new process at this address on this machine.
     pub fn at(address: &str) -> ProcessId {
-        let machine = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
-        let place = format!("{:?} {machine} {address}", rustix::system::uname().nodename());
-        let place = u128::from(crc32fast::hash(place.as_bytes()));
-        ProcessId(Self::HAS_PLACE << 96 | place << 64 | u128::from(rand::random::<u64>()))
+        let id = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
+        let machine = format!("{:?} {id}", rustix::system::uname().nodename());
+        let hash = |text: &str| u128::from(crc32fast::hash(text.as_bytes()) >> 8);
+        let random = u128::from(rand::random::<u64>() >> 16);
+        ProcessId(Self::HAS_PLACE << 96 | hash(address) << 72 | hash(&machine) << 48 | random)
     }
 
     /// The whole cluster is stopped for an upgrade, so no process that names no place is left.
-    fn may_run_beside(self, other: ProcessId) -> bool {
-        self.0 >> 96 == Self::HAS_PLACE && self.0 >> 64 != other.0 >> 64
+    fn differs_in(self, other: ProcessId, what: Place) -> bool {
+        self.0 >> 96 == Self::HAS_PLACE && (self.0 ^ other.0) >> what as u32 != 0
     }
+}
+
+/// What is compared of where two processes run. Its value is the bit of an id at which that ends.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Address = 72,
+    AddressAndMachine = 48,
 }
 
 /// The latest process of each member that is known, with its number.
@@ -69,8 +79,8 @@ impl Roster {
     }
 
     /// Whether a member's process had another place than `process`, and so may still be running.
-    pub fn is_elsewhere(&self, id: MemberId, process: ProcessId) -> bool {
-        self.0.get(&id).is_some_and(|(_, known)| known.may_run_beside(process))
+    pub fn is_elsewhere(&self, id: MemberId, process: ProcessId, what: Place) -> bool {
+        self.0.get(&id).is_some_and(|(_, known)| known.differs_in(process, what))
     }
 
     /// Whether this roster has a later process for a member than `other` has.

@@ -90,11 +90,12 @@ impl Choice {
     /// Chooses among the claims of the members that answered, unless nothing decides between them.
     pub fn among(own: &Claim, claims: &[&Claim], members: usize) -> Option<Choice> {
         let all = BTreeSet::from_iter(claims.iter().map(|claim| &claim.committed));
-        // A restore may have been given up for the old disks, so it does not overrule most of those.
+        // A restore may have been given up for the old disks, so it overrules none of them if most members lack it.
         let replaces = |later: &History, earlier: &History| {
-            let alike = claims.iter().filter(|claim| claim.committed.origin == earlier.origin);
+            let lacking =
+                claims.iter().filter(|claim| !claim.committed.origin.starts_with(&later.origin));
             let is_outvoted =
-                origins_differ(&later.origin, &earlier.origin) && alike.count() > members / 2;
+                origins_differ(&later.origin, &earlier.origin) && lacking.count() > members / 2;
             later != earlier && later.continues(earlier) && !is_outvoted
         };
         let is_last = |it: &&History| !all.iter().any(|other| replaces(other, it));
@@ -195,6 +196,8 @@ mod tests {
         let claims = [stopped(&[1], &[7]), stopped(&[1, 2], &[]), stopped(&[1, 2], &[])];
         assert_eq!(standings(claims), Some([Superseded, Current, Current]));
         let claims = [stopped(&[1], &[7]), stopped(&[1], &[7]), stopped(&[1, 2], &[])];
+        assert_eq!(standings(claims), None);
+        let claims = [stopped(&[1], &[7]), stopped(&[], &[]), stopped(&[1, 2], &[])];
         assert_eq!(standings(claims), None);
         let claims = [stopped(&[1, 2], &[]), running(&[1], &[7]), running(&[1], &[7])];
         assert_eq!(standings(claims), Some([Current, Foreign, Foreign]));

@@ -8,7 +8,7 @@
 
 use crate::catch_up::LogPosition;
 use crate::disk::StoredProcesses;
-use crate::duplicate_id::{ProcessHistory, ProcessId, Roster, Verdict};
+use crate::duplicate_id::{Place, ProcessHistory, ProcessId, Roster, Verdict};
 use crate::history::origins_differ;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::store::{LogStore, RaftState, Write};
@@ -327,9 +327,15 @@ impl Peers {
         self.own_voter.lock().expect("nothing panics with the lock")
     }
 
-    /// Whether this process has neither the file nor the place of its member's latest voter.
+    /// Whether this process cannot know that its member's latest voter is dead. The machine's name counts
+    /// only against a copy, since a container may get a new one at each start.
     pub fn is_newcomer(&self) -> bool {
-        self.voter_is_elsewhere() && self.own_voter().is_elsewhere(self.config.id, self.process)
+        let place = match self.voter_is_elsewhere() {
+            true => Place::AddressAndMachine,
+            false if self.config.members.len() > 1 => Place::Address,
+            false => return false,
+        };
+        self.own_voter().is_elsewhere(self.config.id, self.process, place)
     }
 
     pub fn voter_is_elsewhere(&self) -> bool {

@@ -20,8 +20,8 @@ pub struct NoLeader {
 
 impl NoLeader {
     /// What is said of a scheduler that [lacks admission](Self::lacks_admission).
-    pub const NOT_ADMITTED: &str = "has an empty or a copied folder, and may not vote while most schedulers \
-        have no log of their own. Bring back their disks. If those are lost, make sure that the old schedulers \
+    pub const NOT_ADMITTED: &str = "has an empty or copied folder, or a new address, and may not vote while most schedulers \
+        do. Bring back their disks. If those are lost or have moved, make sure that the old schedulers \
         are off, and start the new ones with --force-join, which goes on from the logs that are left";
 }
 

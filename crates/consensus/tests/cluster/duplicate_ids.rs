@@ -80,6 +80,20 @@ fn nor_do_they_if_they_have_copies_of_the_old_folders() {
     });
 }
 
+/// Snapshots of their disks would look the same.
+#[test]
+fn most_members_do_not_vote_at_new_addresses_even_with_the_same_files() {
+    let mut cluster = Cluster::started(3);
+    cluster.commit("before");
+    cluster.await_caught_up();
+    [1, 2].into_iter().for_each(|id| cluster.kill(id));
+    for id in [1, 2] {
+        cluster.start_with(id, |config, at| _ = config.members.insert(id, at.to_string()));
+    }
+    let waits = |id| cluster.member(id).why_no_leader().lacks_admission;
+    eventually("both wait for an operator", || (waits(1) && waits(2)).then_some(()));
+}
+
 #[test]
 fn one_member_may_move_with_a_copy_of_its_folder() {
     let mut cluster = Cluster::started(3);
