@@ -332,7 +332,10 @@ impl Peers {
     pub fn is_newcomer(&self) -> bool {
         let place = match self.voter_is_elsewhere() {
             true => Place::AddressAndMachine,
-            false if self.config.members.len() > 1 => Place::Address,
+            // `--presume-lost` is the operator's word that this disk is as its scheduler left it.
+            false if self.config.members.len() > 1 && self.config.presume_lost.is_empty() => {
+                Place::Address
+            }
             false => return false,
         };
         self.own_voter().is_elsewhere(self.config.id, self.process, place)

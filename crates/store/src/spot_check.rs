@@ -46,7 +46,7 @@ impl Volume {
             let file = File::open(&path)?;
             // The cache would answer for a disk that cannot.
             _ = fadvise(&file, 0, NonZero::new(FOLIO_BYTES), Advice::DontNeed);
-            file.read_at(&mut [0], 0)
+            file.read_exact_at(&mut [0], 0)
         });
         // One that was deleted meanwhile is no loss.
         read.is_err_and(|error| {

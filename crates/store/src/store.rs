@@ -116,8 +116,11 @@ impl Store {
 
     /// How many of the folders that were given have failed.
     pub fn failed_disks(&self) -> usize {
-        let works = |volume: &&Volume| !volume.0.is_last_resort.load(Relaxed);
-        self.0.unopened + self.volumes().len() - self.sound().into_iter().filter(works).count()
+        self.0.unopened + self.volumes().len() - self.working().count()
+    }
+
+    fn working(&self) -> impl Iterator<Item = &Volume> {
+        self.sound().into_iter().filter(|volume| !volume.0.is_last_resort.load(Relaxed))
     }
 
     /// Grows whenever a disk fails or returns.
@@ -341,9 +344,9 @@ impl Store {
         volume.drop_damaged(&Vec::from_iter(replaced));
     }
 
-    /// Whether a disk that is in use has a damaged copy of this blob.
+    /// Whether a disk that has not failed has a damaged copy of this blob.
     pub fn is_damaged_on_a_sound_disk(&self, id: BlobId) -> bool {
-        self.sound().iter().any(|volume| volume.has_damaged(id))
+        self.working().any(|volume| volume.has_damaged(id))
     }
 
     /// Has the damaged copies of a blob [read again](Volume::read_again), until one is sound.

@@ -64,6 +64,15 @@ fn a_blob_that_is_deleted_under_its_worker_is_made_again() {
     until("it is back", || sandbox.names("cluster/worker-1/blobs") == blobs);
 }
 
+#[test]
+fn so_are_blobs_that_were_cut_to_nothing() {
+    let sandbox = two_workers();
+    upload_behind_the_scrub(&sandbox);
+    sandbox.shell("truncate --size 0 cluster/worker-1/blobs/*");
+    let compare = "diff -rq cluster/worker-[12]/blobs 2>&1 || true";
+    until("they are back", || sandbox.shell(compare).is_empty());
+}
+
 /// Rot moves no time. Nor does a second write through a mapping, while its page is still dirty.
 const ROT: &str = "
 import mmap, os, subprocess, time
