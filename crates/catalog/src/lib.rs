@@ -115,6 +115,8 @@ pub struct MetaState {
     pub stand_ins: StandIns,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub stand_in_blobs: StandInBlobs,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    fills: cohort::Fills,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -542,6 +544,9 @@ impl MetaState {
                 if let Some((record, profile)) = unfinished.zip(profile.clone()) {
                     self.profiles.add(&record.spec, profile);
                 }
+                if let Ending::Committed(_) = ending {
+                    self.note_fill(*job);
+                }
                 self.end(*job, ending, report, *unix_ms, provenance)
             }
             Change::Add { dataset, owner, token, absences } => {
@@ -581,6 +586,7 @@ impl MetaState {
                 self.skipped_to = JobId(self.last_job);
                 // Their parts may have been committed in the history that is lost.
                 self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
+                self.spare_unfinished_versions();
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);

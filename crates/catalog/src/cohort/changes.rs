@@ -286,6 +286,9 @@ impl MetaState {
         let (last_job, is_of_an_old_log) = (self.last_job, self.replays(6));
         let twin = if let StoreChange::Head(version) = change { version.twin } else { None };
         let twin = twin.filter(|job| !self.is_outdated(*job));
+        if let StoreChange::Head(_) | StoreChange::Remove = change {
+            self.end_fill(id);
+        }
         let Some(store) = self.stores.get_mut(&id) else {
             if let StoreChange::Open(spec) = change {
                 self.make_store(id, spec);
@@ -413,6 +416,7 @@ impl MetaState {
         if *moves_head {
             store.spec = template(spec);
             store.set_head(self.last_job, Some(version.clone()));
+            self.end_fill(new.store);
         } else {
             store.readers.insert(job, spec.user.clone());
         }

@@ -108,6 +108,14 @@ impl Store {
 }
 
 impl MetaState {
+    /// Follows a cold start. A version that was being made may be an output in the history that is lost, and to
+    /// remove its baseline is not to remove that.
+    pub(crate) fn spare_unfinished_versions(&mut self) {
+        if !self.replays(6) {
+            self.stores.values_mut().for_each(|store| store.traces.outlive_outputs());
+        }
+    }
+
     /// Prepares a backup's stores to carry on, before its unfinished jobs are ended. Those may have committed in
     /// the history that is lost, with members and batches that this one is about to let go of.
     pub(crate) fn restore_stores(&mut self) {

@@ -114,6 +114,7 @@ impl MetaState {
     /// its store's to dispose of.
     pub(crate) fn take_out_of_stores(&mut self, name: &str, fate: Fate) -> bool {
         self.survey_stores(name);
+        self.forget_fill(name);
         let (mut was_version, is_expiry) = (false, fate == Fate::Expired && !self.replays(6));
         for store in self.stores.values_mut() {
             let Resource::Job(job) = Resource::in_catalog(name) else { break };

@@ -12,6 +12,7 @@ mod carving;
 mod changes;
 mod erasure;
 mod files;
+mod fills;
 mod found;
 mod lifetime;
 #[cfg(test)]
@@ -20,6 +21,7 @@ mod traces;
 
 pub use changes::{NewVersion, StoreChange};
 pub use files::{Coverage, MemberKey};
+pub(crate) use fills::Fills;
 pub(crate) use traces::Fate;
 pub use traces::Source;
 

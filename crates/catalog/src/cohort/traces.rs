@@ -99,6 +99,15 @@ impl Traces {
         }
     }
 
+    /// Lets no removal of an output withdraw the runs that have been begun so far.
+    pub fn outlive_outputs(&mut self) {
+        for Trace { state, .. } in self.runs.values_mut() {
+            if let State::Uncommitted(sources) = state {
+                sources.retain(|source| !matches!(source, Source::Output(_)));
+            }
+        }
+    }
+
     /// The members of all runs.
     pub fn members(&self) -> Members {
         self.runs.values().fold(Members::default(), |all, trace| all.union(&trace.members))

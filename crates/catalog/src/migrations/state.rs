@@ -59,6 +59,7 @@ impl Migrate for MetaState {
         let mut datasets = self.datasets.migrate();
         datasets.values_mut().for_each(|entry| mark_operators_files(entry, &self.audit));
         Self::Live {
+            fills: Default::default(),
             cluster: self.cluster,
             last_job: self.last_job,
             cold_start_term: self.cold_start_term,

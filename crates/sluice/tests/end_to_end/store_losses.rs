@@ -218,3 +218,16 @@ fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
     });
     assert_eq!(counters[0], counters[1]);
 }
+
+#[test]
+fn a_new_leader_fills_the_store_after_a_first_night() {
+    let sandbox = Sandbox::with_cluster("--threads 2 --allow-stream");
+    found(&sandbox, &["Ada", "Bea"]);
+    // This job puts the fill off.
+    sandbox.write("endless", "#!/bin/sh\nsleep 1000");
+    sandbox.ok("submit stream --file endless --mapper endless cohort/Ada.sam");
+    sandbox.ok(&format!("run {VARIANTS} -o night data:cohort"));
+    sandbox.signal(&sandbox.leader(), Signal::KILL);
+    sandbox.ok("cancel 1");
+    until("it is full", || sandbox.ok("data ls cohort")["stores"][0]["files"] == 2);
+}

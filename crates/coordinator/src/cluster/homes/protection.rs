@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     /// Those of them that no worker which is up has in its trash either.
-    pub(super) fn missed_members(&self, store: &Store) -> Members {
+    pub fn missed_members(&self, store: &Store) -> Members {
         self.unreadable_where(store, |blob| {
             self.is_only_on(blob, |worker| !self.workers[worker].up)
         })

@@ -229,7 +229,10 @@ impl Night {
         let store = cluster.meta().store_for(&self.spec);
         // Either gives the store members whose files may be gone.
         let is_carving = |store: &Store| {
-            store.to_carve().next().is_some() && cluster.now() - self.started < MAX_UPKEEP_DELAY
+            let originals = Members::from_iter(store.to_carve().map(|(_, member)| member));
+            !originals.is_empty()
+                && cluster.now() - self.started < MAX_UPKEEP_DELAY
+                && !originals.difference(&cluster.missed_members(store)).is_empty()
         };
         if store.is_some_and(|store| is_carving(store) || cluster.may_find_members(store)) {
             return Ok(true);

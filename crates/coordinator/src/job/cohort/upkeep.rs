@@ -12,7 +12,7 @@
 //! that idle, so the first does not wait, the next two wait for only a few seconds, and only a fill waits for ever. That also lets the
 //! outputs' third copies go first, and stands still whenever a user's job runs.
 //!
-//! The wish for a fill is not replicated. If a leader takes it along, the next ordinary job renews it.
+//! A new leader takes up the [fills](sluice_catalog::MetaState::fills) that the catalog has.
 
 use super::steps::{self, Order};
 use super::{Running, append_to, choice, merging, steps_where};
@@ -29,8 +29,8 @@ use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::cohort::{Batch, BatchId, Coverage, MemberKey, Store, StoreChange, StoreId};
 use sluice_protocol::{
-    BasePart, CohortUse, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Program,
-    Refusal, Reuse, Time,
+    BasePart, ErasureWait, JobId, JobReport, JobSpec, MemberId, Members, Program, Refusal, Reuse,
+    Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +42,7 @@ pub(in crate::job) struct Upkeep {
     /// When to go over the stores next.
     look_at: Time,
     fills: Vec<Fill>,
+    has_inherited_fills: bool,
     stores: BTreeMap<StoreId, Tended>,
 }
 
@@ -84,13 +85,11 @@ impl Upkeep {
     /// An ordinary job has committed. Its store is filled, if a later night is likely to gain by that.
     /// Says whether it will be.
     pub fn wish_fill(&mut self, cluster: &Cluster, job: JobId, spec: &JobSpec) -> bool {
-        let CohortUse::Fit(cohort) = &spec.cohort else { return false };
-        if !cohort.is_worth_filling || spec.reuse == Reuse::Pileups || spec.inputs.len() != 1 {
+        if !cluster.meta().is_worth_filling(spec) {
             return false;
         }
         let spec = Arc::new(JobSpec { reuse: Reuse::All, ..spec.clone() });
-        let may_fill = choice::dataset(cluster, &spec)
-            .is_ok_and(|entry| choice::may_write(&spec, &entry.owner));
+        let may_fill = choice::dataset(cluster, &spec).is_ok();
         if may_fill {
             self.fills.retain(|fill| fill.spec.inputs != spec.inputs);
             self.fills.push(Fill { job, spec, is_opened: false });
@@ -180,6 +179,9 @@ impl Upkeep {
         has_nights: bool,
     ) {
         let now = cluster.now();
+        if !std::mem::replace(&mut self.has_inherited_fills, true) {
+            cluster.meta().fills().for_each(|(job, spec)| _ = self.wish_fill(cluster, *job, spec));
+        }
         if has_nights || running.values().any(|job| !job.core.goal.is_background()) {
             self.last_busy = now;
         }
