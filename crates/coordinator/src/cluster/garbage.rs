@@ -28,8 +28,9 @@ use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// The ids of selections begin here, far above all others. So any leader knows one, and that no data set has it.
-const FIRST_SELECTION: u64 = 3 << 62;
+/// No other blob has the id of a selection. So any leader knows one, and that no data set has it. Those of version 6
+/// lay among its stand-ins, and so are set aside like them.
+const SELECTIONS: Range<u64> = 9 << 60..10 << 60;
 
 /// What the workers may have in their trash. They do not say when they empty it.
 #[derive(Default)]
@@ -67,7 +68,7 @@ impl Trash {
 impl Cluster {
     /// A number for a try of an export, which is also the id of any blob that it makes.
     pub fn fresh_export_id(&mut self) -> u64 {
-        FIRST_SELECTION | self.fresh_id()
+        SELECTIONS.start + self.fresh_id() % (SELECTIONS.end - SELECTIONS.start)
     }
 
     /// Takes in the trash of a worker that joins, once its blobs are counted.
@@ -227,7 +228,7 @@ impl Cluster {
         self.was_issued_since_cold_start(id)
             || self.meta.was_removed(id)
             || self.meta.has_expired(id)
-            || id.0 >= FIRST_SELECTION
+            || SELECTIONS.contains(&id.0)
             || self.meta.is_withdrawn_scratch(id)
     }
 
@@ -240,7 +241,7 @@ impl Cluster {
         match last_owner {
             Some(Owner::Catalog) => self.meta.was_removed(id),
             Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
-            _ if id.0 >= FIRST_SELECTION || self.meta.is_withdrawn_scratch(id) => true,
+            _ if SELECTIONS.contains(&id.0) || self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
                     && (self.was_issued_since_cold_start(id)

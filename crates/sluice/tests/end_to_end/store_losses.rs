@@ -231,3 +231,18 @@ fn a_new_leader_fills_the_store_after_a_first_night() {
     sandbox.ok("cancel 1");
     until("it is full", || sandbox.ok("data ls cohort")["stores"][0]["files"] == 2);
 }
+
+#[test]
+fn a_night_is_compared_with_a_version_whose_store_has_other_homes() {
+    let sandbox = Sandbox::with_cluster("--workers 10 --threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    sandbox.ok("admin store-copies 2");
+    night(&sandbox);
+    // Each list of sites gets a store, whose homes are chosen at random.
+    for place in 50..53 {
+        sandbox.write("sites.vcf", format!("c\t{place}\t.\tA\tC\n"));
+        let sites = "--sites sites.vcf --only-sites --deliver changes --since 1";
+        sandbox.ok(&format!("run {VARIANTS} {sites} --overwrite -o sites data:cohort"));
+        assert!(!sandbox.shell("cat sites/changes.tsv").contains("Ada"));
+    }
+}

@@ -199,6 +199,26 @@ impl Cluster {
         self.lacking(id, guest).all(|part| self.senders_of(part.blob).next().is_some())
     }
 
+    /// Hurries these blobs of any store to the worker on which a range is being gathered.
+    pub fn gather_beside(&mut self, store: StoreId, range: Partition, blobs: &[BasePart]) {
+        let guest = self.homes.get(RangeId { store, range }).and_then(|state| state.guest);
+        let Some((worker, until)) = guest else { return };
+        for id in blobs
+            .iter()
+            .filter_map(|part| self.replicas.range_of(part.blob))
+            .collect::<BTreeSet<_>>()
+        {
+            if self.homes.get(id).is_some()
+                && self.homes[id]
+                    .guest
+                    .replace((worker, until))
+                    .is_none_or(|(old, _)| old != worker)
+            {
+                self.replicas.holdings.changed.insert(id);
+            }
+        }
+    }
+
     /// All blobs that a worker holds, of stores or not.
     pub(super) fn held_by(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
         let stores = self.homes.stores.keys();

@@ -254,6 +254,8 @@ impl Stage {
                 continue;
             }
             cx.cluster.gather_for(store, range, &cx.job.program);
+            // A baseline's ledger may lie in another store.
+            cx.cluster.gather_beside(store, range, &blobs);
             cx.reconcile_in(RETRY_DELAY);
             let reason = format!("waiting for a worker that has range {range} of the cohort store");
             if !blobs.iter().all(|blob| sites::is_available(cx.cluster, &cx.job.program, blob)) {
