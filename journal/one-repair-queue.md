@@ -22,6 +22,9 @@ and were copied although their other holders were on their way.
 **Cost.** Work that follows a commit shares the switch with its third copies. In the simulator, with two slots and jobs and uploads back to back beside an isolated worker, the worst
 round took 2.8 s longer than the first. That test's limit had been 1.5 s. It now asks for two copies, so that it measures the isolation alone.
 
+A small second night straight after the first (`second-night --after delivery`, 8 workers, 3 slots of 5 Mbit/s, 20 MB) took 0.71, 0.64 and 0.59 s before, and 0.72, 0.69 and 0.66 s after, in turn.
+That was on a busy host, with lightly optimized builds that also differed in other fixes. The full-size nights and the look-ups have not been timed again.
+
 ## What a stand-in is
 
 It is a blob of the catalog, among whose copies those of its file count. So the code that chooses targets, joins, drains and takes from the trash needs no second version.
