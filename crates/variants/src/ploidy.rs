@@ -31,7 +31,7 @@ const SEXES: TableShape<'static> = TableShape {
 const SEX: TableColumn = &["sex", "gender"];
 /// These titles mark a pedigree, in which 1 is male and 2 is female.
 const PLINK: TableColumn =
-    &["iid", "pat", "patid", "pid", "father", "fatherid", "paternal", "paternalid", "dad", "dadid"];
+    &["iid", "pat", "father", "fatherid", "paternal", "paternalid", "dad", "dadid"];
 
 /// The length of X in some human assemblies, whose pseudoautosomal regions differ.
 const HUMAN_X: [(u64, &str); 4] = [

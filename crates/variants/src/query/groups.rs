@@ -86,8 +86,14 @@ impl Groups {
         Ok(Groups { suffixes, samples: samples.collect(), doubtful: doubtful.collect() })
     }
 
-    /// Sorts these samples into the groups, and warns of those that the table lacks.
-    pub fn of(&self, names: &[&str], warnings: &mut Vec<String>) -> Result<Grouping> {
+    /// Sorts these samples into the groups, and warns of those that the table lacks. If they `are_all` of the
+    /// output's, a line that names none of them may be one of those, misspelt.
+    pub fn of(
+        &self,
+        names: &[&str],
+        are_all: bool,
+        warnings: &mut Vec<String>,
+    ) -> Result<Grouping> {
         if let Some((name, line)) = names.iter().find_map(|name| self.doubtful.get_key_value(*name))
         {
             return Err(Failure::Input(format!(
@@ -102,6 +108,14 @@ impl Groups {
             if unlisted.len() == names.len() {
                 let why = format!("--groups lists none of the samples; spell them like {first}");
                 return Err(Failure::Input(why));
+            }
+            let known = BTreeSet::from_iter(names.iter().copied());
+            let mut lines = self.samples.iter().map(|(sample, _)| sample.as_str());
+            if are_all && let Some(other) = lines.find(|sample| !known.contains(sample)) {
+                return Err(Failure::Input(format!(
+                    "--groups lacks the sample {first}, and has {other}, which is none; correct \
+                     that, or give each sample a line, with an empty cell for no group"
+                )));
             }
             let count = unlisted.len();
             warnings.push(format!("--groups lacks {count} of the samples, such as {first}"));
@@ -141,9 +155,13 @@ fn check_label(label: &str, is_group: impl Fn(&str) -> bool) -> std::result::Res
     }
 }
 
-/// A VCF's fields are named in ASCII, and something of the name must be left.
+/// A VCF's fields are named in ASCII, and something of the name must be left. An accent that is a sign of its own
+/// would make two groups of names that look alike.
 fn check_alphabet(name: &str) -> std::result::Result<(), String> {
-    match name.is_ascii() || name.contains(|sign: char| sign.is_ascii_alphabetic()) {
+    let has_loose_accent = name.contains(|sign| ('\u{300}'..='\u{36f}').contains(&sign));
+    match name.is_ascii()
+        || !has_loose_accent && name.contains(|sign: char| sign.is_ascii_alphabetic())
+    {
         true => Ok(()),
         false => Err(format!("{name} cannot be part of a field's name; spell it with A to Z")),
     }
