@@ -1,5 +1,7 @@
 # A `stream` command that fails, fails the job
 
+The options that were chosen here changed sound scripts, and [traps have replaced them](watching-shells.md).
+
 ## The problem
 
 A mapper such as `cat >f; nosuchtool f >g; cat g` gave an empty output with status 0, and "command not found" was dropped. Only the command line itself had

@@ -4,8 +4,10 @@
 #
 # Each new process or thread takes the next id. So there have never been more than were counted once,
 # plus the ids that were taken since. Only builtins are used, so that looking takes no id.
-command=$1 share=$2 sure=$3 ceiling=$4 rest=$5 strict=$7
+command=$1 share=$2 sure=$3 ceiling=$4 rest=$5
 exec {verdict}>&"$6"- {input}<&0 {output}>&1
+# The command's shells report a failure through /proc/1/fd/8.
+exec 8>&"$verdict"
 [[ $ceiling ]] && ulimit -u "$ceiling" 2>/dev/null
 read -r ids </proc/sys/kernel/pid_max || exit
 
@@ -16,14 +18,11 @@ read -r || exit
 exec 9<&-
 
 # When this script ends, the kernel kills everything in the sandbox, so `cat` stays until every process
-# has closed the output. Options that are given in the environment reach every bash below, too.
+# has closed the output. The remaining arguments are variables for the command.
 set -o pipefail
-[[ $strict ]] && options=(SHELLOPTS=errexit:pipefail BASHOPTS=inherit_errexit)
-# `sh` reads no options there, and `sh FILE` ignores those in the file's first line.
-[[ $strict ]] && options+=('BASH_FUNC_sh%%=() { command sh -e "$@"; }')
 exec {running}< <(
-    { /usr/bin/env "${options[@]}" /bin/bash -c "$command" | /bin/cat; } \
-        <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&-
+    { /usr/bin/env "${@:7}" /bin/bash -c "$command" | /bin/cat; } \
+        <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&- 8>&-
     exit
 )
 

@@ -2,6 +2,8 @@
 
 use super::machine;
 use sluice_mapreduce::Host;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -96,6 +98,10 @@ impl Room {
 
     pub fn free_bytes(&self) -> u64 {
         free_bytes(&self.folder)
+    }
+
+    pub fn holds(&self, file: &Metadata) -> bool {
+        self.folder.metadata().is_ok_and(|it| it.dev() == file.dev())
     }
 }
 

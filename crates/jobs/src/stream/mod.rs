@@ -5,20 +5,25 @@
 //! reducer reads a partition's records, sorted, and prints the part. All of them run
 //! in a [sandbox].
 //!
-//! A command has failed if its status says so, and bash is told to stop at the first one that fails.
-//! What a command writes to standard error is passed on to the user, and is never interpreted.
+//! A command has failed if its status says so, if one of its [shells] has met a failure that the script
+//! does not test, or if it has gone on after one of the disk's [refusals].
 
+mod allocations;
 mod limits;
 mod machine;
 mod memory;
+mod refusals;
 mod sandbox;
 mod script;
+mod shells;
 mod shipped;
 mod watch;
 
 use limits::Shares;
+use refusals::Quotable;
 use script::Launcher;
 use serde::{Deserialize, Serialize};
+use shells::Shells;
 use shipped::Shipped;
 use sluice_mapreduce::*;
 use sluice_protocol::MapOutputId;
@@ -55,7 +60,7 @@ pub struct Stream {
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     hang_timeout: u32,
-    /// Let bash go on after a command has failed: run it without errexit and pipefail. RISK: an error
+    /// Let a script go on after one of its commands has failed. RISK: an error
     /// in a script can then give a short answer, with status 0
     // Lets a script run that expects some of its commands to fail; nothing else is gained. It is off
     // since a missing program would pass for an empty answer. Turn it on for a script that checks
@@ -70,7 +75,7 @@ pub struct Stream {
 impl JobFactory for Stream {
     const NAME: &'static str = "stream";
     const ABOUT: &'static str = "Run any programs as mapper and reducer, over tab-separated lines";
-    const REVISION: u32 = 2;
+    const REVISION: u32 = 3;
     const RUNS_PROGRAMS: bool = true;
 
     fn prepare(&mut self) -> Result<()> {
@@ -86,10 +91,11 @@ impl JobFactory for Stream {
                     .into(),
             ));
         }
-        let is_strict = !self.lenient_shell;
+        let mut quotable = Quotable::new(!self.lenient_shell);
         let launcher = Launcher {
-            shipped: self.shipped.unpack(&host.folder, is_strict)?,
-            is_strict,
+            shipped: self.shipped.unpack(&host.folder, &mut quotable)?,
+            quotable,
+            shells: (!self.lenient_shell).then(|| Shells::unpack(&host.folder)).transpose()?,
             warnings: Default::default(),
             // A root may lie among the system's programs, such as in /opt.
             secrets: (host.private.iter())

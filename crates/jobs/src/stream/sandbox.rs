@@ -7,9 +7,11 @@
 //!
 //! Where the sandbox cannot be made, the command is not run. There is no weaker fallback.
 
+use super::allocations::Allocations;
 use super::limits::{self, Room, Shares};
 use super::machine::Machine;
 use super::memory::Scale;
+use super::shells::{self, Shells};
 use super::watch::{Verdict, Watch, Writes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -25,7 +27,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 /// Where a command finds the files that were shipped with its job.
@@ -66,6 +68,8 @@ pub struct Mounts<'a> {
     pub shared_memory: &'a Path,
     /// Appears read-only at [`SHIPPED`].
     pub shipped: &'a Path,
+    /// What watches its scripts for failures, if anything is to.
+    pub shells: Option<&'a Shells>,
     /// Files and folders to hide even if they lie among the system's programs.
     pub hidden: &'a [PathBuf],
 }
@@ -76,20 +80,24 @@ pub struct Sandbox {
     pub stdout: Option<ChildStdout>,
     pub stderr: Option<ChildStderr>,
     pub watch: Arc<Watch>,
+    /// After the end: how a command within the script has failed, as the rest of a sentence.
+    pub failure: Option<String>,
     bwrap: Child,
     guard: Guard,
     /// Where process 1 says why it has ended the command.
     verdict_of_init: PipeReader,
-    /// It ends with the sandbox, and says why the command's answer cannot be trusted.
-    watcher: Option<JoinHandle<Option<Verdict>>>,
+    watcher: Option<Observer>,
+    judge: Option<Observer>,
 }
 
+/// A thread that ends with the sandbox, and says why the command's answer cannot be trusted.
+type Observer = JoinHandle<Option<Verdict>>;
+
 impl Sandbox {
-    /// Starts `command` under bash, with `errexit` and `pipefail` if it `is_strict`. Of the
-    /// environment, it gets only `variable` and a few basics. It is killed if this thread ends.
+    /// Starts `command` under bash. Of the environment, it gets only `variable` and a few basics.
+    /// It is killed if this thread ends.
     pub fn start(
         command: &str,
-        is_strict: bool,
         variable: (&str, &str),
         mounts: &Mounts<'_>,
         shares: Shares,
@@ -105,10 +113,10 @@ impl Sandbox {
         bwrap.args(["--seccomp", &filter.as_raw_fd().to_string()]);
         // Under this name, the time that process 1 spends in looking is not taken for progress.
         let shell = format!("/{WATCH_THREAD}");
-        bwrap.args(["--symlink", "/bin/bash", &shell, "--remount-ro", "/"]);
+        bwrap.args(["--symlink", shells::BASH, &shell, "--remount-ro", "/"]);
         bwrap.args(["--", &shell, "-c", INIT, "bash", command]).args(shares.for_init());
         bwrap.arg(verdict_writer.as_raw_fd().to_string());
-        bwrap.args(is_strict.then_some("strict")).envs([variable]);
+        bwrap.args(mounts.shells.map(|_| shells::VARIABLE)).envs([variable]);
         bwrap.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         bwrap.process_group(guard.group().as_raw_pid());
         let open = open_descriptors();
@@ -132,16 +140,18 @@ impl Sandbox {
         // SAFETY: between fork and exec, the closure only makes system calls, the last three of
         // which let bubblewrap inherit the pipes. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
-        let (mut child, watch) = spawn(bwrap, shares)?;
+        let (mut child, watch, judge) = spawn(bwrap, shares, room.clone())?;
         let mut sandbox = Sandbox {
             stdin: child.stdin.take(),
             stdout: child.stdout.take(),
             stderr: child.stderr.take(),
             watch,
+            failure: None,
             bwrap: child,
             guard,
             verdict_of_init,
             watcher: None,
+            judge: Some(judge),
         };
         sandbox.handshake(info, room)?;
         Ok(sandbox)
@@ -150,9 +160,17 @@ impl Sandbox {
     /// Waits for the command's end, and returns its status as a shell would. Only then is it certain
     /// that the watch has no verdict.
     pub fn wait(&mut self) -> io::Result<i32> {
-        if let Some(watcher) = self.watcher.take() {
-            let trouble = watcher.join().map_err(|_| io::Error::other("its watch has failed"))?;
-            match io::read_to_string(&self.verdict_of_init)?.trim_end() {
+        if let (Some(watcher), Some(judge)) = (self.watcher.take(), self.judge.take()) {
+            let join =
+                |it: Observer| it.join().map_err(|_| io::Error::other("its watch has failed"));
+            let trouble = join(judge)?.or(join(watcher)?);
+            let mut said = Vec::new();
+            self.verdict_of_init.read_to_end(&mut said)?;
+            let said = String::from_utf8_lossy(&said);
+            let (failures, of_init): (Vec<_>, Vec<_>) =
+                said.lines().partition(|line| line.starts_with("failed "));
+            self.failure = failures.first().map(|line| line.to_string());
+            match of_init.concat().as_str() {
                 "" => trouble.into_iter().for_each(|it| self.watch.stop(it)),
                 "excess" => self.watch.stop_for_processes(),
                 _ => self.watch.stop(Verdict::Doubt(
@@ -161,7 +179,8 @@ impl Sandbox {
             }
         }
         let status = self.bwrap.wait()?;
-        Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)))
+        let status = status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0));
+        Ok(if self.failure.is_some() { 1 } else { status })
     }
 
     /// Waits until the sandbox is made, takes hold of its process 1, and lets the command start.
@@ -224,15 +243,37 @@ fn heed_all_signals() {
     }
 }
 
-/// Starts bubblewrap, and closes this process's ends of the pipes that it inherits.
-fn spawn(mut bwrap: Command, shares: Shares) -> io::Result<(Child, Arc<Watch>)> {
-    let mut child = bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
-    drop(bwrap);
-    let pid = Pid::from_child(&child);
-    let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
-        let _ = child.kill().and_then(|()| child.wait());
+/// Starts bubblewrap from a thread of its own, which passes on the filter for [`Allocations`] and then
+/// judges them. The end of that thread would kill bubblewrap, so it stays for as long.
+fn spawn(
+    mut bwrap: Command,
+    shares: Shares,
+    room: Room,
+) -> io::Result<(Child, Arc<Watch>, Observer)> {
+    let start = move || {
+        let mut child =
+            bwrap.spawn().map_err(|error| io::Error::other(format!("bwrap: {error}")))?;
+        drop(bwrap);
+        let pid = Pid::from_child(&child);
+        let exit = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
+            let _ = child.kill().and_then(|()| child.wait());
+        })?;
+        io::Result::Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
+    };
+    let (report, started) = mpsc::channel();
+    let judge = thread::Builder::new().spawn(move || {
+        let allocations = Allocations::of_this_thread(&room);
+        let outcome = start();
+        let watch = outcome.as_ref().ok().map(|(_, watch)| watch.clone());
+        let release = || drop(report.send(outcome));
+        let Some(watch) = watch else {
+            release();
+            return None;
+        };
+        allocations.judge(&watch, &room, release)
     })?;
-    Ok((child, Arc::new(Watch::new(pid.as_raw_pid(), exit, shares))))
+    let (child, watch) = started.recv().map_err(io::Error::other)??;
+    Ok((child, watch, judge))
 }
 
 /// A process that kills the sandbox if this one dies, at whatever moment. Bubblewrap's parent-death signals
@@ -281,6 +322,8 @@ fn bubblewrap(mounts: &Mounts<'_>) -> Command {
     for path in settings_of_java() {
         bind_system_path(&mut bwrap, &path, &hidden);
     }
+    bwrap.args(["--ro-bind", "/bin/bash", shells::BASH]);
+    mounts.shells.inspect(|shells| shells.mount(&mut bwrap));
     bwrap.arg("--ro-bind").arg(mounts.shipped).arg(SHIPPED);
     bwrap.arg("--bind").arg(mounts.home).arg("/tmp");
     // What it put in a tmpfs would be memory that belongs to no process.

@@ -2,7 +2,9 @@
 //! hang. Afterwards the command is killed with everything that it started.
 
 use super::limits::{Room, Shares};
+use super::refusals::Quotable;
 use super::sandbox::{Mounts, SHIPPED, Sandbox};
+use super::shells::Shells;
 use super::watch::Verdict;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sluice_mapreduce::{AFTER_A_PAUSE, Failure, Result, TempFolder, Workspace, disk, unwritable};
@@ -17,14 +19,17 @@ const CHUNK_BYTES: usize = 64 << 10;
 const STDERR_TAIL_BYTES: usize = 2 << 10;
 /// And how much into a warning.
 const WARNED_BYTES: usize = 300;
-/// The status that a shell gives a program which SIGPIPE has killed.
-const BROKEN_PIPE: i32 = 141;
+/// For a script that works in a terminal, and fails here.
+const ADVICE: &str = " (where a failure is expected, test it with `if` or `||`, as in \
+    `{ grep WORD || test $? = 1; } | sort`, or give --lenient-shell)";
 
 /// What all of a job's commands share.
 pub struct Launcher {
     pub shipped: TempFolder,
-    /// Whether bash stops at the first command that fails.
-    pub is_strict: bool,
+    /// From the shipped files.
+    pub quotable: Quotable,
+    /// None if scripts may go on after a failure.
+    pub shells: Option<Shells>,
     /// The standard error of the commands that have succeeded, until it is taken.
     pub warnings: Arc<Mutex<Vec<String>>>,
     pub secrets: Vec<PathBuf>,
@@ -55,21 +60,30 @@ impl Launcher {
             .map_err(disk(home))?;
         }
         let room = Room::of(&workspace.folder);
-        let mounts = Mounts { home, shared_memory, shipped, hidden: &self.secrets };
+        let mounts = Mounts {
+            home,
+            shared_memory,
+            shipped,
+            shells: self.shells.as_ref(),
+            hidden: &self.secrets,
+        };
         // Another try may find a worker that can make a sandbox, or this one may recover.
-        let sandbox =
-            Sandbox::start(command, self.is_strict, variable, &mounts, self.shares, room.clone());
+        let sandbox = Sandbox::start(command, variable, &mounts, self.shares, room.clone());
         let sandbox = sandbox.map_err(|error| {
             Failure::Retryable(format!(
                 "{who} was not run, because this machine cannot make a sandbox for it ({error}); \
                  `stream` needs bubblewrap 0.8 or later, and permission to make user namespaces"
             ))
         })?;
+        let mut quotable = self.quotable.clone();
+        quotable.add(command.as_bytes());
         Ok(Script {
             who,
             sandbox,
             timeout: self.timeout,
             stderr_tail: Vec::new(),
+            has_told_of_refusal: false,
+            quotable,
             warnings: self.warnings.clone(),
             room,
             folder,
@@ -87,6 +101,10 @@ pub struct Script {
     sandbox: Sandbox,
     timeout: Duration,
     stderr_tail: Vec<u8>,
+    /// The watch misses a quota, and a request for more room than there is. But a program that goes
+    /// on after an error seldom keeps its tools from reporting it.
+    has_told_of_refusal: bool,
+    quotable: Quotable,
     warnings: Arc<Mutex<Vec<String>>>,
     room: Room,
     folder: TempFolder,
@@ -110,13 +128,18 @@ impl Script {
                 return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
             (Some(Verdict::Trouble(why)), Ok(status)) => {
-                format!("failed with status {status}. It {why}")
+                format!("{}. It {why}", self.failure(status))
+            }
+            (None, Ok(0)) if self.has_told_of_refusal => {
+                let why = "said that it had no room for a write (\"No space left\" or a quota), and \
+                    went on; if it copes with that, keep the report off its standard error";
+                return Err(Failure::Damaged(format!("{} {why}{when}", self.who)));
             }
             (None, Ok(0)) => {
                 self.pass_on_stderr();
                 return Ok(());
             }
-            (None, Ok(status)) => format!("failed with status {status}{}", self.advice(status)),
+            (None, Ok(status)) => self.failure(status),
             (_, Err(Ok(failure))) => return Err(failure),
             (_, Err(Err(error))) if error.kind() == io::ErrorKind::TimedOut => {
                 format!(
@@ -133,16 +156,16 @@ impl Script {
         }))
     }
 
-    /// Explains the two ways in which a script that works in a terminal fails here without a word.
-    fn advice(&self, status: i32) -> &'static str {
-        match status {
-            BROKEN_PIPE => {
-                " (a broken pipe: write `sed -n 1,10p` in place of `head`, or give --lenient-shell)"
+    fn failure(&self, status: i32) -> String {
+        match &self.sandbox.failure {
+            Some(refusal) if refusal.starts_with("failed since") => {
+                format!("{refusal} (see --lenient-shell)")
             }
-            1 if self.stderr_tail.is_empty() => {
-                " (so does a `grep` that finds nothing: write `grep WORD || test $? = 1`)"
+            Some(failure) => format!("{failure}{ADVICE}"),
+            None if status == 1 && self.stderr_tail.is_empty() => {
+                format!("failed with status 1{ADVICE}")
             }
-            _ => "",
+            None => format!("failed with status {status}"),
         }
     }
 
@@ -186,6 +209,7 @@ impl Script {
                 while more_input && input.len() < CHUNK_BYTES {
                     more_input = feed(&mut input).map_err(io::Error::other)?;
                 }
+                self.quotable.add(&input);
                 stdin.take_if(|_| input.is_empty());
             }
 
@@ -223,7 +247,10 @@ impl Script {
                 out.write_all(read_or_close(stdout, &mut chunk)?).map_err(failed)?;
             }
             if has_stderr {
+                let seen_bytes = self.stderr_tail.len();
                 self.stderr_tail.extend_from_slice(read_or_close(stderr, &mut chunk)?);
+                self.has_told_of_refusal |=
+                    self.quotable.is_reported_in(&self.stderr_tail, seen_bytes);
                 self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
             }
             if is_over {

@@ -1,5 +1,6 @@
 //! The files that travel to the workers inside a job's options.
 
+use super::refusals::Quotable;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::{Failure, Result, TempFolder, disk};
@@ -12,11 +13,6 @@ use std::path::{Path, PathBuf};
 
 /// Every worker holds the options in memory, outside its budget.
 const MAX_BYTES: u64 = 8 << 20;
-
-/// In dash, braces are not expanded and `echo` takes escapes. This ends within the script's second line,
-/// so that errors have the right numbers. `sh FILE` passes over it.
-const BASH_AS_DASH: &[u8] =
-    b"#!/bin/bash\n[ -z \"$BASH\" ] || { set +B; echo() { builtin echo -e \"$@\"; }; }; ";
 
 /// Contents in base64, by name.
 #[derive(Default, Serialize, Deserialize)]
@@ -49,9 +45,8 @@ impl Shipped {
     }
 
     /// Writes the files, all executable, to a new folder within `parent`. It does not trust their
-    /// names. Bash takes its options from the environment, but dash does not, and has no `pipefail`. So
-    /// if the shell `is_strict`, a script for `sh` is given to bash.
-    pub fn unpack(&self, parent: &Path, is_strict: bool) -> Result<TempFolder> {
+    /// names.
+    pub fn unpack(&self, parent: &Path, quotable: &mut Quotable) -> Result<TempFolder> {
         let folder = TempFolder::create("shipped-", parent)?;
         for (name, contents) in &self.0 {
             let invalid = || Failure::Fatal(format!("the shipped file {name:?} is not valid"));
@@ -61,12 +56,10 @@ impl Shipped {
             {
                 return Err(invalid());
             }
-            let mut contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
-            if is_strict
-                && !is_sh_bash()
-                && let Some(script) = script_for_sh(&contents)
-            {
-                contents = [BASH_AS_DASH, script].concat();
+            let contents = BASE64_STANDARD.decode(contents).map_err(|_| invalid())?;
+            // A compiled program holds the texts of errors in order to report them.
+            if !contents.contains(&0) {
+                quotable.add(&contents);
             }
             let path = folder.path().join(name);
             let file = fs::File::options().write(true).create_new(true).mode(0o700).open(&path);
@@ -74,17 +67,6 @@ impl Shipped {
         }
         Ok(folder)
     }
-}
-
-fn is_sh_bash() -> bool {
-    fs::canonicalize("/bin/sh").is_ok_and(|program| program.ends_with("bash"))
-}
-
-/// What follows the first line, if that names `sh` and gives it no option.
-fn script_for_sh(contents: &[u8]) -> Option<&[u8]> {
-    let (first, rest) = contents.split_at(memchr::memchr(b'\n', contents)? + 1);
-    let program = first.strip_prefix(b"#!")?.trim_ascii();
-    matches!(program, b"/bin/sh" | b"/usr/bin/sh" | b"/usr/bin/env sh").then_some(rest)
 }
 
 #[cfg(test)]
@@ -99,7 +81,10 @@ mod tests {
             let path = folder.path().join(&name);
             assert_eq!(fs::write(&path, "").map_err(disk(&path)).unwrap_err().blame(), Blame::Job);
             let shipped = Shipped([(name, String::new())].into());
-            assert!(matches!(shipped.unpack(folder.path(), true), Err(Failure::Fatal(_))));
+            assert!(matches!(
+                shipped.unpack(folder.path(), &mut Quotable::default()),
+                Err(Failure::Fatal(_))
+            ));
         }
     }
 }

@@ -4,4 +4,5 @@ mod fixture;
 mod kmers;
 mod sort;
 mod stream;
+mod stream_shells;
 mod wordcount;

@@ -123,7 +123,9 @@ fn a_shipped_script_for_sh_fails_with_its_pipeline_and_otherwise_prints_what_it_
 #[test]
 fn a_script_that_fails_without_a_word_is_told_what_to_write() {
     let fixture = with_one_line();
-    for (mapper, advice) in [("yes | head -1", "sed -n"), ("grep absent", "test $? = 1")] {
+    for (mapper, advice) in
+        [("grep absent | sort", "test $? = 1; } | sort"), ("grep absent", "test $? = 1")]
+    {
         let why = failure_message(&fixture, &["--mapper", mapper]);
         assert!(why.contains(advice), "{mapper}: {why}");
     }

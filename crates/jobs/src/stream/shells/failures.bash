@@ -1,0 +1,276 @@
+# Every bash in a sandbox reads this before its script. It sets traps that look for a failure which the
+# script has not tested, and that then end the whole try. The script sees no other status, and runs no
+# other commands, so a script that is let finish has computed what it would anywhere.
+#
+# The traps run under the script's own options, functions and IFS. They leave `$_` and BASH_REMATCH alone.
+
+# The system's own scripts are judged by their status, like its other programs.
+[[ ! -v BASH_EXECUTION_STRING && $0 == ?(/usr)/@(bin|sbin|lib|share)/* && ${0##*/} != @(bash|sh|dash) ]] && return
+
+# Takes a status and a command. Process 1 holds the pipe for verdicts, and outlives the signal.
+__sluice_fail() {
+    builtin printf 'failed with status %s in `%.300s`%s\n' "$1" "${2//$'\n'/ }" "${3-}" >/proc/1/fd/8
+    builtin kill -KILL 0
+}
+
+# Whether the status $1 of the command $2 means "no", rather than that something went wrong.
+__sluice_is_answer() {
+    local __words=$2
+    while [[ $__words == +([[:word:]])=*' '* && $__words != +([[:word:]])=?(\")'$('* ]]; do __words=${__words#* }; done
+    [[ $__words != +([[:word:]])=?(\")'$('* ]] || __words=${__words#*'('}
+    # A look at a file or for a program, whose complaint is thrown away.
+    [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
+        $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd)' '|*' --'@(version|help)' ')* ]] && return 0
+    [[ $1 == 1 ]] || return 1
+    case ${__words%% *} in
+    '[' | '[[' | '(('* | test | let | false | read | return | command | type | hash | kill | shift | getopts) ;;
+    *grep | rg | cmp | diff | expr | which) ;;
+    *) return 1 ;;
+    esac
+}
+
+# Sets `__sluice_where` to a letter for each place where the script has the command $1: `p` before `|`,
+# `t` in a condition, `o` before `||`, `c` before `&&`, `b` before `&`, `l` last in a block, and `a` elsewhere.
+# Bash prints a script with each list on one line, and with each command as it is in BASH_COMMAND.
+__sluice_find() {
+    local __key="$__sluice_file $1" __text __before __after
+    __sluice_where=${__sluice_places[$__key]-}
+    [[ ! ${__sluice_places[$__key]+known} ]] || return 0
+    [[ ${__sluice_texts[/$__sluice_file]+known} ]] || __sluice_texts[/$__sluice_file]=$(
+        if [[ -f $__sluice_file && $__sluice_file != /sluice/command ]]; then __text=$(<"$__sluice_file"); else __text=$__sluice_script; fi
+        BASH_ENV= /sluice/bash --pretty-print -O extglob /dev/stdin <<<"$__text" || :
+    )
+    __text=${__sluice_texts[/$__sluice_file]}
+    while [[ $1 && $__text == *"$1"* ]]; do
+        __before=${__text%%"$1"*}
+        __text=${__text:${#__before}+${#1}}
+        __before=${__before: ${#__before} > 999 ? -999 : 0} __after=${__text:0:999}
+        __before=${__before##*$'\n'} __after=${__after%%$'\n'*}
+        [[ $__before != *[![:space:]\(\`] && $__after == ?([\;\)\`]*|' '[\|\&\)\}]*) ]] || continue
+        __before=${__before##*'; '} __after=${__after%%'; '*}
+        if [[ $__after == ' | '* ]]; then
+            __sluice_where+=p
+        elif [[ $__after == ' &'?([!\&]*) ]]; then
+            __sluice_where+=b
+        elif [[ $__after == *' || '* ]]; then
+            __sluice_where+=o
+        elif [[ " $__before" == *' '@(if|elif|while|until|!)' '* ]]; then
+            __sluice_where+=t
+        elif [[ $__after == ' && '* ]]; then
+            __sluice_where+=c
+        elif [[ "${__text:0:80} " == *([\;[:space:]])?([\)\}]*|@(fi|done|esac|else|elif|then|do)[![:word:]]*) || $__text == *([[:space:]])';;'* ]]; then
+            __sluice_where+=l
+        else
+            __sluice_where+=a
+        fi
+    done
+    __sluice_places[$__key]=$__sluice_where
+}
+
+# Judges the status $1 of the last command at the depth of calls $2. ERR is silent before `&&`, and all
+# through a block that is tested.
+__sluice_judge_command() {
+    [[ $__sluice_lax != *e* && ! $__sluice_failed ]] || return 0
+    # After a function, the status is that of its last command, and the place is that of the call.
+    local __command=${__sluice_at_depth[$2]-}
+    (($2 <= __sluice_depth)) && [[ $__command != @(for|case|select)' '* ]] || return 0
+    ! declare -F -- "${__sluice_last%% *}" >/dev/null || return 0
+    # Under `set -e`, dash would end a condition's substitution here, and bash would not.
+    [[ ${__sluice_is_dash-} && -o errexit && $BASHPID != "$$" ]] || ! __sluice_is_answer "$1" "$__sluice_last" || return 0
+    __sluice_find "$__command"
+    # A status stays while a pipeline is started.
+    [[ $__sluice_where != *p* || $1 != "${__sluice_judged##* }" ]] || return 0
+    [[ $__sluice_where != *c* ]] || __sluice_fail "$1" "$__command && ..."
+    [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
+}
+
+# Judges the statuses of a pipeline whose last command has succeeded. Status 141 is no failure: that
+# command's reader had all that it wanted.
+__sluice_judge_pipeline() {
+    local __status __at=$((__sluice_steps - $#))
+    if [[ $* == "$__sluice_judged" ]]; then
+        # The statuses stay the same until another command has ended.
+        __sluice_find "${__sluice_recent[(__sluice_steps - 1) & 31]-} | $__sluice_last"
+        [[ $__sluice_where && $__sluice_where != *[bp]* ]] || return 0
+    fi
+    for __status; do
+        __at=$((__at + 1))
+        [[ $__status == @(0|141) ]] && continue
+        __sluice_find "$__sluice_last"
+        # Without pipefail the script's test never sees this status, so it excuses only a "no".
+        { [[ -o pipefail ]] || __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}"; } &&
+            [[ $__sluice_where == *[to]* || $__sluice_lax == *e* ]] ||
+            __sluice_fail "$__status" "$__sluice_last" " or its pipeline, whose statuses were $*"
+    done
+}
+
+# Judges the background jobs that have ended, or with "all" waits for each.
+__sluice_reap() {
+    local __job __status
+    for __job in "${!__sluice_jobs[@]}"; do
+        [[ $1 == all || ! -e /proc/$__job ]] || continue
+        builtin wait "$__job" && __status=0 || __status=$?
+        [[ $__status == @(0|141) || $__sluice_lax == *e* || ($__status -gt 128 && $__sluice_lax == *k*) ]] ||
+            __sluice_fail "$__status" "${__sluice_jobs[__job]} &"
+        unset '__sluice_jobs[__job]'
+    done
+}
+
+# A job that is waited for by its number gives its status to the script. A bare `wait` drops them all.
+wait() {
+    {
+        local __sluice_job
+        (($#)) || __sluice_reap all
+        for __sluice_job; do [[ $__sluice_job != +([0-9]) ]] || unset '__sluice_jobs[__sluice_job]'; done
+    } 2>/dev/null
+    builtin wait "$@" && return 0
+    set -- "$?" "${__sluice_job-}"
+    # This may be a status that only our pipefail has brought here, which the script must not act on.
+    if [[ $__sluice_lax == *b* && ($2 != +([0-9]) || ${__sluice_piped[$2]-}) ]]; then
+        (($1 != 141)) || return 0
+        [[ $1 -gt 128 && $__sluice_lax == *k* ]] || __sluice_fail "$1" '... | ... &'
+    fi
+    return "$1"
+}
+
+# A missing program is no answer to a condition, unless the script shows that it is only trying.
+command_not_found_handle() {
+    builtin printf '%s: line %s: %s: command not found\n' "$0" "${BASH_LINENO[0]}" "$1" >&2
+    __sluice_find "$__sluice_last" 2>/dev/null
+    [[ /dev/stderr -ef /dev/null || $__sluice_lax == *e* ]] ||
+        [[ $__sluice_where == +(o) ]] || __sluice_fail 127 "$1"
+    return 127
+}
+
+# What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
+__sluice_look() {
+    local IFS=' ' __is_new=
+    set -- "${*:2}" "$1"
+    if [[ $__sluice_lax == *B* ]]; then
+        set +o pipefail
+        __sluice_lax=${__sluice_lax//[bB]/}b __sluice_piped[${!:-0}]=yes
+    fi
+    if [[ $__sluice_pid != "$BASHPID" ]]; then
+        __is_new=yes __sluice_pid=$BASHPID __sluice_jobs=() __sluice_newest=${!-} __sluice_outer=$__sluice_last
+        trap -- "${__sluice_traps[EXIT]}" EXIT
+    fi
+    if [[ $__sluice_failed && $BASH_COMMAND != @("$__sluice_seen"|exit|'exit $?'|': __sluice_end') ]]; then
+        __sluice_fail "$__sluice_failed" "$__sluice_culprit"
+    fi
+    if [[ $__sluice_newest != "${!-}" ]]; then
+        __sluice_newest=$!
+        local __job
+        __job=$(builtin jobs -l %+ || :)
+        # Process substitutions are not listed.
+        [[ $__job != *" $! "* ]] || __sluice_jobs[$!]=${__job##*'  '}
+    fi
+    if [[ ${1##* } != @(0|141) ]]; then
+        [[ $__is_new && $1 == "$__sluice_judged" ]] || __sluice_judge_command "${1##* }" "$2"
+    elif [[ $1 == *[1-9]* && $__sluice_lax != *p* ]]; then
+        __sluice_judge_pipeline $1
+    fi
+    __sluice_judged=$1
+    if [[ $__sluice_last == 'trap '* ]]; then
+        local __name
+        for __name in ERR EXIT; do
+            eval "set -- $(trap -p "$__name")"
+            [[ ${3-} != *__sluice_* ]] || continue
+            [[ ${3:--} != - ]] || set --
+            [[ $__name$# != ERR4 ]] || __sluice_lax+=t
+            [[ $__name$# != EXIT4 ]] || __sluice_lax+=x
+            trap -- "${__sluice_traps[$__name]}"$'\n'"${3-}" "$__name"
+        done
+    fi
+    # A job keeps the option that it began with, and nothing else tells of a pipeline in the background.
+    if [[ $__sluice_has_jobs && ! -o pipefail && $__sluice_lax != *[ep]* ]]; then
+        __sluice_find "| $BASH_COMMAND"
+        [[ $__sluice_where != *b* || $__sluice_where == +(b) ]] || __sluice_find "$__sluice_last | $BASH_COMMAND"
+        [[ $__sluice_where != +(b) ]] || { set -o pipefail && __sluice_lax+=B; }
+    fi
+    case "$BASH_COMMAND " in
+    'trap ' | 'trap -p '* | 'trap '*' DEBUG ' | 'trap '*' RETURN ')
+        builtin echo 'failed since it lists its traps or sets one for DEBUG or RETURN, which only a lenient shell may' >/proc/1/fd/8
+        builtin kill -KILL 0
+        ;;
+    'kill '*) __sluice_lax=${__sluice_lax//k/}k ;;
+    'set '*)
+        [[ ! ${__sluice_is_dash-} || $BASH_COMMAND != *' -'@(*([a-z])x*|*([a-z])'o xtrace'*) ]] || __sluice_hide_from_trace
+        [[ $BASH_COMMAND != *' +'@(*([a-z])e*|'o errexit'*) ]] || __sluice_lax+=e
+        [[ $BASH_COMMAND != *' -'@(*([a-z])e*|'o errexit'*) ]] || __sluice_lax=${__sluice_lax//e/}
+        [[ $BASH_COMMAND != *' +'*([a-z])'o pipefail'* ]] || __sluice_lax+=p
+        [[ $BASH_COMMAND != *' -'*([a-z])'o pipefail'* ]] || __sluice_lax=${__sluice_lax//p/}
+        ;;
+    esac
+    __sluice_usual="2 0 $BASHPID ${!-}"
+    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs && $BASH_COMMAND != 'trap '* ]] || __sluice_usual=
+}
+
+# Runs before each command, with PIPESTATUS and then `$_`, which is thereby restored.
+__sluice_step() {
+    [[ ${BASH_SOURCE[1]-} != /sluice/scripts/* ]] || return 0
+    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap)' '* ]] ||
+        __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
+    __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
+        __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
+}
+
+# A subshell's status is often dropped. That of a whole script goes to its caller, which may test it, so
+# there the failure counts only once the script goes on. The status is kept for the script's own trap.
+__sluice_error() {
+    [[ ${BASH_SOURCE[1]-} == /sluice/scripts/* ]] && return "$1"
+    [[ ($1 == 141 || $__sluice_lax == *e*) && $__sluice_lax != *t* ]] && return "$1"
+    ((BASHPID == $$)) || __sluice_fail "$1" "$__sluice_last"
+    __sluice_failed=$1 __sluice_culprit=$__sluice_last __sluice_seen=$BASH_COMMAND __sluice_usual=
+    return "$1"
+}
+
+__sluice_exit() {
+    if [[ $__sluice_failed ]]; then
+        # Nothing tells whether a caller in another language looks at a script's status.
+        [[ $1 != 0 && $__sluice_lax != *[tx]* ]] &&
+            { [[ ! $__sluice_is_file || /proc/$PPID/exe -ef /sluice/bash ]] || __sluice_is_answer "$1" "$__sluice_culprit"; } ||
+            __sluice_fail "$__sluice_failed" "$__sluice_culprit"
+    elif [[ $1 != @(0|141) && $__sluice_lax != *e* && $__sluice_outer != +([[:word:]])=* &&
+        $__sluice_outer == *@([\$\<\>]'('|'`')*"${__sluice_recent[(__sluice_steps - 1) & 31]-}"* ]]; then
+        # Not even a condition sees the status of a substitution among its arguments.
+        local __command=${__sluice_recent[(__sluice_steps - 1) & 31]-}
+        __sluice_is_answer "$1" "$__command" || __sluice_fail "$1" "$__command"
+    fi
+    __sluice_reap ended
+    return "$1"
+}
+
+# `lax` has e after `set +e`, p after `set +o pipefail`, k once the script has sent a signal, and t or x with
+# its trap for ERR or EXIT. It has B while we have turned pipefail on for a background job, and b after that.
+__sluice_lax= __sluice_failed= __sluice_last= __sluice_depth= __sluice_file= __sluice_usual=
+__sluice_pid=$$ __sluice_newest= __sluice_jobs=() __sluice_script=${BASH_EXECUTION_STRING-}
+__sluice_judged= __sluice_steps=0 __sluice_recent=()
+__sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluice_has_jobs=
+declare -A __sluice_places=() __sluice_texts=()
+if [[ -v __sluice_command ]]; then
+    __sluice_script=$__sluice_command
+    unset __sluice_command
+elif [[ -v BASH_EXECUTION_STRING && "$__sluice_script " == *[!\&\>\<\|]'&'[!\&\>]* ]]; then
+    # With -c, bash soon forgets a background job that has ended.
+    __sluice_command=$__sluice_script BASH_ENV=${BASH_SOURCE[-1]} exec /sluice/bash +B \
+        -o ${SHELLOPTS//:/ -o } -O ${BASHOPTS//:/ -O } /sluice/command "$0" "$@"
+elif [[ -v BASH_EXECUTION_STRING ]]; then
+    # Without traps, bash gives its process to a single program.
+    [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) ]] || return 0
+elif [[ -f $0 && ! $0 -ef /sluice/bash ]]; then
+    __sluice_is_file=yes
+    IFS= read -rd '' __sluice_script <"$0" || :
+fi
+[[ $__sluice_script != *'|'* || "$__sluice_script " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes
+declare -A __sluice_traps=(
+    [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null'
+    [ERR]='{ __sluice_error "$?" "$_" && : "$_"; } 2>/dev/null'
+)
+set -o errtrace -o functrace
+trap -- "${__sluice_traps[EXIT]}" EXIT
+trap -- "${__sluice_traps[ERR]}" ERR
+# A function's last pipeline leaves one status to its caller. This makes DEBUG look before that.
+trap '{ : "$_"; } 2>/dev/null' RETURN
+trap '{ __sluice_step "${PIPESTATUS[@]}" "$_"; } 2>/dev/null' DEBUG
+# At the end of `bash -c`, BASH_COMMAND is this once more.
+: __sluice_end

@@ -1,0 +1,58 @@
+//! Makes the shells of a sandbox report each failure that a script does not test.
+//!
+//! `errexit` and `pipefail` cannot do that: they end a subshell whose status nobody reads, and turn a
+//! condition round. So bash gets traps, which either do nothing or end the whole try. `sh` has no such
+//! traps. It is therefore covered by a script that gives the user's scripts to bash, set up to match it.
+
+use sluice_mapreduce::{Result, TempFolder, disk};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Where a sandbox has bash itself. `/bin/bash` is covered if `/bin/sh` is a link to it.
+pub const BASH: &str = "/sluice/bash";
+/// What makes each bash set the traps.
+pub const VARIABLE: &str = "BASH_ENV=/sluice/scripts/failures.bash";
+
+const SCRIPTS: [(&str, &str); 4] = [
+    ("command.bash", include_str!("command.bash")),
+    ("failures.bash", include_str!("failures.bash")),
+    ("as-sh.bash", include_str!("as-sh.bash")),
+    ("sh.bash", include_str!("sh.bash")),
+];
+
+/// The scripts, in a folder that lasts as long as this does.
+pub struct Shells {
+    folder: TempFolder,
+    /// The program that `/bin/sh` is.
+    sh: PathBuf,
+}
+
+impl Shells {
+    pub fn unpack(parent: &Path) -> Result<Shells> {
+        let folder = TempFolder::create("shipped-", parent)?;
+        for (name, text) in SCRIPTS {
+            let path = folder.path().join(name);
+            fs::write(&path, text)
+                .and_then(|()| fs::set_permissions(&path, Permissions::from_mode(0o700)))
+                .map_err(disk(&path))?;
+        }
+        Ok(Shells { folder, sh: fs::canonicalize("/bin/sh").unwrap_or_else(|_| "/bin/sh".into()) })
+    }
+
+    /// Adds to the arguments of bubblewrap, after those for the system's folders.
+    pub fn mount(&self, bwrap: &mut Command) {
+        bwrap.arg("--ro-bind").arg(self.folder.path()).arg("/sluice/scripts");
+        bwrap.arg("--ro-bind").arg(&self.sh).arg("/sluice/sh");
+        bwrap.args(["--symlink", "scripts/command.bash", "/sluice/command"]);
+        if self.sh.ends_with("dash") {
+            bwrap.args(["--symlink", "sh", "/sluice/dash"]);
+        }
+        // A link cannot be covered, so its target is. In a sandbox, /bin is a mount of its own.
+        let in_bin = Path::new("/bin").join(self.sh.file_name().unwrap_or_default());
+        for path in [&self.sh, &in_bin].into_iter().filter(|path| path.exists()) {
+            bwrap.arg("--ro-bind").arg(self.folder.path().join("sh.bash")).arg(path);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! `stream`: a script prints what it prints in a plain shell, and a failure in it fails the job.
+
+use crate::fixture::{Fixture, WHOLE};
+use sluice_mapreduce::Failure;
+
+/// These are sound in both shells. The file `f` has more than a pipe holds.
+const SOUND: &str = r#"if cut -f1 f | grep -q 1; then echo yes; else echo no; fi
+if (cut -f1 f | grep -q 1); then echo yes; else echo no; fi
+has() { cat f | grep -q "$1"; }; has 1 && echo one; has x || echo none; echo end
+! cat f | grep -q 1; echo $?
+sort f | head -n 2; first=$(sort -r f | head -n 1); echo "$first"
+yes | head -n 1
+set -x; n=$(echo b 2>&1); echo "$n"; printf '%s\n' c 2>&1
+readonly text=1 status=2 name=3; grep x f | cat || echo "$text\t"; echo b & wait
+perl -e 'print system("cat absent >/dev/null") >> 8, "\n"'
+echo a | cat & sh -c 'kill -PIPE $$' & wait $! || echo $?; wait
+[ -e g ] || { n=$(wc -l <f) && echo $n; }; [ -e g ] && echo no; case a in a) echo a ;; esac; echo end
+[ -e g ] || head -n 1 f | sort; head -n 1 f; echo end
+head -n 2 f >g; while read -r n; do echo $n; done <g; n=$(cat g); echo "$(echo "$(cat g)")"; (echo a); echo end
+sh -ec 'echo "$0" "$2" $# {a,b} & wait' a b c; bash -c 'echo {a,b} & wait'
+sort f | head -n 1 >a & wait $!; cat a; if cat f | grep -q 1; then echo yes; fi
+grep x f | sort || true; grep y f | uniq || true; for n in 1 2; do echo $n | cat; done
+{ cd .; cat absent; } || echo absent; g() { cat absent; }; g || echo absent; if g; then echo there; fi
+odd() { [ $(($1 % 2)) = 1 ]; }; for n in 1 2 3; do odd $n && echo $n; done; echo end
+g() { if [ "$1" = a ]; then return 0; fi; return 2; }; if g b; then echo a; else echo $?; fi
+g() { grep x f | sort || true; }; g; g; echo end
+[ -z "$(grep x f)" ] && echo none; case $(wc -l <f) in 5*) echo many ;; esac
+trap 'echo $?' 0; trap 'echo no' INT; (trap 'echo inner' EXIT; echo a); trap - INT
+trap 'echo no' EXIT; trap - EXIT; echo end
+mkfifo p; cat f | sort >p & wc -l <p; wait
+exec 3<f 8>g; read -r a <&3; echo $a >&8; exec 2>&-; cat g
+set -a; a=1; echo 'b=2; echo $a | cat' >lib; . ./lib; printenv b; cd /; echo $b | cat
+{ cat f; cat f; } | head -n 1
+grep x f || test $? = 1; echo end
+{ grep x f || test $? = 1; } | wc -l
+grep x f | sort || true; echo a | cat | cat; echo end
+n=$(grep x f | wc -l || true); echo "$n"
+if grep x f | grep -q y; then echo yes; else echo no | cat; fi
+grep -q x f && echo found; [ -e g ] && echo there; cat f | wc -l && echo end
+if n=$(grep -c x f); then echo some; else echo "$n"; fi
+n=$(ls absent 2>/dev/null) || n=none; echo $n
+ls absent 2>/dev/null && echo there || echo absent
+if nosuchtool >/dev/null 2>&1; then echo has; fi; nosuchtool || echo without
+command -v nosuchtool >/dev/null && echo has; echo end
+set +e; grep x f; status=$?; set -e; echo $status
+set -eu; head -n 3 f | while read -r n; do [ "$n" = 2 ] && continue; echo "$n"; done
+IFS=:; set -- a b; echo "$*"; echo a:b | { read -r a b; echo "$b"; }
+wc -l <f >a & wc -c <f >b & wait; cat a b
+(exit 3) & wait $! || echo $?; wait
+sleep 60 & kill $!; wait; echo end
+trap 'echo bye' EXIT; echo hello | cat
+if sh -c 'cd .; grep -q x f'; then echo yes; else echo no; fi
+bash -c 'cd .; ls absent' 2>/dev/null || echo absent
+awk 'BEGIN { print system("cd .; test -e g"); print "b\na" | "sort | head -n 1" }'
+gzip <f >f.gz; zcat f.gz | tail -n 1; zgrep -c 77 f.gz; which cat
+echo a b | xargs -n 1 sh -c 'echo "$0\t1"'
+for w in -e -E -ne 'D:\x64\Release' 'caf\u0065' 'a\\x41' 'a\tb' '\0101\101\E' 'a\' --; do echo "$w"; done
+echo -n a; echo -e b; echo 'c\cd'; echo -n -n; echo; echo {1,2}
+printf '\x41\"%s\n' '\x41'; printf '%b\n' '\x41\t'; printf '%.2f %.1f %5d\n' 2.675 0.35 3
+x=1; g() { local x; echo "<$x>"; }; g; echo .*; echo $((7 / 2)) "${#x}"
+echo 'a$' | grep 'a[^b]$'; echo "$(echo a | grep "a$")" # $' &>
+i=0; until [ $i -ge 3 ]; do i=$((i + 1)); case $i in 2) echo two ;; *) echo $i ;; esac; done"#;
+
+const SOUND_IN_BASH: &str = r#"paste <(head -n 2 f) <(tail -n 2 f); head -n 1 <(cat f)
+while read -r n; do ((n > 1)) && echo "$n"; done < <(head -n 3 f); wait
+[[ ab =~ (a)(b) ]]; true | true; echo "${BASH_REMATCH[2]}"; echo a b; echo "$_"
+yes | head -n 1; echo "${PIPESTATUS[@]}"
+set -o pipefail; if ls absent 2>/dev/null | cat; then echo yes; else echo no; fi
+set -euo pipefail; declare -A n; n[a]=1; mapfile -t all <f; echo "${#all[@]}" "${!n[@]}"
+twice() { echo "$1$1"; }; export -f twice; echo a | xargs bash -c 'twice $0; twice b'
+diff <(echo a) <(echo b) || true
+sleep 0.1 & sleep 0.1 & wait -n; wait; echo end
+exec > >(cat); echo a"#;
+
+/// Each has a harmless status that cannot be told from a failure.
+const DOUBTFUL: &str = r#"for n in $(grep x f; grep 777 f); do echo "$n"; done
+{ grep x f; grep 777 f; } >g & wait; cat g
+echo "$(grep x f; echo more)"
+if sh -c 'grep x f; true'; then echo yes; else echo no; fi
+set -e; if [ "$(grep x f; echo a)" ]; then echo yes; else echo no; fi
+grep x f | wc -l"#;
+
+/// `TOOL` fails in each of these.
+const CARELESS: &str = r#"TOOL >g; cat g
+TOOL | sort
+TOOL | sort; echo end
+TOOL | while read -r n; do echo "$n"; done
+TOOL | sort || exit 1
+TOOL | sort >g && cat g
+grep x f | sort || true; TOOL | uniq
+if TOOL | sort; then echo yes; fi
+(TOOL | sort); echo end
+(TOOL; echo more) | cat
+g() { TOOL; echo more; }; g
+g() { TOOL | cat; }; g; echo end
+g() { local n=$(TOOL); }; g
+echo "$(TOOL)"
+echo "$(TOOL | sort)"
+echo `TOOL`
+for n in $(TOOL); do echo $n; done
+for n in 1 2; do TOOL | cat; done
+TOOL >g & wait; cat g
+TOOL >g & sleep 0.2 & sleep 0.1; wait; cat g
+TOOL | sort >g & wait; cat g
+{ TOOL; echo more; } & wait
+TOOL >g & while test -e /proc/$!; do sleep 0.01; done; cat g
+TOOL >g && rm f; cat g
+cd . && TOOL >g && rm f; cat g
+g() { TOOL >g && rm f; cat g; }; g
+trap 'rm f' EXIT; TOOL | sort
+trap 'rm f' EXIT; TOOL; echo end
+if [ -n "$(TOOL)" ]; then echo yes; fi
+g() { TOOL; echo more; }; g && echo end
+{ TOOL; echo more; } || exit 1
+TOOL | sort >g & wait $!; cat g
+trap 'exit 0' EXIT; TOOL
+g() { TOOL; }; g && rm f; echo end
+eval 'TOOL; echo end'
+/bin/sh -c 'TOOL >g; cat g'
+env -i sh -c 'TOOL | cat'
+echo f | xargs -I{} sh -c 'TOOL >g; cat g'
+echo 'TOOL; echo end' | sh
+echo 'TOOL; echo end' | /bin/bash
+awk 'BEGIN { system("TOOL | cat") }'"#;
+
+const CARELESS_IN_BASH: &str = r#"cat <(TOOL)
+cat <(TOOL | sort)
+while read -r n; do echo "$n"; done < <(TOOL)
+: > >(TOOL)
+diff f <(TOOL) >g || true
+trap 'echo oops' ERR; TOOL; echo end"#;
+
+/// The ways to run the file `script`, each with the first line that it gets.
+const IN_SH: [(&str, &str); 3] =
+    [("#!/bin/sh", "./script"), ("#!/bin/sh -u", "./script"), ("", "sh -c \"$(cat script)\"")];
+const IN_BASH: [(&str, &str); 2] =
+    [("#!/usr/bin/env bash", "./script"), ("", "bash -c \"$(cat script)\"")];
+
+/// Runs each line in each way, and demands that its outcome `is_right`, given what a plain shell prints.
+fn check(lines: &str, ways: &[(&str, &str)], is_right: fn(&Result<String, Failure>, &str) -> bool) {
+    let fixture = Fixture::new();
+    fixture.shell("seq 50000 >input");
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    let mut wrong = Vec::new();
+    for line in lines.lines() {
+        for (first, mapper) in ways {
+            let script = fixture.write("script", format!("{first}\ncat >f\n{line}\n"));
+            let plain = text(fixture.shell(&format!(
+                "cd $(mktemp -dp .); install ../script .; {{ {mapper} || true; }} <../input | sort"
+            )));
+            let options = ["stream", "--file", &script, "--mapper", mapper];
+            let outcome = fixture.run(&options, &["input"], WHOLE).map(text);
+            if !is_right(&outcome, &plain) {
+                wrong.push(format!(
+                    "{first} {mapper}: {line}\n  {outcome:?}, and plainly {plain:?}"
+                ));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+fn is_same(outcome: &Result<String, Failure>, plain: &str) -> bool {
+    !plain.is_empty() && outcome.as_deref() == Ok(plain)
+}
+
+fn has_failed(outcome: &Result<String, Failure>, _: &str) -> bool {
+    matches!(outcome, Err(Failure::Retryable(why)) if why.contains("failed with status"))
+}
+
+fn is_same_or_advised(outcome: &Result<String, Failure>, plain: &str) -> bool {
+    is_same(outcome, plain)
+        || matches!(outcome, Err(Failure::Retryable(why)) if why.contains("--lenient-shell"))
+}
+
+#[test]
+fn a_sound_script_prints_what_plain_sh_prints() {
+    check(SOUND, &IN_SH, is_same);
+}
+
+#[test]
+fn a_sound_script_prints_what_plain_bash_prints() {
+    check(&format!("{SOUND}\n{SOUND_IN_BASH}"), &IN_BASH, is_same);
+}
+
+#[test]
+fn a_doubtful_script_prints_the_same_or_is_told_what_to_write() {
+    let in_bash = "cat <(grep x f; grep 777 f)\ncat <(n=0; ((n++)); echo $n)";
+    check(&format!("{DOUBTFUL}\n{in_bash}"), &IN_BASH, is_same_or_advised);
+    let in_sh = "echo a | while read UID; do echo $UID; done\n\
+        echo $'a'\necho a &>g; wait\ncase b in [^a]) echo 1 ;; *) echo 2 ;; esac";
+    check(&format!("{DOUBTFUL}\n{in_sh}"), &IN_SH, is_same_or_advised);
+}
+
+fn fails_everywhere(tool: &str) {
+    check(&format!("{CARELESS}\n{CARELESS_IN_BASH}").replace("TOOL", tool), &IN_BASH, has_failed);
+    check(&CARELESS.replace("TOOL", tool), &IN_SH[1..], has_failed);
+}
+
+#[test]
+fn a_missing_program_fails_the_job_wherever_it_is_called() {
+    fails_everywhere("nosuchtool f");
+    check("if nosuchtool; then echo yes; fi", &IN_BASH, has_failed);
+}
+
+#[test]
+fn a_program_that_fails_in_silence_fails_the_job_wherever_it_is_called() {
+    fails_everywhere("cat absent 2>/dev/null");
+}
+
+#[test]
+fn a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer() {
+    let fixture = Fixture::new();
+    fixture.write("input", "one line\n");
+    // The device refuses every write, while the disk has room at every look.
+    for careless in [
+        "echo whole >/dev/full",
+        "sort -o /dev/full; seq 100000 >&2",
+        "perl -MPOSIX -e '$! = EDQUOT; warn $!'",
+        "awk '{ print | \"cat >/dev/full\" }'",
+    ] {
+        let options = ["stream", "--mapper", &format!("{careless}; echo short"), "--lenient-shell"];
+        let outcome = fixture.run(&options, &["input"], WHOLE);
+        assert!(matches!(outcome, Err(Failure::Damaged(_))), "{careless}: {outcome:?}");
+        assert!(fixture.run(&options[..3], &["input"], WHOLE).is_err(), "{careless}");
+    }
+}
+
+#[test]
+fn a_refused_allocation_fails_the_job_although_nothing_reports_it() {
+    let fixture = Fixture::new();
+    fixture.write("input", "one line\n");
+    // The range ends beyond what any file may have, so that no disk is filled on the way.
+    let mapper = r#"awk '{ system("fallocate -o 7E -l 7E table 2>&-"); print "short" }'"#;
+    let outcome = fixture.run(&["stream", "--mapper", mapper], &["input"], WHOLE);
+    assert!(
+        matches!(&outcome, Err(Failure::Retryable(why)) if why.contains("filled the disk")),
+        "{outcome:?}"
+    );
+}
