@@ -48,6 +48,8 @@ __sluice_find() {
         __before=${__before##*$'\n'} __after=${__after%%$'\n'*}
         [[ $__before != *[![:space:]\(\`] && $__after == ?([\;\)\`]*|' '[\|\&\)\}]*) ]] || continue
         __before=${__before##*'; '} __after=${__after%%'; '*}
+        # A condition does not test the commands in the middle of its substitutions.
+        [[ $__after || ${__before##*[\$\<]\(} == *')'* ]] || __before=${__before##*[\$\<]\(}
         if [[ $__after == ' | '* ]]; then
             __sluice_where+=p
         elif [[ $__after == ' &'?([!\&]*) ]]; then
@@ -75,12 +77,14 @@ __sluice_judge_command() {
     local __command=${__sluice_at_depth[$2]-}
     (($2 <= __sluice_depth)) && [[ $__command != @(for|case|select)' '* ]] || return 0
     ! declare -F -- "${__sluice_last%% *}" >/dev/null || return 0
-    # Under `set -e`, dash would end a condition's substitution here, and bash would not.
-    [[ ${__sluice_is_dash-} && -o errexit && $BASHPID != "$$" ]] || ! __sluice_is_answer "$1" "$__sluice_last" || return 0
+    local __is_answer=
+    ! __sluice_is_answer "$1" "$__sluice_last" || __is_answer=yes
+    # Under `set -e`, even a "no" ends a condition's substitution in dash, and not in bash.
+    [[ ! $__is_answer || (${__sluice_is_dash-} && -o errexit && $BASHPID != "$$") ]] || return 0
     __sluice_find "$__command"
     # A status stays while a pipeline is started.
     [[ $__sluice_where != *p* || $1 != "${__sluice_judged##* }" ]] || return 0
-    [[ $__sluice_where != *c* ]] || __sluice_fail "$1" "$__command && ..."
+    [[ $__is_answer || $__sluice_where != *c* ]] || __sluice_fail "$1" "$__command && ..."
     [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
 }
 

@@ -1,0 +1,38 @@
+# Watching a `stream` script without changing it
+
+## The problem
+
+[`errexit` and `pipefail`](strict-shell.md) were to make a failed command fail the job. An independent test showed that they also cut sound
+subshells short and turned conditions round, with status 0. Six of its careless mappers still committed an empty output.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Keep the options, and add a trap | Not built. No trap runs between `pipefail` and the condition that it changes. |
+| Trace all processes, or preload a library | Not built. Either sees each status, but not whether the script tests it. |
+| Run each script twice, plainly and strictly | Not built. It doubles all work, and a mapper need not be deterministic. |
+| Rewrite scripts with a parser | Not built. It would keep the real dash, but `sh -c` and `eval` need the parser inside the sandbox. |
+| Traps for ERR, DEBUG, RETURN and EXIT, through `BASH_ENV` | Chosen. A trap does nothing, or reports to process 1 and ends the try. |
+
+Bash does not tell a trap whether a status is tested. So after a suspicious status, the trap looks the command up in bash's own printing of the script.
+Dash has no such traps. A script therefore covers `/bin/sh` and hands the user's scripts to bash, with dash's `echo` and `printf`. It refuses the syntax
+that we know the two to read differently. That is a list, and no proof that they agree on all else.
+
+## Wrong guesses
+
+- `PIPESTATUS` does not survive a function's return, so RETURN is trapped too.
+- `PIPESTATUS` stays unchanged while the next pipeline starts. Judging each value only once missed two equal failures in a row.
+- `pipefail` at the time of `wait` has no effect, since a job keeps the option that it began with. It is now on just while a background pipeline
+  starts, and `wait` keeps the resulting status from the script.
+- `bash -c` forgets a finished background job at once. A text with `&` is run from a file.
+
+## What it costs
+
+A `while read` loop that echoes 100,000 lines took 7.4 s of user time under bash where it had taken 0.6 s, and 16.9 s under `sh -c` where it had taken 0.2 s.
+Those are single runs on a busy machine. Programs are not slowed: the mapper `cat` took 0.09 s before and after.
+
+## What is not seen
+
+A program that exists and fails can go unseen early in a background pipeline that ends in a loop, and before `&&` in text that comes from `eval` or
+standard input. The output is then that of a plain shell.
