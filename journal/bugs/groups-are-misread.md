@@ -6,7 +6,7 @@
 
 **Cause.** A cell was taken for one name, whatever it had. Any two cells passed for a row, and so never for titles.
 
-**Fix.** Commas separate groups. A cell that may or may not be a list, a mark of a missing value, and a name of which no letter would be left are refused. So is a table that both lacks a sample and names an unknown one. A line that names two columns has titles. Python writes an empty cell for a missing value.
+**Fix.** Commas separate groups. A cell that may or may not be a list, a mark of a missing value, and a name of which no letter would be left are refused. So is a table that both lacks a sample and names an unknown one, also if only some samples are asked for. A line that names two columns has titles. Python writes an empty cell for a missing value.
 
 **Test.** `a_table_of_groups_or_sexes_is_applied_as_it_was_meant_or_refused`.
 

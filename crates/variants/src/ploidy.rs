@@ -31,7 +31,7 @@ const SEXES: TableShape<'static> = TableShape {
 const SEX: TableColumn = &["sex", "gender"];
 /// These titles mark a pedigree, in which 1 is male and 2 is female.
 const PLINK: TableColumn =
-    &["iid", "pat", "father", "fatherid", "paternal", "paternalid", "dad", "dadid"];
+    &["iid", "pat", "father", "fatherid", "paternal", "paternalid", "dad", "dadid", "matid"];
 
 /// The length of X in some human assemblies, whose pseudoautosomal regions differ.
 const HUMAN_X: [(u64, &str); 4] = [
@@ -222,6 +222,16 @@ impl Ploidy {
                     return Err(
                         "this is no PED line; give the table the titles sample and sex".into()
                     );
+                }
+                // PLINK splits at spaces too, and so may find the sex before the fifth cell.
+                TableRow::Plain(&[_, _, father, mother, ..])
+                    if format!("{father} {mother}")
+                        .split_whitespace()
+                        .nth(2)
+                        .and_then(digit)
+                        .is_some() =>
+                {
+                    return Err("this PED line mixes spaces with another separator; use one".into());
                 }
                 TableRow::Plain(&[_, _, _, _, "0", ..]) => return Ok(None),
                 TableRow::Plain(&[_, sample, _, _, code @ ("1" | "2"), ..]) => {

@@ -19,6 +19,7 @@ const BED: Shape<'static> = Shape {
     may_be_at: |title, place| {
         is_in_order(&[CONTIG, FIRST, LAST], title, place)
             && !matches!((title, place), ("from" | "pos" | "position", 1))
+            && !(place == 1 && title.contains("1based"))
     },
 };
 

@@ -80,8 +80,8 @@ pub fn read_table<T>(
         None => parse(Row::Plain(cells)),
     };
     let is_row = |cells: &[&str]| matches!(parse(cells), Ok(Some(_)));
-    let begins_with_sample =
-        shape.has_samples && titles.as_ref().is_none_or(|titles| titles.places[0] == Some(0));
+    let begins_as_plain = titles.as_ref().is_none_or(|titles| titles.places[0] == Some(0));
+    let begins_with_sample = shape.has_samples && begins_as_plain;
     let (mut rows, mut doubtful) = (Vec::new(), Vec::new());
     for line in lines(&text, separator) {
         let line = if titles.is_none() && !shape.has_samples { line.split_as_bed() } else { line };
@@ -99,6 +99,12 @@ pub fn read_table<T>(
         }
         match &titles {
             Some(titles) if cells == titles.cells => {}
+            _ if !shape.has_samples && matches!(cells[0], "@HD" | "@SQ") => {
+                return refuse(
+                    "this begins a list of GATK or Picard, whose positions count from 1; convert \
+                     it to BED",
+                );
+            }
             // Sorting a table can put its titles below some of its rows.
             Some(Titles { line: below, .. }) if number < *below => {
                 if !line.is_comment() && is_row(&cells) {
@@ -111,9 +117,20 @@ pub fn read_table<T>(
             _ if !line.is_prose() && shape.are_other_titles(&cells, titles.as_ref()) => {
                 return refuse("these titles do not fit the lines above; give all lines one order");
             }
+            _ if line.is_remark() => {}
             _ if line.is_comment() => {
-                if begins_with_sample && !line.is_remark() {
+                let is_error = |at: usize| cells.get(at).is_some_and(|it| is_formulas_error(it));
+                let is_numbered = !begins_as_plain && cells[0][1..].starts_with(char::is_numeric);
+                if begins_with_sample {
                     doubtful.extend(parse(&cells).ok().flatten().map(|row| (number, row)));
+                } else if (is_numbered || is_error(0)) && is_row(&cells)
+                    || is_error(0) && is_error(1)
+                {
+                    return refuse(&format!(
+                        "this may be a comment, or a row that begins with {}; put a space after \
+                         the # of a comment, or change that cell",
+                        cells[0]
+                    ));
                 }
             }
             _ if !shape.has_samples && line.has_grouped_digits() => {
@@ -153,6 +170,12 @@ pub fn marks_a_missing_value(cell: &str) -> bool {
     matches!(cell, "NA" | "N/A" | "n/a" | "<NA>" | "NaN" | "nan" | "NULL" | "null" | "\\N")
         || cell.starts_with("Err:")
         || cell.starts_with('#') && (cell.ends_with(['!', '?']) || !cell.contains(is_of_a_name))
+}
+
+/// Whether a cell is like `#N/A`, `#NV` or `#REF!`, and not just a name in capitals that is commented out.
+fn is_formulas_error(cell: &str) -> bool {
+    let has_sign = cell == "#NV" || cell.contains(['/', '!', '?']);
+    cell.starts_with('#') && has_sign && marks_a_missing_value(cell)
 }
 
 /// The file's lines, each ended by a line feed, and then [`END`].
@@ -234,7 +257,9 @@ impl Shape<'_> {
             line.is_comment() || !self.has_samples && is_for_a_browser(line.cells()[0])
         }));
         comments.retain(|line| line.is_comment() && (!line.is_prose() || is_as_wide(line)));
-        let mut candidates = top.iter().chain(comments.iter().rev());
+        let telling =
+            comments.iter().rev().filter(|line| !self.tell_the_plain_order(&line.cells()));
+        let mut candidates = top.iter().chain(telling);
         if let Some((line, places)) =
             candidates.find_map(|line| Some((line, self.places(&line.cells())?)))
         {
@@ -269,6 +294,16 @@ impl Shape<'_> {
         place(&self.columns[0])?;
         let places = Vec::from_iter(self.columns.iter().map(place));
         Some(places).filter(|places| places.iter().flatten().count() > 1)
+    }
+
+    /// Whether these cells name all columns in their plain order, though some in other words, such as `end_pos`.
+    fn tell_the_plain_order(&self, cells: &[&str]) -> bool {
+        let is_named = |(at, column): (usize, &&[&str])| {
+            cells.get(at).is_some_and(|cell| column.iter().any(|name| letters(cell).contains(name)))
+        };
+        self.places(cells).is_some_and(|places| places.contains(&None))
+            && self.misplaced(cells).is_none()
+            && self.columns.iter().enumerate().all(is_named)
     }
 
     /// A title among these that contradicts the order of a plain row.

@@ -126,3 +126,21 @@ fn more_regions_than_one_request_holds_are_answered() {
         "49\tann\n19999949\tann\n"
     );
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "zeros are given for an indel that reads show"]
+fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    for (name, reads, cigar) in [("left", 3, "4M1D6M"), ("right", 2, "7M1D3M")] {
+        let read =
+            |number| format!("{name}{number}\t0\tc\t1\t60\t{cigar}\t*\t0\t0\tGACGTTTGGA\t*\n");
+        let reads = String::from_iter((0..reads).map(read));
+        sandbox.write(&format!("cohort/{name}.sam"), format!("@SQ\tSN:c\tLN:24\n{reads}"));
+    }
+    let job = &sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"))["job"];
+    // A refusal would do, as from a store.
+    let answer = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G || true"));
+    assert!(!answer.contains("\t2:2,0:"), "zeros are given for an indel that reads show");
+}

@@ -193,6 +193,7 @@ fn a_table_of_groups_or_sexes_is_applied_as_it_was_meant_or_refused() {
         ("--groups", "S001\ta\nS002\ta, b\n", "may be one group"),
         ("--groups", "S001,Zo\u{eb}\nS002,Zoe\u{308}\n", "cannot be part"),
         ("--groups", "S001,a\nS02,a\n", "lacks the sample S002, and has S02"),
+        ("--samples S001,S002 --groups", "S001,a\nS003,a\nS02,a\n", "S002, and has S02"),
         ("--groups", "cohort,sample\na,S001\n", "FILE:cohort"),
         ("--sample-stats --sexes", "S001 1\nS002 2\n", "PLINK"),
         ("--sample-stats --sexes", "S001 2\nS002 2\n", "no sample's sex"),

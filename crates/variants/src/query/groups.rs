@@ -86,12 +86,12 @@ impl Groups {
         Ok(Groups { suffixes, samples: samples.collect(), doubtful: doubtful.collect() })
     }
 
-    /// Sorts these samples into the groups, and warns of those that the table lacks. If they `are_all` of the
-    /// output's, a line that names none of them may be one of those, misspelt.
-    pub fn of(
+    /// Sorts these samples into the groups, and warns of those that the table lacks. A line that names none of
+    /// `all` the output's samples may be one of those, misspelt.
+    pub fn of<'a>(
         &self,
         names: &[&str],
-        are_all: bool,
+        all: impl FnOnce() -> Result<Vec<&'a str>>,
         warnings: &mut Vec<String>,
     ) -> Result<Grouping> {
         if let Some((name, line)) = names.iter().find_map(|name| self.doubtful.get_key_value(*name))
@@ -109,9 +109,9 @@ impl Groups {
                 let why = format!("--groups lists none of the samples; spell them like {first}");
                 return Err(Failure::Input(why));
             }
-            let known = BTreeSet::from_iter(names.iter().copied());
+            let known = BTreeSet::from_iter(all()?);
             let mut lines = self.samples.iter().map(|(sample, _)| sample.as_str());
-            if are_all && let Some(other) = lines.find(|sample| !known.contains(sample)) {
+            if let Some(other) = lines.find(|sample| !known.contains(sample)) {
                 return Err(Failure::Input(format!(
                     "--groups lacks the sample {first}, and has {other}, which is none; correct \
                      that, or give each sample a line, with an empty cell for no group"

@@ -82,9 +82,9 @@ impl Plan {
                     .into(),
             ));
         }
-        let frequencies = query
-            .frequencies
-            .map(|groups| groups.of(&names, query.samples.are_all(), &mut warnings));
+        let everyone = SampleNames::default();
+        let all = || Ok(choose(&everyone, true, header, version)?.1);
+        let frequencies = query.frequencies.map(|groups| groups.of(&names, all, &mut warnings));
         let is_regional = header.value_of("sluice_regions").is_some();
         let options = header.value_of("sluice_options").unwrap_or_default();
         let has_gaps = is_regional || options.split(' ').any(|word| word == "--only-sites");

@@ -1,7 +1,7 @@
 //! `--genotypes`: the model, its agreement with the truth, and the tools that read the result.
 
 use crate::awkward::Awkward;
-use crate::bench::{Bench, assert_same_lines, available, bench, sam_lines};
+use crate::bench::{Bench, assert_same_lines, available, bench, sam_lines, small_sam};
 use sluice_cohort::{Cohort, Shape};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -327,4 +327,19 @@ fn agreement_at_several_depths_and_read_lengths() {
             threads.spawn(move || compare_callers(genome, [600_000, depth, read_length, seed]));
         }
     });
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a carrier is called 0/0"]
+fn a_listed_indel_is_not_denied_where_reads_show_it_further_right() {
+    let bench =
+        Bench::new().expect("without the tools, it is assumed that a carrier is called 0/0");
+    // Each read lacks one of the five C, and has its gap at the last.
+    bench.write("s.sam", small_sam(&["0 two 1 9M1D5M GGGGGCCCCAAAAA IIIIIIIIIIIIII"; 9]));
+    bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
+    // A refusal would do.
+    if let Ok(output) = bench.run("--genotypes --sites @sites.vcf --only-sites", &["s.sam"]) {
+        assert!(!output.rows()[0].starts_with("two 5 GC G 0/0"), "a carrier is called 0/0");
+    }
 }

@@ -141,7 +141,18 @@ fn a_line_that_is_not_applied_is_refused_by_its_number() {
         ("--sample-sheet", "sample,read_group\nhe,a\n#she,b\n", ["line 3", "may be a comment"]),
         ("--sites", "one\t1\t.\tA\tG/T\n", ["line 1", "ALT is"]),
         ("--sites", "one\t1\t.\tA\t-\n", ["line 1", "ALT is"]),
+        ("--regions", "gene,chrom,start,end\nA,one,0,5\n#N/A,two,0,5\n", ["line 3", "with #N/A"]),
+        ("--regions", "one,0,5,A\n#REF!,#REF!,#REF!,B\n", ["line 2", "with #REF!"]),
+        (
+            "--sample-sheet",
+            "tube,sample,file,read_group\n1,he,lane.sam,\n#2,she,lane.sam,b\n",
+            ["line 3", "with #2"],
+        ),
+        (sexes, "f\twoman\t0\t0\t2\t1\nf\tman\t0 0\t1\t2\n", ["line 2", "mixes spaces"]),
+        ("--regions", "#chrom\tstart\tlength\none\t1\t5\n", ["line 2", "not a region"]),
         // These positions count from 1.
+        ("--regions", "@HD\tVN:1.6\nCONTIG\tSTART\tEND\none\t1\t5\n", ["line 1", "GATK"]),
+        ("--regions", "#chr\tstart (1-based)\tend\none\t1\t5\n", ["line 2", "not a region"]),
         ("--regions", "#CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not expected"]),
         ("--regions", "CHROM\tFROM\tTO\none\t1\t5\n", ["line 1", "not a region"]),
     ] {
@@ -236,4 +247,25 @@ fn a_region_on_the_command_line_must_begin_within_its_contig() {
         bench.refuses(&format!("--regions {region}"), &["lane.sam"], &["only 40 bases"]);
     }
     assert_eq!(bench.run("--regions one:1-99", &["lane.sam"]).unwrap().rows().len(), 1);
+}
+
+#[test]
+fn a_comment_may_name_the_usual_columns_in_its_own_words() {
+    let bench = bench!();
+    write_lane(&bench);
+    for (option, comment, lines) in [
+        ("--regions", "#chr\tstart\tend_pos", "two\t0\t1\n"),
+        ("--regions", "#chr\tstart (0-based)\tend", "two\t0\t1\n"),
+        (
+            "--genotypes --ploidy X --sexes",
+            "#FAM_ID SAMPLE_ID PAT_ID MAT_ID SEX",
+            "f man 0 0 1\nf woman 0 0 2\n",
+        ),
+    ] {
+        let [plain, commented] = ["", comment].map(|comment| {
+            bench.write("table", format!("{comment}\n{lines}"));
+            bench.run(&format!("{option} @table"), &["lane.sam"]).expect(comment).rows()
+        });
+        assert!(!plain.is_empty() && plain == commented, "{comment}");
+    }
 }
