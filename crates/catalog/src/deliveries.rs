@@ -26,7 +26,7 @@ pub struct Handover {
     remarks: Option<ContentHash>,
     /// Whether its user has begun to have its changes delivered.
     pub has_begun: bool,
-    /// Only the job that the next changes count from has this.
+    /// Only the job that the next changes count from has this, and the later ones that its user may have.
     version: Option<Arc<DeliveredVersion>>,
 }
 
@@ -143,7 +143,7 @@ impl MetaState {
         }
     }
 
-    fn is_of_lost_history(&self, job: JobId) -> bool {
+    pub(crate) fn is_of_lost_history(&self, job: JobId) -> bool {
         !self.jobs.get(&job).is_some_and(JobRecord::is_committed)
     }
 
@@ -167,8 +167,11 @@ impl MetaState {
             .nights(&spec.user, name)
             .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
         let mut amended = None;
-        for (other, _) in between.rev().filter(|(other, _)| !self.may_pass_over(since, *other, job))
-        {
+        let is_harmless = |other| {
+            self.may_pass_over(since, other, job)
+                || since.is_some_and(|since| self.undoes_nothing([since, other, job], members))
+        };
+        for (other, _) in between.rev().filter(|(other, _)| !is_harmless(*other)) {
             amended = since.and_then(|since| self.amend([since, other, job], amended, members));
             if amended.is_none() {
                 return Err(Refusal::invalid(format!(
@@ -180,6 +183,47 @@ impl MetaState {
             }
         }
         Ok((since, amended))
+    }
+
+    /// Whether a night with the members `now` keeps all that the second job has changed since the first. This needs
+    /// the output of neither.
+    fn undoes_nothing(&self, jobs: [JobId; 3], now: &Members) -> bool {
+        let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
+        [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks)
+            && (self.keeps_changed_members(jobs, now) == Some(true)
+                || middle.names_like(last) && self.has_only_grown([first, middle, last]))
+    }
+
+    fn keeps_changed_members(&self, jobs: [JobId; 3], now: &Members) -> Option<bool> {
+        let [first, _, last] = jobs.map(|job| &self.jobs[&job]);
+        let store = self.store_for(&last.spec)?;
+        let in_store = |job| self.members_of(job).filter(|(own, _)| own.id == store.id);
+        let ((_, old), (_, between)) = (in_store(jobs[0])?, in_store(jobs[1])?);
+        let lost = old.difference(between);
+        // The labels of erased members are listed in any case, unless the night has the first one's cohort.
+        let is_told = lost.difference(store.held()).is_empty() || !first.has_cohort_of(last);
+        let brings_back = !files_of(store, &lost).is_disjoint(&self.files_counted(jobs[2])?);
+        Some(is_told && !brings_back && between.difference(old).difference(now).is_empty())
+    }
+
+    /// Whether the files of each of these jobs begin with all of those of the one before.
+    fn has_only_grown(&self, jobs: [&JobRecord; 3]) -> bool {
+        let counted = jobs[2].counted.as_ref();
+        let Some(entry) = counted.and_then(|of| self.datasets.get(&of.name)) else { return false };
+        let mut identities = entry.identities_of_prefixes().peekable();
+        jobs.iter().rev().all(|record| {
+            let own = record.fingerprint.datasets.first().copied().flatten();
+            while identities.next_if(|identity| Some(*identity) != own).is_some() {}
+            identities.peek().is_some()
+        })
+    }
+
+    /// Those of a version, whether it is kept or only remembered.
+    fn members_of(&self, job: JobId) -> Option<(&Store, &Members)> {
+        self.version_of(job).map(|(store, version)| (store, &version.members)).or_else(|| {
+            let version = self.jobs.get(&job)?.handover.version.as_ref()?;
+            Some((self.stores.get(&version.store)?, &version.members))
+        })
     }
 
     /// Members to count from in the place of the first job's, so that a night with the members `now` also lists the
@@ -275,17 +319,10 @@ impl MetaState {
     /// The files of an unfinished job, or of a version whose members are all still there.
     fn files_counted(&self, job: JobId) -> Option<FxHashSet<MemberKey>> {
         let record = self.jobs.get(&job)?;
-        let (store, members) = match (self.version_of(job), &record.handover.version) {
-            (Some((store, version)), _) => (store, &version.members),
-            (None, Some(version)) => (self.stores.get(&version.store)?, &version.members),
-            (None, None) => {
-                return self
-                    .input_of(job, &record.spec)
-                    .ok()?
-                    .into_iter()
-                    .map(MemberKey::of)
-                    .collect();
-            }
+        let Some((store, members)) = self.members_of(job) else {
+            let files =
+                self.input_of(job, &record.spec).ok().filter(|_| !self.remembers_version(job));
+            return files?.into_iter().map(MemberKey::of).collect();
         };
         members.difference(store.held()).is_empty().then(|| files_of(store, members))
     }
@@ -338,7 +375,10 @@ impl MetaState {
     }
 
     pub(crate) fn note_begun(&mut self, job: JobId) {
-        self.jobs.entry(job).and_modify(|record| record.handover.has_begun = true);
+        let Some(record) = self.jobs.get_mut(&job) else { return };
+        if !std::mem::replace(&mut record.handover.has_begun, true) && !record.is_delivered {
+            self.remember_version(job);
+        }
     }
 
     pub(crate) fn note_delivered(&mut self, job: JobId) {
@@ -346,42 +386,75 @@ impl MetaState {
         let was_delivered = record.is_delivered;
         record.is_delivered = record.is_committed();
         let (spec, lineage) = (record.spec.clone(), record.lineage);
-        let is_last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX)) == Some(job);
-        if self.replays(6) || was_delivered || !is_last || spec.program.labels.is_subset {
+        if self.replays(6) || was_delivered || spec.program.labels.is_subset {
             return;
         }
-        let mut version = self.version_of(job).map(|(store, version)| {
-            let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
-            Arc::new(DeliveredVersion {
-                store: store.id,
-                members: version.members.clone(),
-                remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
-                former: BTreeMap::new(),
-            })
-        });
+        self.remember_version(job);
+        let last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX));
         for (other, record) in &mut self.jobs {
+            let is_replaced =
+                Some(*other) < last && record.lineage == lineage && record.spec.user == spec.user;
             let kept = &mut record.handover.version;
-            if *other == job {
-                *kept = version.take();
-            } else {
-                let is_replaced = record.lineage == lineage && record.spec.user == spec.user;
-                kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
-            }
+            kept.take_if(|kept| is_replaced || !self.stores.contains_key(&kept.store));
         }
     }
 
-    /// Keeps the labels of the files that a withdrawal takes, until the next changes are delivered.
+    fn remember_version(&mut self, job: JobId) {
+        let Some((store, version)) = self.version_of(job) else { return };
+        let remarks = cohort_of(&store.spec).map(|cohort| cohort.remarks.clone());
+        let version = Arc::new(DeliveredVersion {
+            store: store.id,
+            members: version.members.clone(),
+            remarks: remarks.filter(|remarks| hash_of(remarks) == version.remarks),
+            former: BTreeMap::new(),
+        });
+        if let Some(record) = self.jobs.get_mut(&job)
+            && !record.spec.program.labels.is_subset
+        {
+            record.handover.version.get_or_insert(version);
+        }
+    }
+
+    /// An earlier release has remembered no version. This makes up for it just before the first withdrawal since.
+    pub(crate) fn remember_old_deliveries(&mut self, edit: &DatasetEdit) {
+        let entry = self.datasets.get(&edit.added.name).filter(|_| edit.consent.is_some());
+        let Some(entry) = entry.filter(|_| !self.replays(6)) else { return };
+        let withdrawals = entry.withdrawals.current.values();
+        let (latest, id) = (withdrawals.map(|withdrawal| withdrawal.last_job).max(), entry.id());
+        let mut last = BTreeMap::new();
+        let old = self.jobs.iter().filter(|(job, record)| {
+            let (user, lineage) = (&record.spec.user, record.lineage);
+            let find_last = || self.last_delivered(user, lineage, JobId(u64::MAX));
+            record.is_delivered
+                && record.names() == NamedBy::Unrecorded
+                && record.counted.as_ref().is_some_and(|counted| counted.id == id)
+                && latest < Some(**job)
+                && *last.entry((user.clone(), lineage)).or_insert_with(find_last) <= Some(**job)
+        });
+        for job in Vec::from_iter(old.map(|(job, _)| *job)) {
+            self.remember_version(job);
+        }
+    }
+
+    /// Keeps the labels of the files that a withdrawal takes, until the next changes are delivered. They hold for
+    /// every job with the sheet of the one that gave them, and for every version with the same member.
     pub(crate) fn remember_former_labels(&mut self, edit: &DatasetEdit) {
         let Some(consent) = &edit.consent else { return };
-        let (names, taken) = &consent.taken;
-        for record in self.jobs.values_mut().filter(|record| record.names() == *names) {
+        let (witness, names, taken) = &consent.taken;
+        let witness = witness.and_then(|job| self.version_of(job));
+        let witness = witness.map(|(store, version)| (store.id, version.clone()));
+        for record in self.jobs.values_mut() {
+            let has_names = record.names() == *names && *names != NamedBy::Unrecorded;
             let Some(version) = &mut record.handover.version else { continue };
+            let witness = witness.as_ref().filter(|(store, _)| *store == version.store);
             let store = self.stores.get(&version.store);
             let store =
                 store.filter(|store| store.is_attached() && store.dataset == edit.added.name);
             let batches = store.into_iter().flat_map(|store| store.batches());
             for (member, key) in batches.flat_map(|batch| batch.files()) {
-                if let Some(labels) = taken.get(key).filter(|_| version.members.contains(member)) {
+                if let Some(labels) = taken.get(key).filter(|_| version.members.contains(member))
+                    && (has_names || witness.is_some_and(|(_, own)| own.members.contains(member)))
+                {
                     Arc::make_mut(version).former.entry(member).or_insert_with(|| labels.clone());
                 }
             }

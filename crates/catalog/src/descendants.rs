@@ -182,7 +182,7 @@ impl MetaState {
             record.spoken_for().any(|other| *other == id)
                 || record.counted.as_ref().is_some_and(is_callers)
         };
-        let latest_sheet = self.latest_sheet(is_trusted);
+        let latest_sheet = self.latest_sheet(&id, is_trusted);
         let trail = Trail::new(self, entry, labels, latest_sheet.is_some());
         let (mut jobs, mut untraced) = (Vec::new(), 0);
         for (&job, record) in &self.jobs {

@@ -305,7 +305,7 @@ impl Entry {
 }
 
 /// The identity of a data set that has gained or lost this file. An edit that undoes another restores it.
-fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
+pub(crate) fn toggle(identity: ContentHash, file: &DataFile) -> ContentHash {
     let of_file = hash_of(&(&file.name, file.labels.countable(file.identity())));
     ContentHash(std::array::from_fn(|at| identity.0[at] ^ of_file.0[at]))
 }

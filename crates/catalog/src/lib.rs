@@ -571,10 +571,16 @@ impl MetaState {
                 self.output_ages = ages.collect();
             }
             Change::Revoke(all, holder) => self.revoke(all, holder),
-            Change::Recall(held) => self.recall(held),
+            Change::Recall(held) => {
+                self.repeat_lost_withdrawals(change);
+                self.recall(held)
+            }
             Change::NoteOnRoster(worker) => self.remember([Fact::OnRoster(worker.clone())]),
             Change::NumberSkipped => self.skip_a_number(),
-            Change::RightsChecked(()) => self.memos.doubt = None,
+            Change::RightsChecked(()) => {
+                self.repeat_lost_withdrawals(change);
+                (self.memos.doubt, self.memos.waiting) = Default::default()
+            }
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
             Change::Audit(entries) => entries.iter().for_each(|it| self.audit.append(it.clone())),
@@ -961,6 +967,7 @@ impl MetaState {
             });
             let entry = Entry::new(dataset, &spec.user, Origin::Job { program, committed_unix_ms });
             self.audit.append(output_entry(job, &entry.owner, Action::Write, committed_unix_ms));
+            self.remember_sheet(job);
             let owner = entry.owner.clone();
             let entry = Entry { sources: self.sources_of(&inputs), ..entry };
             self.datasets.insert(

@@ -21,6 +21,10 @@ pub struct Memos {
     pub seen: Seen,
     pub(super) latest: Vec<Memo>,
     pub(super) doubt: Option<Doubt>,
+    /// The withdrawals and readmissions that have been recalled during the doubt. They wait for its end, since a
+    /// worker that was away may know of a withdrawal, and not that it was undone.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    pub(super) waiting: Vec<Memo>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.
@@ -64,6 +68,15 @@ impl Memos {
     /// Those of a worker's that the log has never seen.
     pub fn forgotten(&self, held: &[Memo]) -> Vec<Memo> {
         held.iter().filter(|memo| self.seen.lacks(memo)).cloned().collect()
+    }
+
+    /// The recalled ones whose withdrawals are made again with this change.
+    pub(super) fn due_with(&self, change: &Change) -> Vec<Memo> {
+        match change {
+            Change::Recall(held) if self.doubt.is_none() => self.forgotten(held),
+            Change::RightsChecked(()) => self.waiting.clone(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn has(&self, fact: &Fact) -> bool {
@@ -182,9 +195,6 @@ impl MetaState {
     }
 
     pub(super) fn recall(&mut self, held: &[Memo]) {
-        for (dataset, labels) in self.lost_withdrawals(held) {
-            self.withdraw_labels_again(&dataset, labels);
-        }
         for memo in self.memos.forgotten(held) {
             match memo.fact.clone() {
                 Fact::Withdrawn(right) => self.withdraw_again(right),
@@ -197,7 +207,10 @@ impl MetaState {
                     self.places.entry(worker).and_modify(|place| place.rack = None);
                 }
                 Fact::Delivery { job, .. } => self.note_begun(job),
-                Fact::Consent { .. } => {}
+                Fact::Consent { .. } if self.memos.doubt.is_some() => {
+                    self.memos.waiting.push(memo.clone())
+                }
+                Fact::Consent { .. } | Fact::Sheet { .. } => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();
             *highest = memo.id.1.max(*highest);

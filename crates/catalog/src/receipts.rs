@@ -334,6 +334,7 @@ impl MetaState {
             && let Ok(false) = self.has_had(&edit.added.name, &edit.token, edit.request)
         {
             self.trace_former_files(&sparing);
+            self.remember_old_deliveries(edit);
             self.edit(&sparing);
             self.remember_former_labels(edit);
             self.discard_withdrawn_uploads(edit);

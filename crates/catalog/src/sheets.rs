@@ -5,7 +5,7 @@
 
 use crate::cohort::may_write;
 use crate::{JobRecord, MetaState, dataset_names};
-use sluice_protocol::{JobId, JobSpec, JobState, LatestSheet, NamedBy};
+use sluice_protocol::{Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl JobRecord {
@@ -24,10 +24,13 @@ impl JobRecord {
         self.speaks_for.iter().chain(counted.map(|counted| &counted.id))
     }
 
+    fn has_sheet(&self) -> bool {
+        matches!(self.spec.program.labels.names, NamedBy::Sheet(_))
+    }
+
     /// Whether its names are to be reckoned with, even without its output.
     fn has_named_files(&self) -> bool {
-        let has_sheet = matches!(self.spec.program.labels.names, NamedBy::Sheet(_));
-        self.is_committed() && (has_sheet || self.stands_for_dataset())
+        self.is_committed() && (self.has_sheet() || self.stands_for_dataset())
     }
 }
 
@@ -39,14 +42,45 @@ impl MetaState {
         own.map(|entry| entry.id()).collect()
     }
 
-    /// The last of some jobs that had a sample sheet, or may have had one.
+    /// The latest sheet of the data set with this id that the workers know of, and the first job that had it.
+    fn remembered_sheet(&self, id: &str) -> Option<(JobId, NamedBy)> {
+        self.memos.latest.iter().rev().find_map(|memo| match &memo.fact {
+            Fact::Sheet { dataset, job, sheet, .. } if dataset == id => {
+                Some((*job, NamedBy::Sheet(*sheet)))
+            }
+            _ => None,
+        })
+    }
+
+    /// Has the workers remember the sheet of a job that has just committed, if that is news.
+    pub(crate) fn remember_sheet(&mut self, job: JobId) {
+        let record = &self.jobs[&job];
+        let names @ NamedBy::Sheet(sheet) = record.spec.program.labels.names else { return };
+        let is_known = |(last, theirs)| theirs == names && !self.is_of_lost_history(last);
+        let ids = BTreeSet::from_iter(record.spoken_for().cloned()).into_iter();
+        let news = ids.filter(|id| !self.remembered_sheet(id).is_some_and(is_known));
+        let user = &record.spec.user;
+        let facts = news.map(|dataset| Fact::Sheet { user: user.clone(), dataset, job, sheet });
+        self.remember(Vec::from_iter(facts));
+    }
+
+    /// The last of some jobs over the data set with this id that had a sample sheet, or may have had one. It may
+    /// have yet to end, or have been lost in a restore.
     pub(crate) fn latest_sheet(
         &self,
+        id: &str,
         is_trusted: impl Fn(&JobRecord) -> bool,
     ) -> Option<LatestSheet> {
         let mut later_without = None;
+        if let Some((job, names)) = self.remembered_sheet(id)
+            && self.is_of_lost_history(job)
+        {
+            return Some(LatestSheet { job, names, later_without });
+        }
+        let counts =
+            |job: &JobRecord| job.has_named_files() || job.end.is_none() && job.has_sheet();
         let named = self.jobs.iter().rev();
-        for (&job, record) in named.filter(|(_, job)| job.has_named_files() && is_trusted(job)) {
+        for (&job, record) in named.filter(|(_, job)| counts(job) && is_trusted(job)) {
             match record.spec.program.labels.names {
                 NamedBy::Files => later_without = later_without.or(Some(job)),
                 NamedBy::Unrecorded if later_without.is_some() => break,
@@ -65,6 +99,7 @@ impl MetaState {
             let present = record.spoken_for().filter(|id| ids.contains(*id));
             latest.extend(present.map(|id| ((id, is_by_headers), *job)));
         }
-        latest.into_values()
+        let remembered = ids.iter().filter_map(|id| Some(self.remembered_sheet(id)?.0));
+        latest.into_values().chain(Vec::from_iter(remembered))
     }
 }

@@ -6,13 +6,13 @@
 
 use crate::bases::FileKeys;
 use crate::cohort::MemberKey;
-use crate::{DatasetEdit, Entry, MetaState};
+use crate::{Change, DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{
     Attachment, Consent, ContentHash, DataFile, Dataset, Edit, Fact, FileKey, FileLabels, JobId,
-    LabelRules, Location, Marked, Memo, NamedBy, Program, Refusal, TracedFile, name_hash,
+    LabelRules, Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -21,6 +21,7 @@ use std::sync::Arc;
 /// Their hashes go to every worker with each job.
 const MAX_WITHDRAWN: usize = 50_000;
 const MAX_FORMER_FILES: usize = 10_000;
+const MAX_HASHED_LABELS: usize = 10_000_000;
 
 /// Those of one data set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,9 +51,9 @@ pub struct ConsentChange {
     state: ContentHash,
     withdrawn: FilesByLabel,
     readmitted: Vec<u64>,
-    /// All labels of the files that it drops or marks, and which jobs give them those.
+    /// All labels of the files that it drops or marks, after the job that gave them and its sheet.
     #[serde(with = "since::OptionalField::<7>")]
-    pub(crate) taken: (NamedBy, BTreeMap<MemberKey, Vec<String>>),
+    pub(crate) taken: (Option<JobId>, NamedBy, BTreeMap<MemberKey, Vec<String>>),
 }
 
 impl ConsentChange {
@@ -164,10 +165,23 @@ impl Entry {
 
     /// Stands for what a job over it would count. A file that was added after a withdrawal has no mark of that.
     pub fn countable_identity(&self) -> ContentHash {
+        self.with_withdrawals(self.identity)
+    }
+
+    fn with_withdrawals(&self, identity: ContentHash) -> ContentHash {
         match Vec::from_iter(self.withdrawals.current.keys()) {
-            withdrawn if withdrawn.is_empty() => self.identity,
-            withdrawn => crate::hash_of(&(self.identity, withdrawn)),
+            withdrawn if withdrawn.is_empty() => identity,
+            withdrawn => crate::hash_of(&(identity, withdrawn)),
         }
+    }
+
+    /// Its countable identity, then that without its last file, and so on for as long as that is cheap.
+    pub(crate) fn identities_of_prefixes(&self) -> impl Iterator<Item = ContentHash> {
+        let shorter = self.dataset.files.iter().rev().scan(self.identity, |identity, file| {
+            Some(std::mem::replace(identity, crate::edits::toggle(*identity, file)))
+        });
+        let limit = MAX_HASHED_LABELS / self.withdrawals.current.len().max(1);
+        shorter.take(limit).map(|identity| self.with_withdrawals(identity))
     }
 
     /// Stands for its files and their order.
@@ -195,7 +209,7 @@ impl Entry {
             taken: Default::default(),
         };
         let marked = match consent {
-            Consent::Withdraw { state, labels, dropped, taken: (names, taken) } => {
+            Consent::Withdraw { state, labels, dropped, taken: (job, names, taken) } => {
                 self.check_state(*state)?;
                 let mut files = self.files_named(labels.values().flatten());
                 let named = |(name, file): (&&String, &&DataFile)| {
@@ -223,9 +237,7 @@ impl Entry {
                 let labelled = |(name, file): (&&String, &&DataFile)| {
                     MemberKey::of(file).zip(taken.get(*name).cloned())
                 };
-                if *names != NamedBy::Unrecorded {
-                    change.taken = (*names, files.iter().filter_map(labelled).collect());
-                }
+                change.taken = (*job, *names, files.iter().filter_map(labelled).collect());
                 files.retain(|name, _| !dropped.contains(*name));
                 files.into_values().cloned().collect()
             }
@@ -335,11 +347,11 @@ impl MetaState {
         self.remember(facts);
     }
 
-    /// The withdrawals that these memos tell of and the log has lost, by the names of their data sets. A lost
+    /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
     /// readmission is not made again, but it cancels a lost withdrawal.
-    pub fn lost_withdrawals(&self, held: &[Memo]) -> BTreeMap<String, FilesByLabel> {
+    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, FilesByLabel> {
         let mut by_id = BTreeMap::<_, FilesByLabel>::new();
-        for memo in self.memos.forgotten(held) {
+        for memo in self.memos.due_with(change) {
             if let Fact::Consent { dataset, label, files, .. } = memo.fact {
                 let labels = by_id.entry(dataset).or_default();
                 labels.remove(&label);
@@ -351,8 +363,14 @@ impl MetaState {
         self.datasets.iter().filter_map(lost).filter(|(_, labels)| !labels.is_empty()).collect()
     }
 
+    pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
+        for (dataset, labels) in self.lost_withdrawals(change) {
+            self.withdraw_labels_again(&dataset, labels);
+        }
+    }
+
     /// Makes those of one data set again.
-    pub(crate) fn withdraw_labels_again(&mut self, name: &str, withdrawn: FilesByLabel) {
+    fn withdraw_labels_again(&mut self, name: &str, withdrawn: FilesByLabel) {
         let Some(entry) = self.datasets.get(name) else { return };
         let mut hers = FxHashMap::<_, bool>::default();
         for file in withdrawn.values().flatten() {

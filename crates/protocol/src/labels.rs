@@ -124,8 +124,8 @@ pub enum Consent {
         labels: BTreeMap<String, Vec<String>>,
         /// Those of the files that have no other label.
         dropped: BTreeSet<String>,
-        /// All present labels of each of the files, where they are known, and which jobs give it those.
-        taken: (NamedBy, BTreeMap<String, Vec<String>>),
+        /// All present labels of each of the files, where they are known, after the job that gave them and its sheet.
+        taken: (Option<JobId>, NamedBy, BTreeMap<String, Vec<String>>),
     },
     /// Count these again. Their dropped files have to be added anew.
     Readmit(BTreeSet<String>),
@@ -189,7 +189,7 @@ pub struct Descendants {
     pub untraced: u32,
 }
 
-/// A committed job with a sample sheet. Its output may be gone.
+/// A job with a sample sheet. It may have yet to end, or its output may be gone.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LatestSheet {
     /// The job.

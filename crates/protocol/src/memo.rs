@@ -1,5 +1,5 @@
 //! What workers remember for the schedulers, whose log may be restored or rolled back: the rights that
-//! were taken away, the labels that were withdrawn, the changes that were delivered, and who is on the
+//! were taken away, the labels that were withdrawn, the sheets, the changes that were delivered, and who is on the
 //! roster and in which rack. To forget any of those would be unsafe.
 
 use crate::{ContentHash, JobId, Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
@@ -57,6 +57,17 @@ pub enum Fact {
         dataset: String,
         /// The job.
         job: JobId,
+    },
+    /// A job has counted a data set with another sample sheet than the last.
+    Sheet {
+        /// The job's user.
+        user: String,
+        /// The data set's id.
+        dataset: String,
+        /// The job.
+        job: JobId,
+        /// The sheet's hash.
+        sheet: u64,
     },
 }
 
@@ -123,7 +134,7 @@ impl Memo {
         }
     }
 
-    /// Keeps the latest word on each label, and the latest delivery of each data set. If those are too many,
+    /// Keeps the latest word on each label, and the latest delivery and sheet of each data set. If those are too many,
     /// the user who has the most loses her oldest.
     fn trim_consents(all: &mut Vec<Memo>) {
         let (mut labels, mut gone, mut total) = (BTreeSet::new(), BTreeSet::new(), 0);
@@ -131,7 +142,9 @@ impl Memo {
         for memo in all.iter().rev() {
             let (owner, dataset, label) = match &memo.fact {
                 Fact::Consent { owner, dataset, label, .. } => (owner, dataset, Some(label)),
-                Fact::Delivery { user, dataset, .. } => (user, dataset, None),
+                Fact::Delivery { user, dataset, .. } | Fact::Sheet { user, dataset, .. } => {
+                    (user, dataset, None)
+                }
                 _ => continue,
             };
             if labels.insert((memo.id.0, owner, dataset, label)) {

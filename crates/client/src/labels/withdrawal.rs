@@ -198,7 +198,7 @@ impl Naming {
                 state: self.state,
                 labels: files,
                 dropped: done.dropped_files.clone(),
-                taken: (self.names, taken),
+                taken: (self.job, self.names, taken),
             },
             done,
         )
@@ -232,7 +232,7 @@ impl Naming {
         let why = self.missed_sheet.map_or(String::new(), |job| {
             format!(
                 ": job {job} may have renamed them by a sample sheet, and you can read no output \
-                 that has its names for all samples"
+                 that has its names for all samples (if it has yet to end, wait for it)"
             )
         });
         Err(Error::Local(format!(

@@ -152,6 +152,8 @@ impl Cluster {
         let verdict = self.meta.judge(change);
         let removals = self.removals();
         let seen = self.meta.memos.seen.clone();
+        let withdraws_again = matches!(change, Change::RightsChecked(()))
+            && !self.meta.lost_withdrawals(change).is_empty();
         self.apply_to_meta(change);
         let concerns_stores = |part: &Change| {
             matches!(
@@ -164,7 +166,7 @@ impl Cluster {
                     | Change::Expire(_)
             )
         };
-        if change.parts().iter().any(concerns_stores) {
+        if withdraws_again || change.parts().iter().any(concerns_stores) {
             self.follow_stores();
             self.suspect_removed_since(removals);
         }
@@ -221,7 +223,9 @@ impl Cluster {
         match change {
             Change::Add { dataset, .. } => vec![dataset.name.clone()],
             Change::Edit(edit) => vec![edit.added.name.clone()],
-            Change::Recall(held) => self.meta.lost_withdrawals(held).into_keys().collect(),
+            Change::Recall(_) | Change::RightsChecked(()) => {
+                self.meta.lost_withdrawals(change).into_keys().collect()
+            }
             Change::Remove(name) | Change::Expire(name) | Change::Search(name, _) => {
                 vec![name.clone()]
             }

@@ -20,7 +20,7 @@ fn changes(sandbox: &Sandbox, command: &str) -> String {
     sandbox.shell("grep -v '^sample' night/changes.tsv | xargs echo -n").replace("#since ", "")
 }
 
-fn until_erased(sandbox: &Sandbox) {
+pub fn until_erased(sandbox: &Sandbox) {
     until("the store has forgotten her", || {
         let store = &sandbox.ok("data ls cohort")["stores"][0];
         store["former_files"] == 0 && store["files_to_erase"] == 0
@@ -127,4 +127,31 @@ fn a_sample_of_an_unconfirmed_delivery_is_withdrawn_too() {
     sandbox.ok("data withdraw cohort S4");
     sandbox.ok("data add cohort cohort/one.sam");
     assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 added S4 withdrawn");
+}
+
+#[test]
+fn a_whole_output_stops_no_night_that_undoes_nothing_of_it() {
+    for (flags, removal, told) in [
+        ("", "rm job-2", "job-1"),
+        ("--reuse none", "rm job-2", "job-1"),
+        ("", "withdraw cohort S1 --outputs", "job-1 S1 withdrawn"),
+    ] {
+        let (sandbox, night) = after_a_night();
+        sandbox.ok("data add cohort cohort/S4.sam");
+        sandbox.ok(&format!("run {VARIANTS} {flags} -o whole data:cohort"));
+        sandbox.ok(&format!("data {removal}"));
+        until_erased(&sandbox);
+        sandbox.ok("data add cohort cohort/S5.sam");
+        assert_eq!(changes(&sandbox, &format!("run {night}")), format!("{told} S4 added S5 added"));
+    }
+}
+
+#[test]
+fn a_night_can_count_from_the_removed_output_that_it_asks_about() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data add cohort cohort/S4.sam");
+    sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
+    sandbox.ok("data withdraw cohort S4 --outputs");
+    sandbox.fails(&format!("run {night}"), "give --since 2 if you have");
+    assert_eq!(changes(&sandbox, &format!("run {night} --since 2")), "job-2 S4 withdrawn");
 }

@@ -358,3 +358,14 @@ fn a_cluster_of_version_6_restarts_with_all_that_it_had() {
 fn a_backup_of_version_6_can_be_restored() {
     goes_on_with_its_store_its_withdrawal_and_its_stand_in(Old::keep_only_the_backup);
 }
+
+#[test]
+fn a_withdrawal_is_told_though_it_has_removed_the_last_night_of_version_6() {
+    let Some(old) = Old::of_version(6) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    sandbox.ok("data withdraw cohort S002 --outputs");
+    crate::adding_up::until_erased(sandbox);
+    sandbox.ok(&format!("{COUNT} --deliver changes -o night data:cohort"));
+    assert_eq!(sandbox.shell("grep S00 night/changes.tsv"), "S002\twithdrawn\n");
+}

@@ -51,10 +51,7 @@ fn a_restore_knows_the_rack_of_a_worker_that_is_away() {
 
     sandbox.signal("worker-3", Signal::STOP);
     sandbox.signal("scheduler", Signal::KILL);
-    sandbox.shell("rm -r cluster/scheduler-?");
-    let _schedulers = [1, 2, 3].map(|id| {
-        sandbox.start(&format!("scheduler --config cluster/scheduler-{id}.toml --restore before"))
-    });
+    let _schedulers = restored_schedulers(&sandbox);
     until("two workers are back", || sandbox.workers_up() == 2);
     let away = sandbox.nodes().workers.into_iter().find(|worker| worker.name == "worker-3");
     assert_eq!(away.and_then(|worker| worker.rack).as_deref(), Some("r1"));
@@ -91,4 +88,36 @@ fn a_restored_cluster_does_not_count_from_before_changes_that_it_has_lost() {
     sandbox.fails(&night, "you may have the changes of job 2");
     sandbox.ok(&format!("{night} --since none"));
     sandbox.ok(&night);
+}
+
+#[test]
+fn a_worker_that_has_missed_a_readmission_does_not_undo_it_after_a_restore() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 3");
+    ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
+    write_file(&sandbox, "mixed", &["S3", "S4"]);
+    sandbox.ok("data put cohort cohort/mixed.sam");
+    sandbox.ok("admin backup before");
+    sandbox.ok("data withdraw cohort S3");
+    sandbox.ok("data put --copies 3 first cohort/S1.sam");
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.ok("data readmit cohort S3");
+    sandbox.ok("data put second cohort/S2.sam");
+
+    ["scheduler", "worker-1", "worker-2"]
+        .iter()
+        .for_each(|name| sandbox.signal(name, Signal::KILL));
+    let _schedulers = restored_schedulers(&sandbox);
+    let _workers = [3, 2, 1].map(|id| {
+        let worker = sandbox.start(&format!("worker --config cluster/worker-{id}.toml"));
+        until("it has joined", || sandbox.workers_up() == 4 - id);
+        worker
+    });
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S3 S4");
+}
+
+fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
+    sandbox.shell("rm -r cluster/scheduler-?");
+    [1, 2, 3].map(|id| {
+        sandbox.start(&format!("scheduler --config cluster/scheduler-{id}.toml --restore before"))
+    })
 }

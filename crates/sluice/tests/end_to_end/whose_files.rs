@@ -163,3 +163,31 @@ fn her_upload_under_the_name_of_anothers_file_is_erased() {
     });
     sandbox.shell("sluice data get cohort -o back; cmp back/two.sam cohort/two.sam");
 }
+
+#[test]
+fn a_sheet_counts_before_its_job_has_ended() {
+    let (sandbox, _) = swapped();
+    sandbox.signal("worker", Signal::STOP);
+    sandbox.ok(&format!("submit {VARIANTS} --sample-sheet sheet data:cohort"));
+    sandbox.fails("data withdraw cohort S1", "job 1 may have renamed them");
+    sandbox.signal("worker", Signal::CONT);
+    sandbox.ok("wait 1");
+    assert_eq!(dropped(&sandbox, "S1"), json!(["two.sam"]));
+}
+
+#[test]
+fn a_sheet_outlasts_a_restore() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
+    sandbox.write("sheet", "sample,file\nS2,S1.sam\nS1,S2.sam\n");
+    sandbox.ok("data put cohort cohort/S1.sam cohort/S2.sam");
+    sandbox.ok("admin backup before");
+    let run = format!("run {VARIANTS} --sample-sheet sheet --overwrite -o whole data:cohort");
+    sandbox.ok(&run);
+    // The workers have heard of the sheet by the time that they have stored this.
+    sandbox.ok("data put later sheet");
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    sandbox.fails("data withdraw cohort S1", "job 1 may have renamed them");
+    sandbox.ok(&run);
+    assert_eq!(dropped(&sandbox, "S1"), json!(["S2.sam"]));
+}
