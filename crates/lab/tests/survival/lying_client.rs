@@ -1,6 +1,6 @@
 //! A client that lies about its downloads, watched by the meter.
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, until};
 use sluice_client::{Client, Contact};
 use sluice_exchange::{Exchange, Incoming, ItemStore};
 use sluice_protocol::*;
@@ -18,6 +18,7 @@ fn a_client_that_calls_its_downloads_drained_and_keeps_reading_does_not_overrun_
     let scenario = Scenario::begin(6, 2);
     scenario.records(1_200_000);
     scenario.ok("data put records records/*");
+    until("the third copies have crossed", || scenario.ok("data ls")["datasets"][0]["copies"] == 3);
     scenario.lab.reset_meter().unwrap();
     let mut client = scenario.lab.client_command(std::env::current_exe().unwrap());
     client.args(["--nocapture", "lying_client::"]).env(IS_THE_CLIENT, "1");

@@ -140,13 +140,21 @@ impl Old {
     fn lists_its_data_sets(&self) {
         for old in self.json("datasets")["datasets"].as_array_mut().unwrap() {
             let name = old["name"].as_str().unwrap().to_owned();
-            // Its files were never hashed, and unpacking them has changed their times.
-            if name == "trusted" {
-                old.as_object_mut().unwrap().remove("copies");
-            }
+            let mut take = |key| old.as_object_mut().unwrap().remove(key).unwrap().as_u64();
+            let (copies, wanted) = match (take("copies"), take("wanted_copies")) {
+                // Its files were never hashed, and unpacking them has changed their times.
+                (_, wanted) if name == "trusted" => (None, wanted),
+                // These had the old default of two, and no adopted files.
+                _ if name == "text" || name.starts_with("job-") => (Some(3), Some(3)),
+                both => both,
+            };
             until(&format!("{old} is listed"), || {
                 let listed = self.sandbox.ok("data ls");
-                listed["datasets"].as_array().unwrap().iter().any(|new| says_the_same(new, old))
+                listed["datasets"].as_array().unwrap().iter().any(|new| {
+                    says_the_same(new, old)
+                        && new["copies"].as_u64() >= copies
+                        && new["wanted_copies"].as_u64() >= wanted
+                })
             });
             let files = self.sandbox.ok(&format!("data ls {name}"));
             assert!(

@@ -57,7 +57,9 @@ fn a_night_refuses_a_rewritten_file_but_not_one_that_is_touched_or_archived() {
             sandbox.fails(&run, "Bea.sam has changed");
         }
     }
-    sandbox.shell("mv archived cohort/Cleo.sam");
+    sandbox.shell("mv cohort/Bea.sam redone && ln -s ../redone cohort/Bea.sam");
+    sandbox.fails(&format!("run {VARIANTS} -o stale data:cohort"), "Bea.sam has changed");
+    sandbox.shell("mv archived cohort/Cleo.sam && mv redone cohort/Bea.sam");
     sandbox.shell("sluice data add cohort --replace --adopt $PWD/cohort Bea.sam");
     night(&sandbox).reads_back(&sandbox);
 }

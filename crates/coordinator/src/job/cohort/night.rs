@@ -172,7 +172,7 @@ impl Night {
                      and submit the job again"
                 )));
             }
-            match self.rewritten.advance(cluster, job, id, &members.difference(&self.appended)) {
+            match self.rewritten.advance(cluster, job, id, &members) {
                 Ok(true) => {}
                 Ok(false) => return Ok(Next::Wait),
                 // Without the store it would count another copy of the old content.
