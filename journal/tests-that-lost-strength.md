@@ -1,8 +1,8 @@
 # Tests that lost strength
 
 An independent review listed changes since 43c42085 that made tests less strict, and found that over 60 test names had gone. This page is
-a second independent review, by a model that made none of the changes. It describes d312dcde. **It comes from reading alone: no test was run,**
-so what it says of the product's behaviour is inferred from the source.
+a second independent review, by a model that made none of the changes. Its verdicts describe d312dcde, and **come from reading alone.**
+The eleven tests that it found weaker or untested have since been [brought back and run](#tests-that-are-back). The remedies in the next table were not part of that.
 
 ## The changes
 
@@ -21,20 +21,37 @@ so what it says of the product's behaviour is inferred from the source.
 | A wait of 100 s became 10 s in `copies.rs` (b9b9372d). | **No.** The two lines belong to different tests. The 10 s come before an assertion that `Recover` *was* sent, where shorter is stricter. The wait before "nothing was deleted" is still 100 s. | Nothing. |
 | `input-timeout` of 20 s became 5 s in `adoption.rs` (3115d8ae). | **No.** The job once had to succeed within it. Now it must fail when it runs out, name the missing replacement, and publish nothing. | Nothing. |
 
-## Tests to bring back
+## Tests that are back
 
-The numbers are rows of the table below. The worst come first.
+The numbers are rows of the table below. A test has its old name unless another is given.
 
-1. **A clone's blob under a later leader (20, 21).** `Replicas::forget` gives a hash only for a blob whose owner this leader has known. After an election, a holder
-   that lists a removed id is sent `Delete` without one, and unlinks whatever has that id. Row 21 was an expected failure, and was deleted with its bug
-   [still open](trash.md). Row 20 passed. It is now safe only if the first leader's order, which has the hash, arrives. Both should assert that no order without a hash names the id.
-2. **Two blobs with one id after a cold start (19).** Add a later leader and a cold start to the successor of row 18.
-3. **Reports and quotations of a lack of room (30, 31, 32).** The guard [is back](bugs/refused-room-went-unseen.md), but these three tests of its rules are not, and `refusals.rs` has none of its own.
-   Their careless commands now need `--lenient-shell` to reach it.
-4. **An allocation beyond the free room (55).** Demand the guard's own words again, "would have filled the disk".
-5. **Input that `--overwrite` reads through a mount (44, 45).** Demand that it outlasts a second overwrite, as expected failures if it does not.
-6. **A writer's mapping, found without a lease (48).** Add one with a closed descriptor to `a_writer_is_found_with_a_lease_and_without`.
-7. **A `chmod` of an only copy (42),** as an expected failure. It passed, and its promise [was withdrawn](file-versions.md) because nothing tells a touch from a write. It costs a job, and no answer is wrong.
+| Rows | What is asserted | Outcome |
+|---|---|---|
+| 19 | Neither a later leader nor a cold start deletes one of two blobs with one id. One may go to the trash, which did not exist at 43c42085, and the clone's log asks for it there. | Passes. |
+| 20, 21 | No order to delete reaches the holder of a clone's blob without the hash of the blob that was removed. | **Expected failures,** with a cold start and without. |
+| 30, 31, 32 | All the old reports and quotations of a lack of room, with `--lenient-shell` and without. They are in `stream_refusals.rs`. | Pass. |
+| 42 | A `chmod` of an only copy before it is hashed costs only time. | **Expected failure.** The promise [was withdrawn](file-versions.md), because nothing tells a touch from a write. It costs a job, and no answer is wrong. |
+| 44, 45 | `input_that_a_mount_shows_with_other_times_or_bytes_outlasts_a_second_overwrite` | **Expected failure,** for both mounts. |
+| 48 | `a_mapping_whose_descriptor_is_closed_is_found_with_a_lease_and_without` | Passes. |
+| 55 | The guard's own words, "would have filled the disk". | Passes. |
+
+### What it would take to keep a clone's blob (20, 21)
+
+The log keeps ranges of removed ids, and no hashes. So `Replicas::forget` gives a hash only for a blob whose owner this leader has known. Any other holder that lists
+a removed id is sent `Delete` without one, and unlinks whatever has that id. Row 21 [failed before too](trash.md). Row 20 passed at 43c42085, and is now safe
+only if the first leader's order arrives, which moves the blob to `mismatched/`. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Move a blob to the trash when its hash is unknown. | It weakens erasure. Removed data would stay for a week on every worker that was down during the removal. |
+| Draw ids at random. | A clone has the same generator in its memory, and the same ids for work in progress. Removed ids would no longer form ranges. |
+| Keep a hash for each removed id in the catalog, and send it with every `Delete`. | This is the fix, but it is not small. It changes the stored state, which would grow with each blob and not with each range, so it needs a bound of its own. Earlier removals have no hashes. |
+
+### What it would take to keep disguised input (44, 45)
+
+A job reads a part of `out` through a mount that shows another inode and other times, and overwrites `out`. The part goes to `out.previous`, and the next overwrite deletes it,
+as it does any unchanged old output. At 43c42085 the first overwrite was refused if the bytes were equal (44). To refuse it again takes a comparison of the
+input's content with each old part of the same length, which also refuses a mere copy. If the mount shows other bytes too (45), nothing is left to compare.
 
 ## The names that are gone
 

@@ -435,6 +435,79 @@ fn a_blob_whose_removal_is_forgotten_goes_to_the_trash() {
     assert_eq!((rig.deleted(), rig.trashed()), (PARTS.into(), vec![forgotten]));
 }
 
+/// The leader cannot tell which of four copies is the clone's, so it may delete none of them.
+#[test]
+fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
+    for is_in_trash in [false, true] {
+        let mut rig = Rig::new(None);
+        let (blob, loser) = rig.upload_with_a_clone();
+        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+        rig.commit("rival", blob);
+        if is_in_trash {
+            rig.trash.extend(rig.blobs.pop());
+        }
+        for is_cold in [false, true] {
+            is_cold.then(|| rig.start_cold());
+            rig.sent.clear();
+            rig.elect(Duration::ZERO);
+            (1..4).for_each(|worker| rig.join(SessionId(worker), vec![blob]));
+            rig.wait(100, Duration::from_secs(1));
+            assert_eq!(rig.deleted(), [], "a confirmed blob is deleted");
+            assert_eq!(rig.trashed().contains(&blob), !is_in_trash);
+        }
+        if is_in_trash {
+            rig.meta = loser;
+            rig.come_back(true);
+            let recover = FromLeader::Recover(vec![(blob, ContentHash::of(b"confirmed"))]);
+            assert!(rig.sent.contains(&(HOLDER, recover)));
+        }
+    }
+}
+
+/// The holder has a clone's blob. The winner gives that id to a blob on another worker, and removes it.
+/// If the holder `has_met` that leader, the order does not reach it. Returns whether the next leader
+/// tells it to delete the id without naming the removed blob's hash.
+fn deletes_a_clones_blob(has_met: bool, is_cold: bool) -> bool {
+    let mut rig = Rig::new(None);
+    let (confirmed, _) = rig.upload_with_a_clone();
+    rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    rig.join(OTHER, vec![confirmed]);
+    rig.commit("rival", confirmed);
+    if is_cold {
+        rig.start_cold();
+        rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
+    }
+    if has_met {
+        rig.join(HOLDER, rig.blobs.clone());
+    }
+    rig.ask_as_operator(Request::Remove("rival".into()));
+    assert!(rig.meta.was_removed(confirmed));
+    rig.sent.clear();
+    rig.elect(Duration::ZERO);
+    rig.wait(100, Duration::from_secs(1));
+    let removed = Some(ContentHash::of(b"rival"));
+    rig.sent.iter().any(|sent| {
+        matches!(sent, (HOLDER, FromLeader::Delete(blobs))
+            if blobs.iter().any(|(blob, hash)| *blob == confirmed && *hash != removed))
+    })
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn a_clones_blob_is_kept_by_later_leaders_when_another_with_its_id_has_been_removed() {
+    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(true, is_cold));
+    assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a confirmed blob is deleted"]
+fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_came() {
+    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(false, is_cold));
+    assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
+}
+
 #[test]
 fn options_from_before_a_cold_start_are_deleted_only_if_a_user_removes_their_output() {
     const OPTIONS: BlobId = BlobId(9);

@@ -4,5 +4,6 @@ mod fixture;
 mod kmers;
 mod sort;
 mod stream;
+mod stream_refusals;
 mod stream_shells;
 mod wordcount;

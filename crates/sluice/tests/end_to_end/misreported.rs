@@ -102,18 +102,39 @@ fn a_cluster_counts_one_version_of_a_file_on_a_network_file_system() {
     assert!(!said.trim().parse().is_ok_and(|words: u32| words > 1), "versions are mixed");
 }
 
+/// The settings of a mount that disguises a part of an output, and the command that puts the part behind it.
+const OTHER_TIMES: (&str, &str) = ("", "ln -sf");
+const OTHER_BYTES: (&str, &str) = ("ON_OPEN='tr 1 2 <old 1<>text'", "cp");
+
+/// Overwrites `out` with a count of its own part, of which `old` is a copy, and `then` goes on.
+fn overwrite_own_input((settings, show): (&str, &str), then: &str) -> Option<String> {
+    let script = format!(
+        "sluice run wordcount -o out text >&2; cp out/part-00000.tsv old
+        {show} out/part-00000.tsv text
+        sluice run wordcount -o out --overwrite remote/text >&2
+        {then}"
+    );
+    with_remote_text(settings, &script)
+}
+
 #[test]
 fn overwrite_keeps_its_input_that_a_mount_shows_with_other_times_or_bytes() {
-    let scenes = [("", "ln -sf"), ("ON_OPEN='tr 1 2 <old 1<>text'", "cp")];
-    for (settings, show) in scenes {
-        let script = format!(
-            "sluice run wordcount -o out text >&2; cp out/part-00000.tsv old
-            {show} out/part-00000.tsv text
-            sluice run wordcount -o out --overwrite remote/text >&2
-            cmp out.previous/part-00000.tsv old"
-        );
-        with_remote_text(settings, &script);
+    for scene in [OTHER_TIMES, OTHER_BYTES] {
+        overwrite_own_input(scene, "cmp out.previous/part-00000.tsv old");
     }
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the input is deleted"]
+fn input_that_a_mount_shows_with_other_times_or_bytes_outlasts_a_second_overwrite() {
+    let then = "echo word >other; sluice run wordcount -o out --overwrite other >&2
+        for part in out*/part-*; do if cmp -s $part old; then echo kept; fi; done";
+    let kept = [OTHER_TIMES, OTHER_BYTES].map(|scene| {
+        let said = overwrite_own_input(scene, then);
+        said.expect("without FUSE, take it that the input is deleted").contains("kept")
+    });
+    assert_eq!(kept, [true; 2], "the input is deleted");
 }
 
 #[test]

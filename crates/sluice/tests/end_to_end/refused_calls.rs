@@ -181,7 +181,7 @@ END
 }
 
 #[test]
-fn a_command_may_allocate_what_its_disk_has_and_fails_if_it_asks_for_more() {
+fn a_command_may_allocate_what_its_disk_has_and_is_stopped_if_it_asks_for_more() {
     if !has_tool(&format!("{OWN_MOUNTS} true")) {
         return;
     }
@@ -189,13 +189,13 @@ fn a_command_may_allocate_what_its_disk_has_and_fails_if_it_asks_for_more() {
         cd disk; ln -s ../program ../line .; TMPDIR=$PWD
         run() {
             ./program run stream --cluster= --mapper "$1; wc -c <file" --overwrite \
-                -o out line >said 2>&1 && cat out/part-* || { grep -qE 'No space left|the disk' said && echo refused; }
+                -o out line >said 2>&1 && cat out/part-* || grep -o 'would have filled the disk' said
         }
         run 'for size in 30M 40M 40M; do fallocate -l $size file; done; fallocate -p -l 1T file'
         run 'fallocate -l 100M file'
         run 'fallocate -l 4G file'
         run 'fallocate -l 40M other; fallocate -l 40M file; rm other'"#;
-    let stopped = "refused\n".repeat(3);
+    let stopped = "would have filled the disk\n".repeat(3);
     assert_eq!(play(OWN_MOUNTS, scene), format!("{}\n{stopped}", 40 << 20));
 }
 

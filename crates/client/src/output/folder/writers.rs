@@ -78,3 +78,18 @@ fn a_writer_is_found_with_a_lease_and_without() {
     assert!(Writers::default().have(file.path()).unwrap());
     assert!(written_inodes().contains(&file.as_file().metadata().unwrap().ino()));
 }
+
+#[test]
+fn a_mapping_whose_descriptor_is_closed_is_found_with_a_lease_and_without() {
+    let (file, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+    file.set_len(1).unwrap();
+    let (anywhere, access) = (std::ptr::null_mut(), libc::PROT_READ | libc::PROT_WRITE);
+    // SAFETY: The kernel chooses the address, and the memory is never touched.
+    let mapping = unsafe { libc::mmap(anywhere, 1, access, libc::MAP_SHARED, file.as_raw_fd(), 0) };
+    assert_ne!(mapping, libc::MAP_FAILED);
+    drop(file);
+    assert!(Writers::default().have(&path).unwrap());
+    assert!(written_inodes().contains(&path.metadata().unwrap().ino()));
+    // SAFETY: It is the mapping from above, and nothing refers to it.
+    unsafe { libc::munmap(mapping, 1) };
+}
