@@ -78,7 +78,8 @@ and reads with `=`, at first left the loop for plain reads, which then took unde
 
 **Older pileups.** A store's files may be archived, so neither the revision of `variants` nor that of its pileups was raised for this. The sums are still made, and a new file is compared with an older one by those, and by their first reads.
 
-**What is found.** A random twentieth of 20,000 reads with varied qualities was found in at least 495 of 500 tries, which a test asserts. From files of 80 MB of three simulated platforms it was found in all 18 tries, beside the BAM or its CRAM. The
+**What is found.** A random twentieth of 20,000 reads with varied qualities was found in at least 495 of 500 tries, which a test asserts. From files of 80 MB of three simulated platforms it was found in all 18 tries, beside the BAM or its CRAM. Two files
+of one size need to share a tenth, since up to 4 of 128 sampled reads are excused as lying on borders. With a twentieth, 3 of 16 pairs passed. The
 guide's 10% and 20% for weaker evidence are worked out from the rules' 3 and 16 of 128.
 
 **Cost.** User CPU against df2fab9d, on four threads of an idle machine, as the median and range of three alternating runs. The rows were equal.

@@ -160,9 +160,10 @@ fn refuse_duplicates(files: &[(&str, FileReads)]) -> Result<(), String> {
     let mut files = Vec::from_iter(files);
     files.sort_by_key(|(name, _)| name);
     let reads = Vec::from_iter(files.iter().map(|(_, reads)| reads));
-    let Some(pair) = find_equal_sums(&reads).or_else(|| find_overlap(&reads)) else {
+    let Some(mut pair) = find_overlap(&reads).or_else(|| find_equal_sums(&reads)) else {
         return Ok(());
     };
+    pair.sort_unstable();
     let [one, other] = pair.map(|file| files[file].0);
     Err(format!(
         "{one} and {other} have the same reads, in whole or in part, so those would count twice; \
@@ -175,26 +176,55 @@ fn find_equal_sums(files: &[&FileReads]) -> Option<[usize; 2]> {
     let views: [fn(&Lane) -> Fingerprint; 2] = [|lane| lane.counted, |lane| lane.mapped];
     views.into_iter().find_map(|view| {
         let mut samples = BTreeMap::<_, Vec<Portion>>::new();
-        // A merge of all that version 6 has mapped of a sample can be known only by its sum.
-        let mut unsampled = BTreeMap::<_, Portion>::new();
+        let mut wholes = BTreeMap::<_, Vec<Portion>>::new();
         for (file, reads) in files.iter().enumerate() {
             for (sample, lanes) in &reads.lanes {
                 let mut whole = Lane::default();
                 lanes.values().for_each(|lane| whole += *lane);
-                if reads.sample.is_empty() && whole.counted.totals.records > 0 {
-                    unsampled.entry(sample).or_insert((Fingerprint::default(), file)).0 +=
-                        view(&whole);
+                if whole.counted.totals.records > 0 {
+                    wholes.entry(sample).or_default().push((view(&whole), file));
                 }
                 let all = lanes.values().chain((lanes.len() > 1).then_some(&whole));
                 let counting = all.filter(|lane| lane.counted.totals.records > 0);
                 samples.entry(sample).or_default().extend(counting.map(|lane| (view(lane), file)));
             }
         }
-        for (sample, sum) in unsampled.into_iter().filter(|(_, sum)| sum.0.totals.records > 0) {
-            samples.entry(sample).or_default().push(sum);
+        for (sample, wholes) in wholes.into_iter().filter(|(_, wholes)| wholes.len() > 2) {
+            // A merge of all that version 6 has mapped of a sample can be known only by its sum.
+            let unsampled = sum_of(&wholes, |file| files[file].sample.is_empty());
+            samples.entry(sample).or_default().extend(unsampled);
+            let merge = |lanes| equal_pair(&[&wholes[..], &[lanes]].concat());
+            if let Some(pair) = merged_lanes(&wholes).find_map(merge) {
+                return Some(pair);
+            }
         }
         let mut several = samples.values().filter(|portions| portions.len() > 1);
         several.find_map(|portions| equal_pair(portions).or_else(|| equal_starts(portions, files)))
+    })
+}
+
+/// The sum of what some files give, with the first of them.
+fn sum_of(wholes: &[Portion], is_wanted: impl Fn(usize) -> bool) -> Option<Portion> {
+    wholes.iter().copied().filter(|(_, file)| is_wanted(*file)).reduce(|mut sum, (reads, _)| {
+        sum.0 += reads;
+        sum
+    })
+}
+
+/// The sum of all of a sample's other files, or of all but one, for each file that has its totals. The lanes of
+/// a merge may be too many or too plain for their sampled reads to tell.
+fn merged_lanes(wholes: &[Portion]) -> impl Iterator<Item = Portion> {
+    let all: RecordTotals = wholes.iter().map(|(reads, _)| reads.totals).sum();
+    let keyed = |(Fingerprint { totals, .. }, file): &Portion| {
+        ((totals.records, totals.checksum), Some(*file))
+    };
+    let spares = HashMap::<_, _>::from_iter(wholes.iter().map(keyed).chain([((0, 0), None)]));
+    wholes.iter().filter_map(move |(reads, merge)| {
+        let twice: RecordTotals = [reads.totals; 2].into_iter().sum();
+        let rest =
+            (all.records.checked_sub(twice.records)?, all.checksum.wrapping_sub(twice.checksum));
+        let spare = *spares.get(&rest)?;
+        sum_of(wholes, |file| file != *merge && Some(file) != spare)
     })
 }
 
@@ -267,6 +297,8 @@ mod tests {
         for (files, named) in [
             (&["ab", "x", "ba"][..], "ab and ba have the same reads"),
             (&["ab cd", "dc xy"], "ab cd and dc xy have the same reads"),
+            (&["a", "abc", "bc"], "a and abc have the same reads"),
+            (&["a", "abc", "bc", "xy"], "a and abc have the same reads"),
             (&["ab cd", "ac bd"], "ab cd and ac bd have the same reads"),
         ] {
             let refusal = judge(files).unwrap_err();

@@ -212,7 +212,9 @@ impl<'a> Pair<'a> {
     fn same_by_qualities(&self) -> Option<Vec<&Match>> {
         let same = self.matching(|found| found.qualities() == Some(true));
         let others = self.matching(|found| found.qualities() == Some(false) && found.is_even());
-        let is_proved = same.iter().any(|found| found.names() == Some(true));
+        // The least of many hashes is small, so two files of a large cohort may have the same by chance.
+        let named = Vec::from_iter(same.iter().filter(|found| found.names() == Some(true)));
+        let is_proved = named.len() > 1 || named.iter().any(|found| found.is_single());
         (is_proved || self.are_enough(&same) && same.len() > others.len()).then_some(same)
     }
 

@@ -76,6 +76,28 @@ fn a_twentieth_of_a_file_is_nearly_always_found() {
 }
 
 #[test]
+fn a_tenth_that_two_files_share_is_nearly_always_found() {
+    let is_found = |seed: &u64| {
+        let reads = lane(*seed, 1, 19_000, (1, 1 << 24));
+        let files = [0..10, 9..19].map(|own| some(&reads, |read| own.contains(&(read.name % 19))));
+        compare_reads(&files, true).is_err()
+    };
+    let found = (0..500).filter(is_found).count();
+    assert!(found >= 495, "{found}");
+}
+
+#[test]
+fn deep_amplicons_pass_although_their_least_hashes_agree_by_chance() {
+    let files = [0, 1].map(|owner| {
+        let reads = lane(owner, 1, 2000, (1, 1)).into_iter().map(|read| Read { owner, ..read });
+        let mut file = file(&Vec::from_iter(reads));
+        file.1.sample.by_owner[0].1[0].qualities = 7;
+        file
+    });
+    assert_eq!(compare_reads(&files, true), Ok(()));
+}
+
+#[test]
 fn touching_regions_pass_and_overlapping_ones_do_not() {
     for seed in 0..300 {
         let (reads, border) = (lane(seed, 1, 5000, (1, 20_000)), 1000 + 50 * seed as u32);

@@ -105,6 +105,21 @@ fn a_copy_of_deep_amplicons_is_refused() {
 }
 
 #[test]
+fn a_merge_into_one_group_is_refused_beside_all_its_lanes_however_plain_their_reads() {
+    let mut bench = bench!();
+    let lanes = Vec::from_iter((0..16).map(|lane| format!("lane{lane}.sam")));
+    for (seed, lane) in (0..).zip(&lanes) {
+        simulate(&bench, "varied", &["s"], 1, [seed, seed]);
+        bench.shell(&format!("{FLATTEN} varied.sam | sed s/^r/{seed}:/ > {lane}"));
+    }
+    bench.shell("samtools merge -c -o merged.bam lane*.sam");
+    let mut files = Vec::from_iter(lanes.iter().map(String::as_str));
+    assert_verdict(&mut bench, &files, true, "the lanes");
+    files.push("merged.bam");
+    assert_verdict(&mut bench, &files, false, "their merge");
+}
+
+#[test]
 fn lanes_and_twins_pass_at_any_depth() {
     let mut bench = bench!();
     for starts in [4, 1000, 19_900] {
@@ -162,4 +177,38 @@ fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
         "touching",
     );
     assert_verdict(&mut bench, &["large:2001-4000", "large:3000-6000"], false, "overlapping");
+}
+
+/// Asserts that the two files are refused which these commands make of one lane.
+#[track_caller]
+fn assert_both_refused([one, other]: [&str; 2]) {
+    // An expected failure can be skipped only by a panic.
+    let bench =
+        &mut Bench::new().expect("without the tools, nothing shows if it was counted twice");
+    simulate(bench, "all", &["s"], 19_900, [0, 0]);
+    bench.shell(&format!("cat all.sam | {one} > one.sam; cat all.sam | {other} > other.sam"));
+    assert_verdict(bench, &["one.sam", "other.sam"], false, other);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn files_that_share_a_hundredth_of_their_reads_are_refused() {
+    let halves = ["awk '/^@/ || NR % 200 <= 100'", "awk '/^@/ || NR % 200 >= 100'"];
+    assert_both_refused(halves);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_trimmed_copy_is_refused() {
+    let trim = r#"awk -v OFS='\t' '!/^@/ { $6 = "95M"; $10 = substr($10, 1, 95); $11 = substr($11, 1, 95) } 1'"#;
+    assert_both_refused(["cat", trim]);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_copy_with_binned_qualities_is_refused_under_another_samples_name() {
+    assert_both_refused(["cat", &format!("{BIN} | sed s/SM:s/SM:other/")]);
 }
