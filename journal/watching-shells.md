@@ -36,3 +36,6 @@ Those are single runs on a busy machine. Programs are not slowed: the mapper `ca
 
 A program that exists and fails can go unseen early in a background pipeline that ends in a loop, and before `&&` in text that comes from `eval` or
 standard input. The output is then that of a plain shell.
+An independent test added more: a command with a here-document or in backticks before `&&`, a job that nobody waits for, `$(<absent)` among arguments, and `bash --posix`.
+
+It also found scripts for `sh` that still print other than under dash: `${#word}` after the script has chosen a UTF-8 locale, `$((--n))`, `10>file` and `$_`.

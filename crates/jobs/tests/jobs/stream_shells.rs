@@ -209,6 +209,60 @@ fn a_program_that_fails_in_silence_fails_the_job_wherever_it_is_called() {
 }
 
 #[test]
+fn a_failure_is_not_hidden_by_a_later_status() {
+    let lines = r#"if cat absent | grep -q x; then echo yes; else echo no; fi
+cat absent | grep x || test $? = 1
+echo "$(cat absent | grep -c x)"
+cat absent & a=$!; wc -l f & wait $a $!
+die() { exit 1; }; g() { cat absent || die; }; echo "$(g)""#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], has_failed);
+}
+
+#[test]
+fn a_sum_over_what_is_no_number_gives_no_answer() {
+    let sum = |value| format!("for v in 1 {value} 2; do s=$((s + v)); done");
+    let in_bash = format!(r#"printf '%s\n' '{}' 'echo $s' >g; bash g"#, sum("1.5"));
+    check(&in_bash, &IN_BASH[..1], has_failed);
+    let in_sh = format!("{}; echo $s\n{}; echo $s", sum("NA"), sum("2020-01-02"));
+    check(
+        &in_sh,
+        &IN_SH[..1],
+        |outcome, _| matches!(outcome, Err(Failure::Retryable(why)) if why.contains("no whole number")),
+    );
+}
+
+#[test]
+fn tests_and_formats_mean_what_they_do_in_plain_sh() {
+    let lines = r#"n=$(printf '5\r'); if [ "$n" -gt 3 ] && test "$n" -eq 5; then echo big; else echo small; fi
+if [ f -nt absent ]; then echo yes; else echo no; fi
+set -x; echo "<$([ a ] 2>&1)$(test a 2>&1)>"; n=1 :; echo "$n"; [ -e g ] && echo there; echo end
+printf -- '\x41\n'; printf -- '-%s\n' a
+v=a n=' -3' e= h=0x1f; echo $((n * (h + e))) $((${#v} + $(echo v | wc -c))) '$((v))' $((v = 2))"#;
+    check(lines, &IN_SH, is_same);
+}
+
+#[test]
+fn a_count_of_nothing_and_a_status_that_is_passed_on_are_no_failures() {
+    let lines = r#"echo "n $(grep -c x f) $(cat f | grep -c x)" $(expr 1 - 1) "$(command -v nosuchtool)"
+trap 'rm f' EXIT; for n in $(grep x f); do echo $n; done; echo end
+echo a; (grep -q x f) || echo no; echo b; if (cd absent); then echo yes; fi
+g() { grep x f | grep -q y; }; g && echo yes; echo $((1 + 2)) | (grep -q 4) || echo no
+g() { gzip -t f; return $?; }; if g; then echo yes; else echo no; fi"#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
+    let in_bash = r#"while read -r n; do echo "$n"; done < <(grep x f); echo end
+set +e; cat absent | sort; echo "${PIPESTATUS[0]}""#;
+    check(in_bash, &IN_BASH, is_same);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "Ok(\"end\\n\")"]
+fn a_failure_before_a_loop_in_the_background_fails_the_job() {
+    let line = r#"cat absent | while read -r n; do echo "$n"; done & wait; echo end"#;
+    check(line, &IN_BASH[..1], has_failed);
+}
+
+#[test]
 fn a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer() {
     let fixture = Fixture::new();
     fixture.write("input", "one line\n");

@@ -62,6 +62,9 @@ __sluice_find() {
             __sluice_where+=c
         elif [[ "${__text:0:80} " == *([\;[:space:]])?([\)\}]*|@(fi|done|esac|else|elif|then|do)[![:word:]]*) || $__text == *([[:space:]])';;'* ]]; then
             __sluice_where+=l
+        elif [[ ${__text:0:80} == *([\;[:space:]])*(@(if|while|until|!)' ')'( '* ]]; then
+            # DEBUG does not run before a subshell, so the status may be that subshell's.
+            __sluice_where+=l
         else
             __sluice_where+=a
         fi
@@ -76,7 +79,7 @@ __sluice_judge_command() {
     # After a function, the status is that of its last command, and the place is that of the call.
     local __command=${__sluice_at_depth[$2]-}
     (($2 <= __sluice_depth)) && [[ $__command != @(for|case|select)' '* ]] || return 0
-    ! declare -F -- "${__sluice_last%% *}" >/dev/null || return 0
+    [[ $__sluice_last == @('['|test)' '* ]] || ! declare -F -- "${__sluice_last%% *}" >/dev/null || return 0
     local __is_answer=
     ! __sluice_is_answer "$1" "$__sluice_last" || __is_answer=yes
     # Under `set -e`, even a "no" ends a condition's substitution in dash, and not in bash.
@@ -84,11 +87,16 @@ __sluice_judge_command() {
     __sluice_find "$__command"
     # A status stays while a pipeline is started.
     [[ $__sluice_where != *p* || $1 != "${__sluice_judged##* }" ]] || return 0
+    # After an error in arithmetic, bash leaves all loops and functions, and goes on without ERR.
+    [[ $__sluice_where == *[bp]* || $__sluice_last != @(@(echo|printf|local)' '*'$(('*|+([![:space:]])=?(\")'$(('*'))'?(\")) ]] ||
+        __sluice_fail "$1" "$__sluice_last"
     [[ $__is_answer || $__sluice_where != *c* ]] || __sluice_fail "$1" "$__command && ..."
+    # A tested function may pass the status on by hand.
+    [[ $BASHPID != "$$" || $BASH_COMMAND != @('return '|?('local ')+([[:word:]])=)?(\")'$?'?(\") ]] || return 0
     [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
 }
 
-# Judges the statuses of a pipeline whose last command has succeeded. Status 141 is no failure: that
+# Takes the statuses of a pipeline, and judges all but the last. Status 141 is no failure: that
 # command's reader had all that it wanted.
 __sluice_judge_pipeline() {
     local __status __at=$((__sluice_steps - $#))
@@ -97,9 +105,12 @@ __sluice_judge_pipeline() {
         __sluice_find "${__sluice_recent[(__sluice_steps - 1) & 31]-} | $__sluice_last"
         [[ $__sluice_where && $__sluice_where != *[bp]* ]] || return 0
     fi
-    for __status; do
+    for __status in "${@:1:$#-1}"; do
         __at=$((__at + 1))
         [[ $__status == @(0|141) ]] && continue
+        # A "no" adds nothing to a pipeline that is false anyway.
+        [[ ${*: -1} != @(0|141) && ${__sluice_recent[__at & 31]-} != false ]] &&
+            __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}" && continue
         __sluice_find "$__sluice_last"
         # Without pipefail the script's test never sees this status, so it excuses only a "no".
         { [[ -o pipefail ]] || __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}"; } &&
@@ -108,11 +119,11 @@ __sluice_judge_pipeline() {
     done
 }
 
-# Judges the background jobs that have ended, or with "all" waits for each.
+# Judges the background jobs that have ended. With "all" or a job's number, it waits for those instead.
 __sluice_reap() {
     local __job __status
     for __job in "${!__sluice_jobs[@]}"; do
-        [[ $1 == all || ! -e /proc/$__job ]] || continue
+        [[ $1 == @(all|"$__job") || ($1 == ended && ! -e /proc/$__job) ]] || continue
         builtin wait "$__job" && __status=0 || __status=$?
         [[ $__status == @(0|141) || $__sluice_lax == *e* || ($__status -gt 128 && $__sluice_lax == *k*) ]] ||
             __sluice_fail "$__status" "${__sluice_jobs[__job]} &"
@@ -120,11 +131,12 @@ __sluice_reap() {
     done
 }
 
-# A job that is waited for by its number gives its status to the script. A bare `wait` drops them all.
+# The last job that `wait` names gives its status to the script. A bare `wait` drops them all.
 wait() {
     {
         local __sluice_job
         (($#)) || __sluice_reap all
+        while [[ $# -gt 1 && $1 == +([0-9]) ]]; do __sluice_reap "$1" && shift; done
         for __sluice_job; do [[ $__sluice_job != +([0-9]) ]] || unset '__sluice_jobs[__sluice_job]'; done
     } 2>/dev/null
     builtin wait "$@" && return 0
@@ -156,8 +168,10 @@ __sluice_look() {
     fi
     if [[ $__sluice_pid != "$BASHPID" ]]; then
         __is_new=yes __sluice_pid=$BASHPID __sluice_jobs=() __sluice_newest=${!-} __sluice_outer=$__sluice_last
+        __sluice_first=$BASH_COMMAND && unset __sluice_is_ending
         trap -- "${__sluice_traps[EXIT]}" EXIT
     fi
+    [[ ! -v __sluice_is_ending || $BASHPID == "$$" ]] || __sluice_failed=
     if [[ $__sluice_failed && $BASH_COMMAND != @("$__sluice_seen"|exit|'exit $?'|': __sluice_end') ]]; then
         __sluice_fail "$__sluice_failed" "$__sluice_culprit"
     fi
@@ -170,7 +184,8 @@ __sluice_look() {
     fi
     if [[ ${1##* } != @(0|141) ]]; then
         [[ $__is_new && $1 == "$__sluice_judged" ]] || __sluice_judge_command "${1##* }" "$2"
-    elif [[ $1 == *[1-9]* && $__sluice_lax != *p* ]]; then
+    fi
+    if [[ $1 == *[1-9]*' '* && $__sluice_lax != *p* && ($__sluice_lax != *e* || $BASH_COMMAND != *PIPESTATUS*) ]]; then
         __sluice_judge_pipeline $1
     fi
     __sluice_judged=$1
@@ -214,6 +229,11 @@ __sluice_step() {
     [[ ${BASH_SOURCE[1]-} != /sluice/scripts/* ]] || return 0
     [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap)' '* ]] ||
         __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
+    case ${__sluice_is_dash-}:$BASH_COMMAND in
+    yes:*'$(('*) __sluice_demand_numbers || : ;;
+    # RETURN names the last command of our function for a test.
+    'yes:builtin [ '* | 'yes:builtin test '* | 'yes:builtin "$@"' | yes:/sluice/dash*) return 0 ;;
+    esac
     __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
         __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
 }
@@ -223,7 +243,9 @@ __sluice_step() {
 __sluice_error() {
     [[ ${BASH_SOURCE[1]-} == /sluice/scripts/* ]] && return "$1"
     [[ ($1 == 141 || $__sluice_lax == *e*) && $__sluice_lax != *t* ]] && return "$1"
-    ((BASHPID == $$)) || __sluice_fail "$1" "$__sluice_last"
+    # A subshell may end with a search that finds nothing, or with a count of 0.
+    [[ $BASHPID == "$$" || "$1 $__sluice_last" == '1 '@(?([efz])grep|expr|diff|which|'command -v')' '* ]] ||
+        __sluice_fail "$1" "$__sluice_last"
     __sluice_failed=$1 __sluice_culprit=$__sluice_last __sluice_seen=$BASH_COMMAND __sluice_usual=
     return "$1"
 }
@@ -235,7 +257,7 @@ __sluice_exit() {
             { [[ ! $__sluice_is_file || /proc/$PPID/exe -ef /sluice/bash ]] || __sluice_is_answer "$1" "$__sluice_culprit"; } ||
             __sluice_fail "$__sluice_failed" "$__sluice_culprit"
     elif [[ $1 != @(0|141) && $__sluice_lax != *e* && $__sluice_outer != +([[:word:]])=* &&
-        $__sluice_outer == *@([\$\<\>]'('|'`')*"${__sluice_recent[(__sluice_steps - 1) & 31]-}"* ]]; then
+        $__sluice_outer == *@([\$\<\>]'('|'`')@(*"${__sluice_recent[(__sluice_steps - 1) & 31]-}"|"$__sluice_first")* ]]; then
         # Not even a condition sees the status of a substitution among its arguments.
         local __command=${__sluice_recent[(__sluice_steps - 1) & 31]-}
         __sluice_is_answer "$1" "$__command" || __sluice_fail "$1" "$__command"
@@ -249,7 +271,7 @@ __sluice_exit() {
 __sluice_lax= __sluice_failed= __sluice_last= __sluice_depth= __sluice_file= __sluice_usual=
 __sluice_pid=$$ __sluice_newest= __sluice_jobs=() __sluice_script=${BASH_EXECUTION_STRING-}
 __sluice_judged= __sluice_steps=0 __sluice_recent=()
-__sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluice_has_jobs=
+__sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluice_first= __sluice_has_jobs=
 declare -A __sluice_places=() __sluice_texts=()
 if [[ -v __sluice_command ]]; then
     __sluice_script=$__sluice_command
@@ -266,8 +288,9 @@ elif [[ -f $0 && ! $0 -ef /sluice/bash ]]; then
     IFS= read -rd '' __sluice_script <"$0" || :
 fi
 [[ $__sluice_script != *'|'* || "$__sluice_script " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes
+# DEBUG runs before the first command of the EXIT trap too, but after its redirection.
 declare -A __sluice_traps=(
-    [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null'
+    [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null${__sluice_is_ending=}'
     [ERR]='{ __sluice_error "$?" "$_" && : "$_"; } 2>/dev/null'
 )
 set -o errtrace -o functrace
