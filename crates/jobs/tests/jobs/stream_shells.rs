@@ -218,6 +218,14 @@ die() { exit 1; }; g() { cat absent || die; }; echo "$(g)""#;
     check(lines, &[IN_SH[0], IN_BASH[1]], has_failed);
 }
 
+/// A job that ends at once does not become `%+`. Nor does any while another is stopped, which needs no luck.
+#[test]
+fn a_job_that_never_was_the_current_one_is_judged() {
+    let line = "set -m; sleep 60 & p=$!; kill -STOP $p; wait $p || true; \
+        cat absent & kill -KILL $p; wait; echo end";
+    check(line, &IN_BASH[..1], has_failed);
+}
+
 #[test]
 fn a_sum_over_what_is_no_number_gives_no_answer() {
     let sum = |value| format!("for v in 1 {value} 2; do s=$((s + v)); done");

@@ -178,9 +178,11 @@ __sluice_look() {
     if [[ $__sluice_newest != "${!-}" ]]; then
         __sluice_newest=$!
         local __job
-        __job=$(builtin jobs -l %+ || :)
-        # Process substitutions are not listed.
-        [[ $__job != *" $! "* ]] || __sluice_jobs[$!]=${__job##*'  '}
+        # A job that ends at once never becomes `%+`. Process substitutions are not listed.
+        __job=$(builtin jobs -l || :)
+        if [[ $__job == *" $! "* ]]; then
+            __job=${__job#*" $! "} __job=${__job%%$'\n'*} __sluice_jobs[$!]=${__job##*'  '}
+        fi
     fi
     if [[ ${1##* } != @(0|141) ]]; then
         [[ $__is_new && $1 == "$__sluice_judged" ]] || __sluice_judge_command "${1##* }" "$2"
