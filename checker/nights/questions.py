@@ -151,6 +151,9 @@ def answer(question: Question, truth: Truth, samples: Samples, options: Options,
     columns, rows = question.columns(samples), truth.rows(samples, options)
     if not columns or parse(question.unfit) - rows or (question.frequencies and not options.genotypes):
         return None
+    # In Parquet, only the table of sites has a place for them.
+    if question.frequencies and (question.kind, question.format) == ("variants", "parquet"):
+        return None
     if question.kind == "coverage":
         places, lines = positions(question.region or options.region), []
         for name in columns:
