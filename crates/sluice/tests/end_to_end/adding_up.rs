@@ -140,7 +140,9 @@ fn a_whole_output_stops_no_night_that_undoes_nothing_of_it() {
         sandbox.ok("data add cohort cohort/S4.sam");
         sandbox.ok(&format!("run {VARIANTS} {flags} -o whole data:cohort"));
         sandbox.ok(&format!("data {removal}"));
-        until_erased(&sandbox);
+        if told.contains("withdrawn") {
+            until_erased(&sandbox);
+        }
         sandbox.ok("data add cohort cohort/S5.sam");
         assert_eq!(changes(&sandbox, &format!("run {night}")), format!("{told} S4 added S5 added"));
     }
