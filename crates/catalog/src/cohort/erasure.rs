@@ -36,6 +36,11 @@ pub(super) struct Erasures {
 }
 
 impl Store {
+    /// Whether it has records that are due to leave it.
+    pub fn has_to_erase(&self) -> bool {
+        self.head_is_stale() || !self.unneeded().is_empty() || self.to_carve().next().is_some()
+    }
+
     /// Notes that a member is no longer held.
     pub(super) fn spare(&mut self, member: MemberId, key: MemberKey) {
         self.erasures.spared.insert(member, key);

@@ -47,16 +47,42 @@ impl Cluster {
     /// Notes that a flow makes one batch of these members, in place of some others.
     pub fn begin_merge(&mut self, flow: Flow, store: StoreId, members: &Members, old: &[BatchId]) {
         self.begin_store_job(flow, store, members, Vec::new());
+        self.note_replaced(flow, store, |batch| old.contains(&batch.id()));
+    }
+
+    /// Notes that a flow makes a batch of these files out of these members, and returns the first new member.
+    pub fn begin_carve(
+        &mut self,
+        flow: Flow,
+        store: StoreId,
+        files: &[MemberKey],
+        originals: &Members,
+    ) -> MemberId {
+        let first = self.begin_append(flow, store, files).start;
+        self.note_replaced(flow, store, |batch| batch.members.intersects(originals));
+        first
+    }
+
+    fn note_replaced(&mut self, flow: Flow, store: StoreId, is_replaced: impl Fn(&Batch) -> bool) {
         let batches = self.meta.stores[&store].batches().iter();
-        let replaced = batches.filter(|batch| old.contains(&batch.id())).cloned().collect();
+        let replaced = batches.filter(|batch| is_replaced(batch)).cloned().collect();
         self.homes.jobs.entry(flow).and_modify(|job| job.replaced = replaced);
     }
 
-    /// The blobs whose place this part of a merge is to take.
+    /// The blobs whose place this part of a merge or a carve is to take.
     pub(super) fn blobs_replaced_by(&self, part: BlobId) -> impl Iterator<Item = BlobId> {
         let jobs = self.homes.jobs.values();
         let found = jobs.filter_map(move |job| Some((job, *job.ranges.get(&part)? as usize)));
         found.flat_map(|(job, range)| job.replaced.iter().map(move |old| old.blobs[range].blob))
+    }
+
+    /// Whether the store for which this part is made has something to erase.
+    pub(super) fn holds_up_an_erasure(&self, part: BlobId) -> bool {
+        let job = self.homes.jobs.values().find(|job| job.ranges.contains_key(&part));
+        job.and_then(|job| self.meta.stores.get(&job.store)).is_some_and(|store| {
+            store.has_to_erase()
+                || store.batches().iter().any(|batch| store.has_erased_records(&batch.blobs))
+        })
     }
 
     /// Notes that a flow makes blobs for a store, from the records of these members and from other `sources`.

@@ -29,12 +29,22 @@ impl Cluster {
         ranges.any(|id| self.homes.shipments.is_under_way(id))
     }
 
-    /// Whether a part may be committed. A rewritten batch needs as many copies as those that it replaces have.
-    pub fn is_durable(&self, part: BlobId) -> bool {
+    /// Whether a part may be committed. A rewritten batch needs as many copies as those that it replaces have,
+    /// unless an erasure would then wait for room.
+    pub fn is_durable(&self, part: BlobId, bytes: u64) -> bool {
         let had = |old| self.spread_of_staying(self.replicas.holders(old)).copies();
         let most = self.blobs_replaced_by(part).map(had).max();
         self.is_confirmable(part)
-            && most.is_none_or(|most| had(part) >= most.min(self.wanted_copies(part).into()))
+            && (most.is_none_or(|most| had(part) >= most.min(self.wanted_copies(part).into()))
+                || self.lacks_room_for_copy(part, bytes) && self.holds_up_an_erasure(part))
+    }
+
+    /// Whether there are other machines for a further copy of a part, and all of them are too full.
+    pub fn lacks_room_for_copy(&self, part: BlobId, bytes: u64) -> bool {
+        let spread = self.spread_of_staying(self.replicas.holders(part));
+        let staying = self.workers.iter().filter(|(_, worker)| worker.is_staying());
+        let others = staying.filter(|(_, worker)| spread.would_gain_from(worker.port));
+        others.map(|(_, worker)| worker.free_bytes).max().is_some_and(|room| room <= bytes)
     }
 
     /// The members of whose batches some blob is on no worker that is up.

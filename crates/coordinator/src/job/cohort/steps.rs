@@ -116,8 +116,8 @@ impl Order<'_> {
         let (members, files) =
             (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
         self.build(cluster, Vec::new(), |cluster, flow, store| Work::Carve {
+            first: cluster.begin_carve(flow, store, &files, &members),
             members,
-            first: cluster.begin_append(flow, store, &files).start,
             files,
         })
     }

@@ -234,7 +234,7 @@ impl Upkeep {
         running: &Running,
         store: &Store,
     ) -> Option<ErasureWait> {
-        if !has_to_erase(store) {
+        if !store.has_to_erase() {
             return store.keeps_members_for_jobs().then_some(ErasureWait::EarlierJobs);
         }
         let is_its =
@@ -275,7 +275,7 @@ impl Upkeep {
         let chore = next_chore(store, &batches)?;
         tended.due_since = Some(since);
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
-        let patience = if has_to_erase(store) { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
+        let patience = if store.has_to_erase() { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
         let chore = match chore {
             // A night may be waiting for it.
             chore @ Chore::Carve(_) => chore,
@@ -378,10 +378,6 @@ fn runnable(cluster: &Cluster, spec: &JobSpec) -> Program {
 fn present_folders(cluster: &Cluster, spec: &JobSpec) -> Option<Vec<String>> {
     let is_operator = spec.program.folders.is_none();
     Caller { user: spec.user.clone(), is_operator }.folders(cluster.meta())
-}
-
-fn has_to_erase(store: &Store) -> bool {
-    store.head_is_stale() || !store.unneeded().is_empty() || store.to_carve().next().is_some()
 }
 
 fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {

@@ -137,7 +137,7 @@ impl Stage {
             Some(part) => {
                 if !cx.cluster.copy(part.blob, cx.job.flow(), Purpose::OutputCopy) {
                     cx.reconcile_in(RETRY_DELAY);
-                    if lacks_room(cx.cluster, &part) {
+                    if cx.cluster.lacks_room_for_copy(part.blob, part.bytes) {
                         let bytes = units::show_bytes(part.bytes);
                         let reason = format!(
                             "waiting for room on another machine, to hold a copy of a part of {bytes}"
@@ -430,14 +430,6 @@ fn strands(cluster: &Cluster, worker: NodeId, part: &Part) -> bool {
         || cluster.is_marooned(worker, cluster.needed_copies(part.blob))
 }
 
-/// Whether there are other machines for a further copy of a part, and all of them are too full.
-fn lacks_room(cluster: &Cluster, part: &Part) -> bool {
-    let spread = cluster.spread_of_staying(cluster.replicas().holders(part.blob));
-    let staying = cluster.workers().iter().filter(|(_, worker)| worker.is_staying());
-    let others = staying.filter(|(_, worker)| spread.would_gain_from(worker.port));
-    others.map(|(_, worker)| worker.free_bytes).max().is_some_and(|room| room <= part.bytes)
-}
-
 fn is_durable(cluster: &Cluster, part: &Part) -> bool {
-    cluster.is_durable(part.blob)
+    cluster.is_durable(part.blob, part.bytes)
 }

@@ -1,10 +1,49 @@
-use super::rig::Rig;
+use super::rig::{Rig, STORE, keys};
+use sluice_protocol::JobId;
+use sluice_slots::Flow;
 
 #[test]
 fn a_rewritten_batch_has_three_copies_when_the_old_one_goes() {
     let mut rig = Rig::filled(4, 2);
     rig.merge(2);
     assert_eq!(rig.status().copies, 3);
+}
+
+#[test]
+fn a_carved_batch_has_three_copies_before_it_is_committed() {
+    let mut rig = Rig::filled(4, 2);
+    let (flow, originals) = (Flow::Job(JobId(rig.cluster.fresh_id())), rig.store().held().clone());
+    rig.cluster.begin_carve(flow, STORE, &keys("marked"), &originals);
+    for part in rig.make(flow) {
+        assert_eq!(
+            rig.workers.iter().filter(|worker| worker.blobs.contains(&part.blob)).count(),
+            3
+        );
+    }
+}
+
+fn with_one_full_disk_of_three() -> Rig {
+    let mut rig = Rig::filled(3, 3);
+    rig.workers[2].disk_bytes = 0;
+    rig.wait(1);
+    assert_eq!(rig.status().copies, 3);
+    rig
+}
+
+#[test]
+fn an_erasure_does_not_wait_for_room_for_a_third_copy() {
+    let mut rig = with_one_full_disk_of_three();
+    rig.edit(Vec::new(), vec!["second".into()]);
+    rig.merge(2);
+    assert_eq!(rig.status().files_to_erase, 0);
+    rig.workers[2].disk_bytes = 1 << 40;
+    rig.settles_at(3);
+}
+
+#[test]
+#[should_panic(expected = "a part gets too few copies")]
+fn a_merge_that_erases_nothing_waits_for_room_for_its_third_copy() {
+    with_one_full_disk_of_three().merge(2);
 }
 
 #[test]

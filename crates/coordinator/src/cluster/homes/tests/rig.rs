@@ -212,13 +212,13 @@ impl Rig {
             parts.push(BasePart { blob, bytes: BLOB_BYTES, hash });
         }
         let until = self.cluster.now + Duration::from_secs(600);
-        while !parts.iter().all(|part| self.cluster.is_durable(part.blob)) {
+        while !parts.iter().all(|part| self.cluster.is_durable(part.blob, part.bytes)) {
             for part in &parts {
-                if !self.cluster.is_durable(part.blob) {
+                if !self.cluster.is_durable(part.blob, part.bytes) {
                     self.cluster.copy(part.blob, flow, Purpose::OutputCopy);
                 }
             }
-            assert!(self.step() < until, "a part gets no second copy");
+            assert!(self.step() < until, "a part gets too few copies");
         }
         parts
     }
