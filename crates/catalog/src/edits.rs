@@ -475,6 +475,7 @@ impl MetaState {
         if !unused.is_empty() {
             entry.kept_blocks().for_each(|block| _ = unused.remove(&block.blob));
         }
+        self.note_removed_adoptions(name, &files);
         files.retain(|file| first_blob(file).is_some_and(|blob| unused.contains(&blob)));
         self.note_removed(&files);
     }

@@ -487,6 +487,7 @@ impl MetaState {
         self.settle_stores();
         // Another history may have had these blobs added again. What is left of them is set aside.
         (self.removed_blobs, self.expired_blobs) = Default::default();
+        self.stand_in_blobs.given_up.clear();
     }
 
     /// Makes a change, if it is allowed.
@@ -990,6 +991,7 @@ impl MetaState {
     fn remove(&mut self, name: &str) {
         let Some(entry) = self.take_out(name, Fate::Removed) else { return };
         self.note_removed(&entry.dataset.files);
+        self.note_removed_adoptions(name, &entry.dataset.files);
     }
 
     fn expire(&mut self, name: &str) {

@@ -14,7 +14,7 @@ use sluice_protocol::{BlobId, ContentHash, DataFile, PlainFile};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// So many of the stand-ins that were dropped are remembered.
+/// So many of the stand-ins that were dropped are remembered, and so many of the files that were removed.
 const MAX_FORMER: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +110,9 @@ pub struct StandInBlobs {
     holders: BTreeMap<BlobId, Vec<String>>,
     /// Those that were dropped, each with the id that follows from its content.
     former: BTreeMap<BlobId, BlobId>,
+    /// The ids that follow from the contents of which a file was removed, or a stand-in dropped, since the latest
+    /// restore. Each has the epoch in which that last happened.
+    pub(crate) given_up: BTreeMap<BlobId, u64>,
 }
 
 impl StandInBlobs {
@@ -122,13 +125,40 @@ impl StandInBlobs {
         self.former.contains_key(&blob)
     }
 
+    /// The epoch in which a file or a stand-in with this content last left the catalog, unless a restore has followed.
+    pub fn given_up_in(&self, id_by_content: BlobId) -> Option<u64> {
+        self.given_up.get(&id_by_content).copied()
+    }
+
+    fn give_up(&mut self, contents: impl Iterator<Item = ContentHash>, epoch: u64) {
+        remember(&mut self.given_up, contents.map(|hash| (StandIn::id_of(hash), epoch)).collect());
+    }
+
     /// The id that follows from the content of a stand-in which is not in use.
     pub fn id_by_content(&self, blob: BlobId) -> Option<BlobId> {
         if StandIn::IDS.contains(&blob) { Some(blob) } else { self.former.get(&blob).copied() }
     }
 }
 
+/// Adds entries, at the cost of older ones if there are too many.
+fn remember<T>(all: &mut BTreeMap<BlobId, T>, new: BTreeMap<BlobId, T>) {
+    let excess = (all.len() + new.len()).saturating_sub(MAX_FORMER);
+    all.extract_if(.., |_, _| true).take(excess).for_each(drop);
+    all.extend(new);
+}
+
 impl MetaState {
+    /// Notes the adopted files that have left a data set. A worker may have stand-ins of them that this log never had.
+    pub(crate) fn note_removed_adoptions(&mut self, name: &str, files: &[DataFile]) {
+        let adopted = || files.iter().filter(|file| file.adopted_copies().next().is_some());
+        let names = adopted().map(|file| &file.name);
+        let present =
+            self.datasets.get(name).map(|entry| entry.files_named(names)).unwrap_or_default();
+        let gone = adopted()
+            .filter(|file| present.get(&file.name).is_none_or(|new| new.hash != file.hash));
+        self.stand_in_blobs.give_up(gone.filter_map(|file| file.hash), self.id_offset);
+    }
+
     pub(crate) fn record_holders_of_stand_ins(&mut self, moves: &[(BlobId, Vec<String>)]) {
         let mut moves = moves.iter().filter(|(blob, _)| StandIn::has_id(*blob)).peekable();
         if moves.peek().is_some() {
@@ -140,17 +170,12 @@ impl MetaState {
     }
 
     pub(crate) fn change_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
-        if !self.replays(6) {
-            let StandInBlobs { holders, former } = &mut self.stand_in_blobs;
-            for stand_in in
-                self.stand_ins.iter().filter(|stand_in| dropped.contains(&stand_in.blob))
-            {
-                holders.remove(&stand_in.blob);
-                former.insert(stand_in.blob, StandIn::id_of(stand_in.hash));
-            }
-            let excess = former.len().saturating_sub(MAX_FORMER);
-            former.extract_if(.., |blob, _| !dropped.contains(blob)).take(excess).for_each(drop);
-        }
+        let blobs = &mut self.stand_in_blobs;
+        let leaving = || self.stand_ins.iter().filter(|stand_in| dropped.contains(&stand_in.blob));
+        leaving().for_each(|stand_in| _ = blobs.holders.remove(&stand_in.blob));
+        let former = leaving().map(|stand_in| (stand_in.blob, StandIn::id_of(stand_in.hash)));
+        remember(&mut blobs.former, former.collect());
+        blobs.give_up(leaving().map(|stand_in| stand_in.hash), self.id_offset);
         self.stand_ins.change(added, dropped);
     }
 }
@@ -167,4 +192,15 @@ fn equal_content_at_another_path_gives_no_access_to_a_stand_in() {
     all.change(&[1, 2].map(|id| StandIn::new(BlobId(id), &hers).unwrap()), &BTreeSet::new());
     assert_eq!((all.iter().count(), all.of(&hers).unwrap().blob), (1, BlobId(1)));
     assert_eq!((all.of(&file("/eve", b"ACGT")), all.of(&file("/ada", b"TGCA"))), (None, None));
+}
+
+#[cfg(test)]
+#[test]
+fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
+    let (mut meta, blob, hash) = (MetaState::default(), BlobId(3 << 62), ContentHash::of(b"ACGT"));
+    let added = vec![StandIn { blob, bytes: 4, hash, origin: hash }];
+    let changes = [(added, BTreeSet::new()), (Vec::new(), [blob].into())];
+    meta.replay(6, &changes.map(|(added, dropped)| crate::Change::StandIns { added, dropped }));
+    assert_eq!(meta.stand_in_blobs.id_by_content(blob), Some(StandIn::id_of(hash)));
+    assert_eq!(meta.stand_in_blobs.given_up_in(StandIn::id_of(hash)), Some(0));
 }

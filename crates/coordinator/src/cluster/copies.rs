@@ -50,7 +50,11 @@ impl Cluster {
         let all = self.holders_of_content(blob);
         let (own, holders) = all.split_at(all.len() - self.replicas.holders(blob).len());
         let staying = holders.iter().copied().filter(|id| self.workers[*id].is_staying());
-        self.spread(self.lasting(own.iter().copied()).chain(staying)).copies() >= copies.into()
+        // A holder's drain ends only on copies that stay.
+        let drains = |id: &NodeId| self.workers[*id].draining;
+        let own = self.lasting(own.iter().copied());
+        let own = own.filter(|id| !drains(id) || !holders.iter().any(drains));
+        self.spread(own.chain(staying)).copies() >= copies.into()
     }
 
     fn copies_of(&self, blob: BlobId) -> Copies {

@@ -100,6 +100,10 @@ impl Cluster {
         self.recover(blobs);
     }
 
+    pub(super) fn has_strayed(&self, worker: NodeId) -> bool {
+        self.trash.strayed.contains_key(&worker)
+    }
+
     pub(super) fn may_be_in_trash(&self, blob: BlobId) -> bool {
         self.trash.copies.contains_key(&blob)
     }

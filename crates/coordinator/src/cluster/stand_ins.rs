@@ -9,7 +9,7 @@
 //! | enough of the file's own copies have been read, and are sound | moved to the trash |
 //! | a user has removed every file that has its content | deleted, from the trash too |
 //! | the catalog has its file but not the stand-in, as after a restore | taken back |
-//! | this log has never had it, and has no such file | set aside |
+//! | the catalog has no such file, and a lost history may have had one | set aside |
 //!
 //! One review of the catalog decides all of this. It is repeated only while some copy is in doubt or a stand-in
 //! exists. It looks only at the files that have stand-ins, and at those whose holders may be too few.
@@ -18,8 +18,8 @@ use super::Cluster;
 use crate::tuning::STAND_IN_GRACE;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::{Change, Entry, StandIn};
-use sluice_protocol::{BlobId, ContentHash, Copies, DataFile, PlainFile, Time};
-use sluice_slots::NodeId;
+use sluice_protocol::{BlobId, ContentHash, Copies, DataFile, Item, PlainFile, Time};
+use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -119,6 +119,12 @@ impl Cluster {
     }
 
     pub(super) fn follow_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
+        if !dropped.is_empty() {
+            self.table.recall_batches(self.now, None, |route, items| {
+                let mut blobs = items.iter().filter_map(Item::blob);
+                route.flow == Flow::Repair && blobs.any(|blob| dropped.contains(&blob))
+            });
+        }
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
         for &blob in dropped {
             self.stand_ins.files.remove(&blob);
@@ -297,7 +303,19 @@ impl Cluster {
         }
         survey.steps += seen / HASHES_PER_STEP + strays.len() as u32;
         let orphans = strays.into_iter().filter(|(_, content)| unclaimed.contains(content));
-        survey.removed.extend(orphans.map(|(blob, _)| blob).filter(|blob| blobs.has_had(*blob)));
+        let removed = orphans.filter(|&(blob, content)| self.is_of_removed_file(blob, content));
+        survey.removed.extend(removed.map(|(blob, _)| blob));
+    }
+
+    /// Whether a stand-in has no file because a user removed that. Ids by content recur, so a history that was lost
+    /// after the removal may have adopted the file again, and these may be its last copies.
+    fn is_of_removed_file(&self, blob: BlobId, content: BlobId) -> bool {
+        let (blobs, mut holders) = (&self.meta.stand_in_blobs, self.replicas.all_with(blob));
+        match blobs.given_up_in(content) {
+            Some(epoch) => epoch == self.meta.id_offset || !holders.any(|id| self.has_strayed(id)),
+            // What lies only in the trash was needless in that history too.
+            None => blobs.has_had(blob) && holders.next().is_none(),
+        }
     }
 
     /// Stand-ins take at most half of what a worker would have free without them.

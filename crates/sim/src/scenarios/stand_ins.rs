@@ -20,11 +20,15 @@ fn is_stand_in(blob: &BlobId) -> bool {
 
 /// A cluster in which these workers have an adopted file.
 fn adopted_on(seed: u64, holders: &[usize]) -> World {
+    adopted_with_length(seed, holders, FILE_BYTES)
+}
+
+fn adopted_with_length(seed: u64, holders: &[usize], bytes: u64) -> World {
     let mut world = cluster(seed);
     let plain = PlainFile { path: "/reads/a".into(), ..PlainFile::default() };
     let copies = holders.iter().map(|worker| (format!("w{worker}"), plain.clone())).collect();
     let hash = Some(ContentHash::of(b"a"));
-    let files = vec![DataFile::new("a".into(), FILE_BYTES, hash, Location::Adopted(copies))];
+    let files = vec![DataFile::new("a".into(), bytes, hash, Location::Adopted(copies))];
     world.wait_a_minute();
     world.add_public(Arc::new(Dataset { name: COHORT.into(), files, copies: Copies::Default }));
     // Only the next leader knows of it.
@@ -172,6 +176,18 @@ fn a_stand_in_goes_to_the_trash_once_its_file_is_whole_and_for_good_with_its_fil
 }
 
 #[test]
+fn a_stand_in_is_sent_no_further_once_its_file_is_removed() {
+    let mut world = adopted_with_length(0, &[0, 1], 1000 * FILE_BYTES);
+    world.destroy(0);
+    world.wait_a_minute();
+    let is_copying = |world: &World| world.transfers.copying().next().is_some();
+    assert!(is_copying(&world) && world.with_stand_in().is_empty());
+    world.operate(Request::Remove(COHORT.into()));
+    world.run(ms(5000), |_| false);
+    assert!(!world.run(ms(10_000), is_copying));
+}
+
+#[test]
 fn a_restore_takes_back_the_stand_ins_of_its_files_and_sets_others_aside() {
     for has_the_file in [true, false] {
         let mut world = with_only_stand_ins();
@@ -185,6 +201,47 @@ fn a_restore_takes_back_the_stand_ins_of_its_files_and_sets_others_aside() {
         assert_eq!(world.with_stand_in().len(), 2);
         assert_eq!(world.quorum.meta.stand_ins.is_empty(), !has_the_file);
     }
+}
+
+#[test]
+fn a_restore_sets_aside_the_stand_ins_of_a_file_that_was_removed_before_and_adopted_again() {
+    let mut world = with_only_stand_ins();
+    let mut backup = world.quorum.meta.clone();
+    let dropped = backup.stand_ins.iter().map(|stand_in| stand_in.blob).collect();
+    backup.apply(&Change::Remove(COHORT.into()));
+    backup.apply(&Change::StandIns { added: Vec::new(), dropped });
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 2);
+}
+
+#[test]
+fn a_removal_after_a_restore_reaches_a_stand_in_that_the_backup_never_had() {
+    let mut world = with_only_stand_ins();
+    let (mut backup, holders) = (world.quorum.meta.clone(), world.with_stand_in());
+    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+    holders.iter().for_each(|worker| world.kill(*worker));
+    (0..2).for_each(|worker| world.start(worker));
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    world.wait_a_minute();
+    world.operate(Request::Remove(COHORT.into()));
+    holders.iter().for_each(|worker| world.start(*worker));
+    world.wait_a_minute();
+    assert_eq!((world.with_stand_in(), world.with_stand_in_in_trash()), (vec![], vec![]));
+}
+
+#[test]
+fn the_holder_of_a_stand_in_is_drained_while_the_files_last_own_holder_drains_too() {
+    let mut world = adopted_on(0, &[0, 1]);
+    world.destroy(0);
+    world.wait_a_minute();
+    let holder = world.with_stand_in()[0];
+    [1, holder].into_iter().for_each(|worker| world.begin_drain(worker));
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 3);
+    let operator = world.operate(Request::Cluster);
+    let mut workers = world.client(operator).cluster.as_ref().unwrap().workers.iter();
+    assert!(workers.any(|worker| worker.drained && worker.name == format!("w{holder}")));
 }
 
 #[test]
@@ -235,5 +292,10 @@ fn copies_that_cannot_cross_a_known_cut_do_not_hold_up_last_copies() {
     world.destroy(0);
     assert!(world.run(ms(60_000), |world| {
         world.checker.promised["reads"].iter().all(|blob| world.machines_with(*blob).len() >= 2)
+    }));
+    // Many blobs still lack a second rack, and each try for one would keep two ports from other copies.
+    world.wait_a_minute();
+    assert!(!world.run(ms(60_000), |world| {
+        world.transfers.copying().any(|[from, to]| super::in_different_halves(from, to))
     }));
 }

@@ -161,13 +161,24 @@ impl SlotTable {
 
     /// Hands back as [`Outcome::Gone`] all that has yet to cross on a route.
     pub fn recall_route(&mut self, now: Time, chosen: Route) {
-        self.queue.edit(Some(chosen.from.node), |route, items| {
-            if route == chosen {
+        self.recall_batches(now, Some(chosen.from.node), |route, _| route == chosen);
+    }
+
+    /// The same for the chosen batches, be they waiting, suspended or under way. `near` is an end of them all.
+    pub fn recall_batches(
+        &mut self,
+        now: Time,
+        near: Option<NodeId>,
+        choose: impl Fn(Route, &[Item]) -> bool,
+    ) {
+        self.queue.edit(near, |route, items| {
+            if choose(route, items) {
                 self.actions.push_back(Action::Report(route, std::mem::take(items), Outcome::Gone));
             }
         });
-        let is_chosen =
-            |it: &Transfer| it.batch.route == chosen && !matches!(it.phase, Phase::Drained);
+        let is_chosen = |it: &Transfer| {
+            choose(it.batch.route, &it.batch.items) && !matches!(it.phase, Phase::Drained)
+        };
         self.select(is_chosen).into_iter().for_each(|id| self.give_up(now, id, Outcome::Gone));
     }
 

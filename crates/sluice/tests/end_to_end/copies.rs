@@ -122,7 +122,7 @@ fn an_adopted_copy_that_is_gone_or_changed_neither_counts_nor_lets_the_other_be_
     sandbox.write(second, "word\n");
     until("the copy that was put back counts", || copies(&sandbox) == 3 && is_drained());
     sandbox.write(second, "ward\n");
-    until("a changed one does not", || !is_drained());
+    until("a changed one does not", || copies(&sandbox) == 2 && !is_drained());
 }
 
 #[test]
