@@ -9,3 +9,4 @@
 **Fix.** The sender is never the target.
 
 **Test.** That seed, which is among those of `every_promise_holds_when_files_are_counted_as_they_are_found`.
+Seeds 3293, 3412 and 4622 of failing racks and seed 6017 of a hung worker showed it too.

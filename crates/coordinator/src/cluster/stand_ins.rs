@@ -229,7 +229,9 @@ impl Cluster {
         let (mut survey, is_any_missing) = (Survey::default(), self.is_any_worker_missing());
         let with_stand_ins =
             BTreeSet::from_iter(self.meta.stand_ins.iter().map(|own| (own.bytes, own.hash)));
-        for entry in self.meta.datasets.values().filter(|entry| may_have_adopted_files(entry)) {
+        // Nothing reads or hashes the files of a failed adoption, so a stand-in for one could never go.
+        let usable = self.meta.datasets.values().filter(|entry| entry.failure().is_none());
+        for entry in usable.filter(|entry| may_have_adopted_files(entry)) {
             // A worker that was down at the adoption may have the second copy of any file.
             let least = if is_any_missing && is_laid_out_in_pairs(entry) { 2 } else { 1 };
             let suspects = entry.totals().holders().map(|(holders, _)| holders).filter(|holders| {
