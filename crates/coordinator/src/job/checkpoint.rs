@@ -68,7 +68,11 @@ impl CheckpointWriter {
 fn update(cx: &Context, map: &MapStage, last: &Stage, logged: &Checkpoint) -> CheckpointUpdate {
     let mut update = CheckpointUpdate::default();
     let finished = |wave| {
-        let parts = last.finished_parts(cx.cluster, wave)?;
+        // The names of a wave's sources change after a loss, which is just when its parts lack copies.
+        let parts = match logged.waves.contains_key(&wave) {
+            true => last.reduced_parts(cx.cluster, wave)?,
+            false => last.finished_parts(cx.cluster, wave)?,
+        };
         let (sources, premises) = (last.lasting_version(map, wave), premises(cx.job, map));
         Some((wave, Arc::new(FinishedWave { sources, premises, parts })))
     };

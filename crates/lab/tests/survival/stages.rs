@@ -138,10 +138,21 @@ fn a_lost_worker_does_not_undo_the_waves_that_are_finished() {
 
 #[test]
 fn nor_does_a_leader_that_is_lost_after_it() {
-    keeps_finished_waves(|scenario| {
-        await_waves(scenario, "a further wave is finished", |waves| waves[1].copied_s.is_some());
-        scenario.inflict([Fault::Kill(scenario.lab.leader().unwrap())]);
-    });
+    // That wave may end together with the job. Such a run must be right too, but then another has to lose its leader.
+    let is_lost = std::cell::Cell::new(false);
+    let run = |_| {
+        keeps_finished_waves(|scenario| {
+            until("a further wave is finished", || {
+                let status = scenario.status(1);
+                is_lost.set(!status.state.is_final());
+                !is_lost.get()
+                    || status.report.waves.get(1).is_some_and(|wave| wave.copied_s.is_some())
+            });
+            scenario.inflict([Fault::Kill(scenario.lab.leader().unwrap())]);
+        });
+        is_lost.get()
+    };
+    assert!((0..10).any(run), "no run lost its leader while the job ran");
 }
 
 /// Destroys a worker when the first wave is finished, and then lets more go wrong.

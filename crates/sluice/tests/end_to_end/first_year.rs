@@ -83,6 +83,11 @@ fn workers_follow_schedulers_that_have_all_moved_until_they_are_given_others() {
         until("it is known at its new address", || {
             sandbox.nodes().schedulers.iter().any(|one| one.up && one.address == new)
         });
+        // A worker that has heard of no new address before the last old one goes can find nobody.
+        until("the workers have stored it", || {
+            let stored = format!("grep -lasF {new} cluster/worker-?/sluice-schedulers || true");
+            sandbox.shell(&stored).lines().count() == 2
+        });
     }
     until("the workers have stored all three addresses", || {
         let stored = "cat cluster/worker-?/sluice-schedulers | grep -ao :18 || true";

@@ -21,9 +21,16 @@ impl Stage {
 
     /// A wave's parts, if all of them would pass the checks of a commit.
     pub fn finished_parts(&self, cluster: &Cluster, wave: Wave) -> Option<Vec<Part>> {
-        let part = |partition| {
-            self.durable_part(cluster, partition).filter(|part| self.has_right_totals(part))
-        };
+        self.all_parts(wave, |partition| self.durable_part(cluster, partition))
+    }
+
+    /// The same, although some may lack a copy.
+    pub fn reduced_parts(&self, cluster: &Cluster, wave: Wave) -> Option<Vec<Part>> {
+        self.all_parts(wave, |partition| self.current_part(cluster, partition))
+    }
+
+    fn all_parts(&self, wave: Wave, part: impl Fn(Partition) -> Option<Part>) -> Option<Vec<Part>> {
+        let part = |partition| part(partition).filter(|part| self.has_right_totals(part));
         self.is_complete(wave).then(|| self.undivided(wave).map(part).collect())?
     }
 
