@@ -139,6 +139,15 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Checking the promises](checking-the-promises.md), [those of version 6](checking-version-6.md) and [those of the cohort store](checking-nights.md)
 - [Tests that were made strict again](strict-tests.md)
 
+**Correctness in version 7**
+- [How a restored store finds its batches](batches-after-a-restore.md)
+- [Changes that add up](changes-that-add-up.md)
+- [Three independent tests of df2fab9d](checking-the-promises-of-version-6.md)
+- [One queue for all copies, and stand-ins as ordinary blobs](one-repair-queue.md)
+- [Tests that lost strength](tests-that-lost-strength.md)
+- [Watching a `stream` script without changing it](watching-shells.md)
+- [Whose a file is](whose-a-file-is.md)
+
 ## Former names
 
 Older entries use names that the code has since given up for the field's own.

@@ -7,42 +7,56 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [--allow-absent left files out without naming their worker](allow-absent-omits-without-warning.md)
 - [A CIGAR in the CG tag counted only in BAM](long-cigar-in-sam.md)
 - [A CRAM slice without any checksum took any reference](cram-without-any-checksum.md)
+- [A Parquet answer dropped the frequencies](parquet-answer-drops-frequencies.md)
 - [A `bgzip` that was killed before its first block left a file that passed](bgzip-killed-before-its-first-block.md)
+- [A `stream` job committed after its disk had refused room](refused-room-went-unseen.md)
 - [A `stream` reducer that hung was said to make progress](watching-counts-as-progress.md)
+- [A `stream` script's sum over a value that is no number was committed](arithmetic-errors-gave-short-sums.md)
 - [A `touch` of an adopted file failed its job](touched-adopted-file-fails-its-job.md)
+- [A background command that failed at once now and then went unseen](quick-background-failure-went-unseen.md)
 - [A backup of an empty cluster replaced the real one](backup-of-nothing-replaces-the-real-one.md)
 - [A backup replaced a link or a device](backup-to-a-pipe-is-not-a-backup.md)
 - [A base kept the counts of a changed copy](base-forgets-a-changed-copy.md)
 - [A base outlived a mended index](base-outlives-a-mended-index.md)
 - [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
+- [A change of leader left a store unfilled](leader-change-ends-a-fill.md)
+- [A clean sample that was counted alone was called contaminated](lone-sample-is-called-contaminated.md)
 - [A client on a slow link lost every transfer while others waited](slow-client-on-a-busy-cluster.md)
 - [A client that was cut off from the leader found none](client-cut-from-the-leader.md)
 - [A client's slow storage failed its upload, and the firewall was blamed](slow-client-disk-fails-upload.md)
 - [A cloned scheduler made the winner delete confirmed blobs](clone-deletes-confirmed-blobs.md)
 - [A command was refused for what its own first try had done](lost-answer-then-refused.md)
+- [A comment in other words made a sound table fail](comment-in-other-words-refuses-a-table.md)
 - [A copy that could not be read once was never compared](unread-copy-is-never-compared.md)
 - [A copy that could not be read was counted for ever](unreadable-copy-counts-as-good.md)
 - [A copy that is rewritten while its worker restarts becomes the file](copy-rewritten-while-its-worker-restarts.md)
 - [A copy that was rewritten during a first night became the file](first-night-counts-a-rewritten-copy.md)
 - [A copy whose reading hung was still counted](hung-read-counts-as-a-copy.md)
+- [A count of 0 failed a sound `stream` script](count-of-nothing-failed-a-script.md)
 - [A crawling copy kept the port that its replacement needed](job-waits-for-a-crawling-disk.md)
 - [A crawling port emptied its queue after the margin](crawling-port-outlasts-the-margin.md)
 - [A cut that leaves a valid file: no fix is possible](cuts-that-leave-a-valid-file.md)
 - [A damaged copy of a reference on S3 gave false variants](damaged-copy-of-an-s3-object.md)
+- [A damaged copy on a full disk was never replaced](damaged-copy-on-a-full-disk.md)
 - [A damaged copy that a check of the input met was never repaired](dropped-copy-is-never-repaired.md)
 - [A damaged index crashed the client](damaged-index-crashes-client.md)
 - [A damaged log silently forgot its last commit](damaged-log-silently-forgets-last-commit.md)
+- [A data disk that vanished or hung got its files no stand-ins](a-lost-data-disk-went-unnoticed.md)
 - [A data set without hashes vouched for a rotten copy in one that has them](one-data-set-vouches-for-another.md)
 - [A data set's own `_SUCCESS` was emptied on S3](s3-data-set-file-named-success.md)
 - [A delivered file had zeros in place of one worker's parts](delivery-with-a-hole.md)
 - [A delivery could not be stopped](delivery-cannot-be-stopped.md)
+- [A delivery to S3 that failed deleted the old output and its own](failed-s3-delivery-deletes-both-outputs.md)
 - [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
+- [A disk that was never mounted passed for an empty subfolder](empty-subfolder-passes-for-no-input.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](download-waits-for-a-dead-disk.md)
 - [A drain did not end if the workers had tens of thousands of adopted files](drain-never-ends-with-many-files.md)
 - [A drain fails the running job whose file only that worker can read](drain-fails-the-job-that-needs-its-root.md)
+- [A drain left an adopted file in one rack](a-drain-left-adopted-copies-in-one-rack.md)
 - [A drain relied on an adopted copy that had rotted](drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](drain-relies-on-rotten-blobs.md)
 - [A drained worker that still runs stands in for its replacement](drained-worker-stands-in-for-its-replacement.md)
+- [A failed command in a `stream` script did not always fail the job](failures-that-errexit-skips.md)
 - [A failed join left a file behind](failed-join-leaves-a-file.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
 - [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
@@ -56,13 +70,18 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A file was read with the header of a namesake](header-of-a-namesake.md)
 - [A file whose length was given too small was cut short](length-given-too-small.md)
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
+- [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
 - [A flood erased its author's own read from the audit log](flood-erases-own-read-from-audit.md)
 - [A folder's name could forge a line of `data ls`](forged-line-in-the-list-of-data-sets.md)
 - [A follower with a stalled disk served a revoked credential over HTTP](stalled-follower-serves-a-revoked-credential.md)
+- [A forgotten worker's damaged copy stopped every night](a-forgotten-workers-damaged-copy-stopped-nights.md)
+- [A former holder, or the last rack, got no stand-in](stand-ins-found-no-target.md)
 - [A full audit log of different entries slowed every scheduler](full-audit-log-slows-every-scheduler.md)
+- [A header with its contigs in another order gave false rows](header-with-its-contigs-in-another-order.md)
 - [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
+- [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
 - [A job counted a half-published output on S3 as its input](half-published-output-as-input.md)
 - [A job counted a half-published prefix whose listing had spanned the start of an overwrite](s3-listing-spans-an-overwrite.md)
 - [A job counted whole files of two versions](whole-files-of-two-versions.md)
@@ -86,56 +105,81 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A join took noise over a sound chunk whose hash was damaged](join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](killed-client-leaves-s3-upload.md)
+- [A large cohort of deep amplicons was refused by chance](large-cohort-of-amplicons-is-refused-by-chance.md)
 - [A large piece of an index hung a delivery](large-index-piece-hangs-delivery.md)
 - [A late deletion on S3 hit the next delivery's object](s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](late-mount-fails-a-new-job.md)
+- [A later status hid a failure in a `stream` script](later-status-hid-a-failure.md)
 - [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](relative-lazy-adoption-leaves-no-note.md)
 - [A lazy adoption often left no note, so `--overwrite` still replaced its files](lazy-adoption-leaves-no-note.md)
 - [A leader that could accept no connection led on](leader-that-accepts-no-connection.md)
 - [A leader that no worker could reach led for ever](leader-cut-from-workers.md)
 - [A leader whose clock said 1970 refused everyone](leader-clock-1970-stops-cluster.md)
+- [A line of ploidy for a contig that the reference lacks was ignored](ploidy-line-for-no-contig-is-ignored.md)
 - [A living link of 40 kbit/s looked dead](crawling-holder-remaps-for-ever.md)
 - [A long deletion killed workers](long-deletion-kills-workers.md)
 - [A long error dropped workers for ever](long-error-drops-workers-for-ever.md)
 - [A long listing dropped every worker](long-listing-drops-every-worker.md)
 - [A long name of a sample shut workers out](long-sample-name-shuts-workers-out.md)
 - [A machine that could start no thread stopped its scheduler](no-thread-stops-a-scheduler.md)
+- [A malformed `ALT` was taken for a symbolic one](malformed-alt-is-taken-for-symbolic.md)
+- [A merge of many plain lanes counted twice beside them](merge-of-plain-lanes-counts-twice.md)
 - [A misspelt line was dropped in silence if its sample had other reads](misspelt-line-of-a-sample-with-other-reads.md)
 - [A monitor could read data in the reason for a failure](monitor-reads-failures.md)
 - [A mount that was over a minute late failed a job](very-late-mounts.md)
+- [A new leader called a worker drained that had the last stand-in](drained-with-the-last-stand-in.md)
 - [A new leader dropped the answers of its candidates for referee](new-leader-drops-a-witness.md)
 - [A new leader held no slot for a paused client](paused-client-is-unknown-to-a-new-leader.md)
 - [A new leader showed a worker as drained without knowing what it held](new-leader-drains-an-unknown-worker.md)
 - [A new worker counted as up, but did nothing until its membership was synced](worker-is-idle-until-its-membership-is-synced.md)
+- [A night committed while an old batch had too few copies](night-commits-on-a-single-copy.md)
+- [A night counted the old content of a rewritten file](night-counts-the-old-content-of-a-rewritten-file.md)
+- [A night hung if its baseline lay in a store with other homes](baseline-in-another-store-hangs.md)
+- [A night on a store was not told that copies differ](night-was-not-told-that-copies-differ.md)
+- [A night that ends with status 1 counts as delivered](failed-night-counts-as-delivered.md)
 - [A node that was restarted at once found its folder in use](restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](region-list-swallows-numbered-contig.md)
 - [A page of zeros in a text file gave a wrong answer](page-of-zeros-in-text.md)
+- [A partial copy of an output on S3 passed as whole, and a whole output was refused](partial-copy-of-an-s3-output-passes-as-whole.md)
 - [A partial partition took time that grew with the square of the workers](partial-partition-stalls-a-job.md)
 - [A pause in writing kept transfers from ever ending](a-pause-in-writing-breaks-transfers.md)
 - [A paused backup could replace a newer one](paused-backup-replaces-a-newer-one.md)
 - [A paused client spoiled another's output on S3](s3-paused-client-spoils-published-output.md)
+- [A paused overwrite on S3 spoiled the one that had taken its claim](paused-s3-overwrite-spoils-its-successor.md)
 - [A paused sender made one late write](late-write-after-a-pause.md)
+- [A phenotype was read as a sex](phenotype-is-read-as-a-sex.md)
 - [A plan could invent workers](plan-invents-workers.md)
+- [A pooled output outlives a withdrawal](pooled-output-outlives-a-withdrawal.md)
 - [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
+- [A readmitted person's file is left out](readmitted-persons-file-is-left-out.md)
 - [A reduce that hung was waited for, though others could have done it](hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
 - [A refused first night left its data set](first-night-leaves-its-data-set.md)
+- [A region beyond its contig had no carriers](region-beyond-its-contig-is-answered.md)
 - [A removed output left its options after a restart](removed-options-stay-after-a-restart.md)
+- [A removed whole output stops all later nights](removed-whole-output-stops-all-nights.md)
+- [A repeated overwrite deleted the output that it had replaced](repeated-overwrite-deletes-the-output-before.md)
 - [A repeated read group gave reads to another sample](cram-repeated-read-group.md)
 - [A repeated removal deleted a new data set](repeated-rm-deletes-new-data-set.md)
 - [A repeated upload was confirmed by copies that were gone](repeated-upload-relies-on-lost-copies.md)
 - [A repeated upload was confirmed though its blocks were lost](repeated-upload-after-restore-stores-nothing.md)
 - [A repeated upload was refused after one of its files was dropped](repeated-upload-after-a-drop-is-refused.md)
 - [A replaced scheduler voted again](replaced-scheduler-votes-again.md)
+- [A replacement was shown as up before it had caught up](replaced-scheduler-was-shown-as-up.md)
 - [A report of a refused write passed for a quotation](stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
+- [A restart made a rotten adopted copy count again](restart-forgot-rot.md)
 - [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
+- [A restore deleted the stand-ins that were newer than its backup](a-restore-deleted-stand-ins.md)
+- [A restore forgets racks, and a worker that has come back](restore-forgets-racks.md)
 - [A restore forgot a check with `--reuse none`](restore-forgets-a-reread.md)
 - [A restore gave back adopted files that an operator had taken away](removed-adoption-returns-with-a-restore.md)
 - [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
 - [A restore retired a worker again](restore-retires-a-worker-again.md)
+- [A restore undoes a withdrawal](restore-undoes-a-withdrawal.md)
+- [A restored version had no copies after its batch was rewritten](restore-loses-an-output-that-nobody-removed.md)
 - [A resumed upload committed blobs that counted as removed](resumed-upload-commits-removed-blobs.md)
 - [A resumed upload was confirmed by copies that were gone](resumed-upload-relies-on-lost-copies.md)
 - [A resumed upload was confirmed without its blocks](resumed-upload-confirmed-without-blocks.md)
@@ -144,15 +188,20 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A revoked credential was served just after a restore](revoked-credential-just-after-a-restore.md)
 - [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)
 - [A rollback expired outputs that were to be kept](rollback-expires-outputs.md)
+- [A row that was commented out was applied](commented-out-row-is-applied.md)
+- [A row was taken for a comment](row-is-taken-for-a-comment.md)
 - [A running job lost its reference](reference-replaced-under-a-job.md)
+- [A sample of unknown sex was called as a woman](unknown-sex-is-called-female.md)
 - [A sandbox outlived its killed worker](sandbox-outlives-a-killed-worker.md)
 - [A scheduler exited when its disk was full](scheduler-exits-on-a-full-disk.md)
 - [A scheduler with an empty folder lets a revoked scheduler in](new-scheduler-lets-a-revoked-one-in.md)
 - [A scheduler's folder could be read by every user of its machine](scheduler-folder-is-public.md)
 - [A second damaged log replaced the first](second-damaged-log-replaces-the-first.md)
+- [A shared folder was called empty while the workers restarted](shared-folder-was-called-empty.md)
 - [A shared path outside one worker's roots failed the job](shared-path-outside-one-workers-roots.md)
 - [A sheet's line for a missing read group was dropped](sheet-line-for-a-missing-group.md)
 - [A sheet's path missed a data set's file](sheet-path-misses-data-set-file.md)
+- [A shipped script for `sh` printed other keys](sh-script-printed-other-keys.md)
 - [A shipped script that quoted a lack of room failed its job](shipped-script-quotes-a-lack-of-room.md)
 - [A short outage of S3 ended a command](short-s3-outage-fails-a-delivery.md)
 - [A silent sender idles its slot](silent-sender-idles-its-slot.md)
@@ -162,6 +211,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
+- [A stand-in was sent to its own sender](stand-in-was-sent-to-its-sender.md)
+- [A store gave up its files while the disks were away](late-disks-erase-the-cohort-store.md)
 - [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
 - [A stream program filled the disks](stream-fills-the-disks.md)
 - [A stream program filled the table of processes](stream-fills-the-process-table.md)
@@ -170,20 +221,35 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A stream program read the worker's keyring](stream-program-reads-workers-keyring.md)
 - [A stream program was refused a process unseen](stream-program-refused-a-process-unseen.md)
 - [A stream program's memory had no limit](stream-memory-has-no-limit.md)
+- [A subfolder that could not be looked at was left out](folder-hides-input-behind-an-error.md)
 - [A survivor that had lagged deleted confirmed blobs](lagging-survivor-sweeps-confirmed-blobs.md)
+- [A table of GATK was read as BED](gatk-table-is-read-as-bed.md)
+- [A table with a bad row was read with another separator](table-is-read-with-another-separator.md)
 - [A table's lines for a sex that no sample had were dropped](table-spells-a-sex-otherwise.md)
 - [A task that had never been measured was said to make progress](late-tick-reports-progress.md)
+- [A temporary file that had gone was taken for no output](vanished-file-is-taken-for-no-output.md)
+- [A test in a script for `sh` took the other branch](sh-tests-differed-from-dash.md)
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
 - [A token ignored `--reuse none`](token-ignores-reuse-none.md)
 - [A transfer could start over for ever](transfer-starts-over-for-ever.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
 - [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
+- [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
+- [A withdrawal drops an adopted file with another's reads that the filters had hidden](withdrawal-drops-reads-that-the-filters-hid.md)
+- [A withdrawal erased the last pileups of the others in her file](withdrawal-erases-a-relatives-last-pileups.md)
+- [A withdrawal is made, and the command says that nothing has changed](withdrawal-is-made-but-called-unchanged.md)
+- [A withdrawal just after the upgrade stops the nights](withdrawal-after-the-upgrade-stops-the-nights.md)
+- [A withdrawal misses the sheet of a running job, or of one that a restore has lost](withdrawal-misses-a-running-or-lost-sheet.md)
+- [A withdrawal waits for an output that no worker has](withdrawal-waits-for-a-lost-output.md)
+- [A withdrawn file's blocks stay if it is uploaded under another file's name](withdrawn-upload-stays-under-anothers-name.md)
 - [A worker replaced a user's file named `withdrawals`](worker-replaces-a-file-named-withdrawals.md)
 - [A worker that had missed a revocation ended the wait for the rights](stale-worker-ends-the-wait-for-rights.md)
 - [A worker that kept restarting was given its lost work again](crash-looping-worker.md)
+- [A worker that was away withdraws a readmitted person again](stale-worker-withdraws-a-readmitted-person.md)
 - [A worker that was never idle was never scrubbed](busy-worker-is-never-scrubbed.md)
 - [A worker was drained though its machine had the only copy of an adopted file](drain-relies-on-the-same-machine.md)
+- [A worker was drained without one of its disks](drained-with-a-disk-that-was-not-mounted.md)
 - [A worker was shown as drained while an adoption was hashing its files](drained-in-the-middle-of-an-adoption.md)
 - [A worker was shown as drained with the only whole copy of a file](drained-with-a-copy-that-differs.md)
 - [A worker whose folders were removed while it ran never recovered](removed-folders-stop-a-worker.md)
@@ -195,26 +261,39 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A wrong guess was counted at each return of its worker](wrong-guess-returns-with-its-worker.md)
 - [A wrong guess was taken for bad input](wrong-guess-taken-for-bad-input.md)
 - [A wrong path was waited for, if the job had several files](wrong-path-of-several-files-waits.md)
+- [Adopting a folder again deleted a stand-in](adopting-again-deleted-the-stand-in.md)
 - [After a full disk, a revocation could revoke nothing](full-disk-spoils-the-record-of-credentials.md)
+- [After a readmission, withdrawing the other person of a file marks nothing](withdrawal-after-a-readmission-marks-nothing.md)
+- [After a rollback, the loss of a night's baseline destroyed that night](removed-baseline-destroys-a-newer-night.md)
 - [After the .deb, the installer no longer upgraded its own program](deb-after-installer-keeps-the-old-program.md)
 - [An adopted file that gives its length as 0 was counted as empty](file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](adopted-file-rots-unnoticed.md)
 - [An adoption did not name a retired worker](adoption-does-not-name-a-retired-worker.md)
 - [An adoption discarded the copies of an uploaded file](adopt-discards-uploaded-copies.md)
+- [An adoption left its note late, or not at all](adoption-leaves-its-note-late-or-never.md)
 - [An adoption left out a worker that was only draining](adoption-skips-a-draining-worker.md)
 - [An adoption missed a linked disk that was mounted during its walk](linked-mount-returns-during-a-walk.md)
 - [An adoption took the name of another's reference](adoption-takes-anothers-reference-name.md)
 - [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
+- [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
+- [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
 - [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
+- [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
+- [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
+- [An indel that reads showed further right got zeros](unshifted-reads-give-zeros.md)
 - [An index of a file's first, unplaced reads hid all the others](index-of-leading-unplaced-reads.md)
 - [An index of other reads was believed](index-of-other-reads.md)
 - [An index was believed of a file on which it had not been proved](index-of-the-clients-copy.md)
 - [An old disk overruled a restored cluster](old-disk-overrules-restored-cluster.md)
 - [An older copy under a vanished mount was adopted in its place](older-copy-under-a-mount.md)
+- [An open quotation swallowed the rows after it](open-quotation-swallows-short-rows.md)
 - [An output folder lost its private mode and its group](replaced-output-folder-loses-its-mode.md)
 - [An output's copies were counted without its options](copies-of-an-output-leave-out-its-options.md)
+- [An overwrite deleted a file that was open for writing](overwrite-deletes-a-file-that-is-open.md)
+- [An overwrite deleted the input of a first night that waited for its worker](overwrite-takes-the-input-of-a-growing-adoption.md)
 - [An overwrite that was undone deleted another command's output](undone-overwrite-deletes-a-later-output.md)
+- [An unshared folder is called private, and is read](unshared-folder-is-read-below.md)
 - [An upload asked a dead disk for a block's second copy, for ever](upload-waits-for-a-dead-disk.md)
 - [An upload that version 4 had edited is refused when it is repeated](old-upload-is-not-repeated.md)
 - [An upload waited 120 s for one worker's syncs](upload-waits-for-slow-disk.md)
@@ -224,14 +303,21 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An upload with an adoption's token stored nothing](put-with-adoptions-token-stores-nothing.md)
 - [An uploaded file was counted twice beside the file that it came from](upload-counted-beside-its-source.md)
 - [Another file with the same times was taken for the old one](another-file-with-the-same-times.md)
+- [Blobs that were deleted under a worker went on counting](deleted-blobs-went-on-counting.md)
+- [CRAM that was written with `embed_ref=2` gave wrong rows](cram-that-lacks-its-consensus.md)
 - [CRAM under a false `M5`: no fix is possible](cram-under-a-false-m5.md)
 - [CRAM's mate flags were not derived](cram-mate-flags-not-derived.md)
 - [Commands that started together with one reference on S3 failed each other](two-commands-spoil-a-cached-s3-reference.md)
 - [Conditional completions failed on stores other than the one in the tests](conditional-completion-on-other-stores.md)
 - [Contigs with odd names lost their rows](odd-contig-names.md)
+- [Copies across a known cut starved repair](a-known-cut-starved-repair.md)
+- [Copies of two schedulers' folders made a second quorum](copied-schedulers-made-a-second-quorum.md)
 - [Copies that were damaged in different chunks were not joined](copies-damaged-in-different-chunks.md)
 - [Counting mates once refused CRAM 3.1](mates-need-the-codec-for-names.md)
 - [Counts of a damaged copy were kept under the sound file's hash](restored-file-keeps-damaged-counts.md)
+- [Damage inside a part was published](damage-inside-a-part-is-published.md)
+- [Damaged copies of a stand-in were not joined](damaged-stand-ins-were-not-joined.md)
+- [Data from before version 6 never got a third copy](old-data-got-no-third-copy.md)
 - [Different files at one path were mixed](different-files-at-one-path.md)
 - [Eight seconds of 503 from S3 failed a job](short-s3-outage.md)
 - [Empty blocks and long skips took quadratic time](empty-blocks-spin-the-guesser.md)
@@ -254,6 +340,10 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Many reducers dropped every worker](many-reducers-drop-every-worker.md)
 - [Mates that did not overlap lost bases](mates-that-do-not-overlap-lose-bases.md)
 - [Mates without names were confused between two files of one name](nameless-mates-of-namesakes.md)
+- [Missing names in a sheet merged two people](missing-names-merge-two-people.md)
+- [Names went raw into tables with tabs](names-are-raw-in-tsv.md)
+- [No `changes.tsv` says that a sample has left](changes-miss-a-withdrawal.md)
+- [Nobody carried what the job had not counted](nobody-carries-what-was-not-counted.md)
 - [Nodes and `cluster down` still destroyed some files of their users](nodes-take-over-files-of-their-names.md)
 - [Of two `cluster up` for one folder, the slower deleted the other's cluster](second-cluster-up-deletes-the-first.md)
 - [On one machine an object on S3 lost its path](s3-input-loses-its-path.md)
@@ -263,7 +353,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One bad disk failed a job](one-bad-disk-fails-the-job.md)
 - [One bad machine used up all tries](one-bad-machine-uses-all-tries.md)
 - [One deleted scratch file failed a job](one-lost-scratch-file-fails-a-staged-job.md)
+- [One disk of an abandoned restore overruled the cluster](abandoned-restore-overruled-the-cluster.md)
 - [One error in reading the old folder let `--overwrite` delete the job's input](overwrite-guard-opens-on-a-read-error.md)
+- [One expired scheduler ended a waiting `run`](expired-scheduler-ended-a-run.md)
 - [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
 - [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)
@@ -280,11 +372,14 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One worker without the reference held a job up](reducer-without-the-reference.md)
 - [One worker's unusable copy failed a job, though another had a good one](copy-outside-the-roots-fails-a-job.md)
 - [One wrong clock deleted outputs](one-wrong-clock-deletes-outputs.md)
+- [Only a part of a prefix on S3 was read](s3-prefix-is-read-in-part.md)
 - [Only the last 256 jobs were told that a copy differs](only-the-last-readers-are-warned.md)
+- [Packed files were passed over, or read as text](packed-files-pass-for-text-or-for-no-input.md)
 - [Packet sizes could confirm a guess at another user's names](compression-leaks-names.md)
 - [Proofs of indexes that a clock ended changed a command's repeat](proofs-by-the-clock-change-a-repeat.md)
 - [Python did not say that workers' files were left out](python-hides-absent-workers.md)
 - [Python took Sluice's own mark for a part of an output](python-takes-a-mark-for-a-part.md)
+- [Python's questions dropped the job's warnings](python-drops-the-jobs-warnings.md)
 - [Quick resets hid a transfer's progress](quick-resets-hide-progress.md)
 - [Reads of storage outlived their slot](storage-reads-outlive-their-slot.md)
 - [Reads without names were all each other's mates](nameless-reads-lose-bases.md)
@@ -292,6 +387,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Requests just under the limit on memory dropped every worker](swelling-requests-drop-the-workers.md)
 - [Retired workers counted towards --expect-workers](lazy-adoption-counts-retired-workers.md)
 - [SIGHUP left the hidden folder behind](hangup-leaves-hidden-folder.md)
+- [Samples whose files are the same are listed as changed](unchanged-samples-are-listed-as-changed.md)
 - [Several analysts together filled the log](several-analysts-fill-the-log.md)
 - [Sexes that named no sample were dropped](sexes-that-name-no-sample.md)
 - [Slow disks missed their limit](slow-disks-miss-their-limit.md)
@@ -301,23 +397,34 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Small jobs kept repair from starting](repair-starved-by-small-jobs.md)
 - [Some options came to nothing without a word](options-that-come-to-nothing.md)
 - [Some wrong keys for S3 were waited for](wrong-s3-key-waits.md)
+- [Stand-ins and third copies waited for an idle cluster](copies-waited-for-an-idle-cluster.md)
+- [Stand-ins were deleted on the strength of copies that nobody had read](stand-ins-were-deleted-for-unread-copies.md)
+- [Tables of groups were misread](groups-are-misread.md)
 - [Tasks made the hidden folder again after Ctrl-C had removed it](interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](ten-analysts-use-up-the-leader.md)
 - [Tests missed the moment between a wave's exchanges](tests-miss-the-moment-between-the-exchanges.md)
 - [The Python client took failures for successes in a process that ignores SIGCHLD](python-takes-failure-for-success.md)
 - [The audit log called a read refused](audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](audit-report-lacks-the-last-refusal.md)
+- [The check of sexes took PLINK's codes for ploidies](sex-check-takes-codes-for-ploidy.md)
 - [The chunks of an upload to S3 differed in length](s3-chunks-differ-in-length.md)
+- [The copies on a read-only disk counted after it had died](read-only-disk-went-on-counting.md)
+- [The copies on a worker's only disk counted after it had died](dead-only-disk-went-on-counting.md)
+- [The coverage of an exome was refused](coverage-of-an-exome-is-refused.md)
 - [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
 - [The holder of the last adopted copy was shown as drained](drained-with-last-adopted-copy.md)
+- [The installer dropped a worker's second disk](installer-dropped-a-second-disk.md)
 - [The leader took its own delay for a session's silence](decoding-counts-as-silence.md)
 - [The leader's metrics failed until a worker had joined](metrics-fail-without-a-worker.md)
 - [The new limits on stream programs gave short answers](stream-limits-gave-short-answers.md)
 - [The newest removals can be forgotten first](newest-removals-are-forgotten.md)
 - [The operator's guide prescribed a rolling upgrade that cannot work](guide-prescribes-a-rolling-upgrade.md)
+- [The output that an overwrite had put aside was counted as input](previous-output-is-counted-as-input.md)
 - [The repeat of an adopting edit was refused](repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](report-names-no-disk-that-was-gone-round.md)
+- [The same reads counted twice unless two files agreed in all of them](the-same-reads-count-twice-in-part.md)
+- [The share of positions with a depth of at least 0 was below 1](share-at-depth-zero.md)
 - [The signals of batch systems and limits left the hidden folder behind](other-signals-leave-the-hidden-folder.md)
 - [The simulator missed faults that are mixed or that last](simulator-missed-mixed-and-lasting-faults.md)
 - [The tests' S3 server sometimes did not start](tests-s3-server-loses-its-port.md)
@@ -325,8 +432,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The threads that render grew with the square of the cores](rendering-threads-grow-with-the-square.md)
 - [The token of a lax adoption confirmed a strict one](token-confirms-a-lax-adoption.md)
 - [The tracer of stream programs gave wrong answers of its own](tracer-gave-wrong-answers.md)
+- [The trash was emptied before the kept pileups](trash-went-before-kept-pileups.md)
 - [The upload of a reference was given up for good](reference-upload-is-given-up.md)
 - [There was no reserve below eight places](no-reserve-below-eight-places.md)
+- [Third copies left no room for second ones](third-copies-left-no-room-for-second-ones.md)
+- [Titles after a `#` were ignored](titles-after-a-hash-are-ignored.md)
 - [Tokens were forgotten too soon](forgotten-tokens.md)
 - [Tracing cut a stream program's calls short](tracing-cut-calls-short.md)
 - [Two kinds of surplus copy stayed for good](surplus-copies-stayed.md)
@@ -336,8 +446,10 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Two short outages counted as one long one](two-short-outages-count-as-one-long.md)
 - [Two short outages during one long split counted as one](two-outages-during-one-long-split.md)
 - [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
+- [Upkeep took a batch from three copies to two](rewritten-batch-loses-its-third-copy.md)
 - [Waiting loans wedged the leader](waiting-loans-wedge-the-leader.md)
 - [With both ends paused, a slow link outlasted the margin](both-ends-paused-on-a-slow-link.md)
+- [Withdrawing a share deleted the last copies of a file](unsharing-deleted-stand-ins.md)
 - [Without `_SUCCESS`, an edited object passed for Sluice's own](s3-edited-leftover-is-overwritten.md)
 - [Without a cluster, `--overwrite` replaced an adopted output](local-overwrite-replaces-an-adopted-output.md)
 - [Workers could not rejoin after mapping a file of many samples](many-samples-many-splits-lock-workers-out.md)
@@ -358,7 +470,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`cluster down` deleted a user's files in a node's subfolders](down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
 - [`data add` of equal files made earlier backups lose them](adding-equal-files-voids-the-backup.md)
+- [`errexit` cut sound `stream` scripts short](errexit-cut-sound-scripts-short.md)
 - [`init` overwrote credentials that were in use](init-overwrites-credentials-in-use.md)
+- [`kmers` counted the reference with the reads](kmers-counts-the-reference-with-the-reads.md)
+- [`kmers` found nothing in FASTA whose lines end in a carriage return](kmers-finds-nothing-after-a-carriage-return.md)
+- [`pipefail` turned a true condition false](pipefail-turned-conditions-false.md)
 - [`run --help` gave every job the same description](run-help-misdescribes-jobs.md)
 - [`run` refused an `--adopt-list` from a pipe](adopt-list-is-read-twice.md)
 - [`wait --overwrite` gave up in an outage](wait-with-overwrite-gives-up.md)

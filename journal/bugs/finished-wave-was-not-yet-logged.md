@@ -8,6 +8,8 @@
 
 **Fix.** Every job in several stages logs each wave as it finishes, and its status calls a wave finished only once the log has it. The rule for young jobs is gone.
 
-**Test.** That test, unchanged.
+That was not enough: 2 of 50 runs on a busy machine still kept no parts. After a loss a wave's sources get new names, and a logged wave was not brought up to date while it lacked a copy. Now it is.
+
+**Test.** That test. In 5 of those 50 runs the second wave ended together with the job, so that no leader could be lost in time. Such a run must still be right, and is then repeated.
 
 **Cost.** One more entry in the log for each wave of a short job.

@@ -8,4 +8,4 @@
 
 **Fix.** That time is forgotten with the predecessor.
 
-**Test.** `first_year::workers_follow_schedulers_that_have_all_moved_until_they_are_given_others` showed it, but only in some runs. That test also failed when it read a file before the workers had written it, and now waits for the file.
+**Test.** `first_year::workers_follow_schedulers_that_have_all_moved_until_they_are_given_others` showed it, but only in some runs. That test also failed when it read a file before the workers had written it, and in 7 of 50 runs it moved all three schedulers before the workers had heard of any. It now waits until they have stored each address.
