@@ -79,6 +79,11 @@ impl Memos {
         }
     }
 
+    /// Whether a withdrawal has been recalled, and is yet to be made again.
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn has(&self, fact: &Fact) -> bool {
         self.latest.iter().any(|memo| memo.fact == *fact)
     }

@@ -80,8 +80,10 @@ impl Cluster {
         // A job must not count somebody whose withdrawal has been lost.
         let reads_dataset = matches!(request, Request::Submit(spec)
             if sluice_catalog::dataset_names(&spec.inputs).any(|name| self.meta.entry(name).is_ok()));
-        let has_no_right_to_lose =
-            doubt == Doubt::ColdStart && !self.settings.has_credentials && !reads_dataset;
+        let has_no_right_to_lose = doubt == Doubt::ColdStart
+            && !self.settings.has_credentials
+            && !reads_dataset
+            && !self.meta.memos.has_waiting();
         if self.caller(id).is_operator && (has_no_right_to_lose || *request == Request::Cluster) {
             return Ok(());
         }
