@@ -299,3 +299,33 @@ fn copies_that_cannot_cross_a_known_cut_do_not_hold_up_last_copies() {
         world.transfers.copying().any(|[from, to]| super::in_different_halves(from, to))
     }));
 }
+
+#[test]
+fn third_copies_give_their_room_up_to_second_ones() {
+    const BLOCK_BYTES: u64 = 10_000;
+    let mut world = cluster(0);
+    let request = crate::client::put("reads", vec![("f0".into(), 200 * BLOCK_BYTES)], BLOCK_BYTES);
+    let uploader = world.add_client("ada", request);
+    assert_eq!(world.refusal(uploader), None);
+    world.wait_a_minute();
+    let fewest = |world: &World| {
+        world.checker.promised["reads"].iter().map(|blob| world.machines_with(*blob).len()).min()
+    };
+    assert_eq!(fewest(&world), Some(3));
+
+    // From now on a disk has only the room that blobs leave on it.
+    let held = |world: &mut World, node| world.worker(node).disk.blobs.len() as u64 * BLOCK_BYTES;
+    let sizes = Vec::from_iter((2..WORKERS).map(|node| (node, held(&mut world, node) + 1)));
+    for step in 0..1200 {
+        for &(node, size) in &sizes {
+            let room = size.saturating_sub(held(&mut world, node));
+            world.worker(node).used_bytes = crate::worker::FREE_BYTES - room;
+        }
+        if step == 20 {
+            (0..2).for_each(|node| world.destroy(node));
+            assert_eq!(fewest(&world), Some(1));
+        }
+        world.run(ms(100), |_| false);
+    }
+    assert_eq!(fewest(&world), Some(2));
+}

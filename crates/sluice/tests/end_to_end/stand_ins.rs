@@ -213,29 +213,3 @@ fn a_holder_that_was_down_at_an_adoption_by_name_adds_its_equal_copies_when_it_r
     count(&sandbox, "");
     sandbox.ok("data rm reads");
 }
-
-#[test]
-fn third_copies_give_their_room_up_to_second_ones() {
-    if !crate::full_schedulers::may_mount() {
-        return;
-    }
-    let sandbox = cluster(&["x"; 4]);
-    (1..=4).for_each(|worker| sandbox.signal(&format!("worker-{worker}"), Signal::KILL));
-    sandbox.shell("for own in cluster/worker-?/; do mount -t tmpfs -o size=40m tmpfs $own; done");
-    sandbox.restart();
-    sandbox.shell("head -c 33000000 /dev/urandom >old; head -c 17000000 /dev/urandom >new");
-    let copies = || {
-        let all = sandbox.ok("data ls");
-        Vec::from_iter(
-            all["datasets"].as_array().unwrap().iter().map(|set| set["copies"].as_u64().unwrap()),
-        )
-    };
-    until("all have joined", || sandbox.workers_up() == 4);
-    sandbox.ok("data put old old --block-size 1MB");
-    until("it has third copies", || copies() == [3]);
-    sandbox.ok("data put new new --block-size 1MB");
-    sandbox.signal("worker-4", Signal::KILL);
-    until("it has left", || sandbox.workers_up() == 3);
-    until("all is on two machines", || copies() == [2, 2]);
-    sandbox.shell("umount --lazy cluster/worker-?/");
-}
