@@ -21,19 +21,24 @@ pub(super) struct Carvings {
 struct Original {
     member: MemberId,
     withdrawn: BTreeSet<u64>,
-    /// Whether it has all that the file needs. If not, somebody was readmitted, and it serves again if she is
-    /// withdrawn again.
-    suffices: bool,
+    /// The key and the marks of the member that is to be carved out of it. If it lacks somebody who was readmitted,
+    /// they are those that the file has once she is withdrawn again, and that member becomes the original.
+    next: Option<(MemberKey, BTreeSet<u64>)>,
 }
 
 impl Store {
     /// The files whose members are yet to be carved, each with the member that it had.
     pub fn to_carve(&self) -> impl Iterator<Item = (MemberKey, MemberId)> {
-        let originals = self.carvings.originals.iter().filter(|(_, original)| original.suffices);
-        originals.map(|(key, original)| (*key, original.member))
+        let originals = self.carvings.originals.values();
+        originals.filter_map(|original| Some((original.next.as_ref()?.0, original.member)))
     }
 
-    /// The members that were made that way. They lack their files' counters.
+    /// The labels that the member which is carved for each key is to lack.
+    pub fn marks_to_carve(&self) -> impl Iterator<Item = &(MemberKey, BTreeSet<u64>)> {
+        self.carvings.originals.values().filter_map(|original| original.next.as_ref())
+    }
+
+    /// The members that were carved. They lack their files' counters.
     pub fn carved(&self) -> &Members {
         &self.carvings.carved
     }
@@ -57,12 +62,23 @@ impl Store {
         let earlier = self.carvings.originals.get(&MemberKey::of(old)?);
         let earlier = earlier.map(|original| (original.member, original.withdrawn.clone()));
         let (member, withdrawn) = earlier.or_else(|| Some((self.member_of(old)?, marks(old))))?;
-        let suffices = withdrawn.is_subset(&marks(new));
-        (suffices || withdrawn.is_superset(&marks(new))).then_some(Original {
-            member,
-            withdrawn,
-            suffices,
-        })
+        let all = &withdrawn | &marks(new);
+        let mut marked = new.clone();
+        marked.labels.withdrawn = all.iter().copied().collect();
+        let is_due = all != withdrawn || all == marks(new);
+        let next = MemberKey::of(&marked).zip(is_due.then_some(all));
+        Some(Original { member, withdrawn, next })
+    }
+
+    /// Notes that these members were carved for these keys.
+    pub(super) fn note_carved(&mut self, members: &Members, keys: &[MemberKey]) {
+        self.carvings.carved = self.carvings.carved.union(members);
+        let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
+        for original in self.carvings.originals.values_mut() {
+            if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
+                (original.member, original.withdrawn) = (carved[&key], marks);
+            }
+        }
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set.

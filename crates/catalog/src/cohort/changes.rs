@@ -318,7 +318,7 @@ impl MetaState {
                     StoreChange::Append { blank, .. } => {
                         store.blank = store.blank.union(&blank.intersection(&members))
                     }
-                    _ => store.carvings.carved = store.carvings.carved.union(&members),
+                    _ => store.note_carved(&members, files),
                 }
                 let left = store.files.append(&members, files);
                 store.release(last_job, Release::Members(left));

@@ -196,8 +196,7 @@ fn restoring_a_backup_from_the_middle_of_a_night_destroys_nothing_of_its_output(
     assert_eq!(sandbox.shell("sluice fetch 2 --regions c"), before);
 }
 
-#[test]
-fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
+fn with_an_archived_family() -> Sandbox {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     let groups = format!("@RG\tID:0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n@RG\tID:2\tSM:Clementine\n");
     let reads = [(100, "C", "\tRG:Z:0"), (200, "G", "\tRG:Z:1"), (300, "G", "\tRG:Z:2")];
@@ -205,6 +204,27 @@ fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
     adopt(&sandbox, &["Ada"]);
     stored_night(&sandbox);
     sandbox.shell("mv cohort/family.sam archived");
+    sandbox
+}
+
+#[test]
+fn a_relative_keeps_her_pileups_when_one_is_readmitted_and_another_withdraws() {
+    let sandbox = with_an_archived_family();
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+    sandbox.ok(&format!("data readmit cohort {HER}"));
+    sandbox.ok("data withdraw cohort Clementine --outputs");
+    until("the second is erased", || files_with(&sandbox, "?", "Clementine").is_empty());
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    let vcf = stored_night(&sandbox);
+    sandbox.shell("mv archived cohort/family.sam");
+    sandbox.ok(&format!("run {VARIANTS} --reuse none -o recount data:cohort"));
+    assert!(sandbox.vcf("recount") == vcf);
+}
+
+#[test]
+fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
+    let sandbox = with_an_archived_family();
     let mut vcf = Vec::new();
     for name in [HER, "Clementine"] {
         sandbox.ok(&format!("data withdraw cohort {name} --outputs"));

@@ -13,7 +13,7 @@ use sluice_protocol::{
     Refusal, Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The numbers of steps lie above those of all users' jobs.
@@ -112,10 +112,23 @@ impl Order<'_> {
     }
 
     /// Makes a batch for these files, out of the members that they had before a withdrawal.
-    pub fn carve(self, cluster: &mut Cluster, files: BTreeMap<MemberId, MemberKey>) -> RunningJob {
+    pub fn carve(
+        self,
+        cluster: &mut Cluster,
+        mut files: BTreeMap<MemberId, MemberKey>,
+    ) -> RunningJob {
+        // The job must also withhold those whom an original lacks though they were readmitted. Files for which
+        // those are others wait for the next step.
+        let store = &cluster.meta().stores[&self.store];
+        let rules = cluster.meta().label_rules(&self.spec.program, [&store.dataset]);
+        let readmitted =
+            store.marks_to_carve().map(|(key, marks)| (*key, marks - &rules.withdrawn));
+        let readmitted = BTreeMap::from_iter(readmitted);
+        let withheld = files.values().next().and_then(|key| readmitted.get(key));
+        files.retain(|_, key| readmitted.get(key) == withheld);
         let (members, files) =
             (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
-        self.build(cluster, Vec::new(), |cluster, flow, store| Work::Carve {
+        self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| Work::Carve {
             first: cluster.begin_carve(flow, store, &files, &members),
             members,
             files,
@@ -127,6 +140,17 @@ impl Order<'_> {
         self,
         cluster: &mut Cluster,
         files: Vec<DataFile>,
+        work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
+    ) -> RunningJob {
+        self.build_withholding(cluster, files, None, work)
+    }
+
+    /// The same, with further labels that it takes for withdrawn.
+    fn build_withholding(
+        self,
+        cluster: &mut Cluster,
+        files: Vec<DataFile>,
+        withheld: Option<&BTreeSet<u64>>,
         work: impl FnOnce(&mut Cluster, Flow, StoreId) -> Work,
     ) -> RunningJob {
         let (Order { store, spec, sponsor }, id) = (self, JobId(FIRST_STEP | cluster.fresh_id()));
@@ -146,6 +170,7 @@ impl Order<'_> {
                 cluster.meta().label_rules(&program, [&cluster.meta().stores[&store].dataset]);
         }
         Arc::make_mut(&mut program.labels).is_on_store = true;
+        Arc::make_mut(&mut program.labels).withdrawn.extend(withheld.into_iter().flatten());
         let spec = Arc::new(JobSpec {
             user,
             priority,
