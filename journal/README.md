@@ -140,6 +140,7 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tests that were made strict again](strict-tests.md)
 
 **Correctness in version 7**
+- [Timing a cut while third copies share the switch](timing-a-cut.md)
 - [How a restored store finds its batches](batches-after-a-restore.md)
 - [Changes that add up](changes-that-add-up.md)
 - [Three independent tests of df2fab9d](checking-the-promises-of-version-6.md)

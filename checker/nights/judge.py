@@ -3,7 +3,6 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import pairwise
 
 from .. import capture, judge
 from ..record import Call, Delivery, Erasure, Fault, Holding, LookUp, Night, Record, Withdrawal
@@ -101,11 +100,6 @@ class Case:
                 if since and self.may_have_had_otherwise(night, since, name, now.get(name)):
                     if (change == "withdrawn") == (name not in samples):
                         changes[name] = change
-            # One who shared a file with a withdrawn person keeps her reads. She is listed once that file is read again.
-            for name in self.relatives(night.cohort) & before.keys() & samples.keys():
-                if own_lanes(name, before) == own_lanes(name, now):
-                    changes.pop(name, None)
-                    changes |= {name: "changed"} if name in listed(delivery) else {}
             new = {name: lanes for name, lanes in samples.items() if name in changes}
             lines = [("#since", f"job-{since}" if since else "none"), ("sample", "change"), *sorted(changes.items())]
             yield {
@@ -113,12 +107,6 @@ class Case:
                 "sites": self.truth.digest(samples, options, columns=[]),
                 "new-samples": self.truth.digest(new, options),
             }
-
-    def relatives(self, cohort: str) -> set[str]:
-        """Those who are left in a file from which somebody was withdrawn."""
-        history = self.holdings(cohort, -math.inf, math.inf)
-        files = ((old.files.get(name, {}), now) for old, new in pairwise(history) for name, now in new.files.items())
-        return {person for then, now in files if now.items() < then.items() for person in now}
 
     def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
         """Whether its user has tried to get changes after that job in which the sample had other files."""
@@ -139,10 +127,6 @@ class Case:
 def counted_by(night: Night, held: Holding) -> Samples:
     samples = samples_of(held.files, night.sheet)
     return {name: lanes for name, lanes in samples.items() if name in (night.subset or samples)}
-
-
-def own_lanes(name: str, files: dict) -> set:
-    return {lane for file in files[name] for lane in file if lane[0] == name}
 
 
 def has_subset(night: Night, held: Holding) -> bool:

@@ -150,9 +150,10 @@ def answer(question: Question, truth: Truth, samples: Samples, options: Options,
     """What `read` must give, or None for a refusal. `old` has the rows of the job `new_since`."""
     columns, rows = question.columns(samples), truth.rows(samples, options)
     # An indel that is not shifted left has a count if reads show it there.
-    shown = (truth.alt_reads[lane] for lanes in samples.values() for lane in lanes)
-    unfit = parse(question.unfit).difference(*shown) if question.unfit else set()
-    if not columns or unfit or (question.frequencies and not options.genotypes):
+    reads = [truth.alt_reads[lane] for lanes in samples.values() for lane in lanes]
+    unfit = parse(question.unfit) - rows
+    shown = {allele for allele in unfit if len(allele[2]) != len(allele[3]) and any(lane[allele] for lane in reads)}
+    if not columns or unfit - shown or (question.frequencies and not options.genotypes):
         return None
     # In Parquet, only the table of sites has a place for them.
     if question.frequencies and (question.kind, question.format) == ("variants", "parquet"):

@@ -56,6 +56,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A drain relied on an adopted copy that had rotted](drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](drain-relies-on-rotten-blobs.md)
 - [A drained worker that still runs stands in for its replacement](drained-worker-stands-in-for-its-replacement.md)
+- [A failed adoption kept a stand-in for good](a-failed-adoption-kept-a-stand-in.md)
 - [A failed command in a `stream` script did not always fail the job](failures-that-errexit-skips.md)
 - [A failed join left a file behind](failed-join-leaves-a-file.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
@@ -153,6 +154,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
+- [A readmission and a withdrawal erased a third person's pileups](readmission-and-withdrawal-erase-a-relatives-pileups.md)
 - [A readmitted person's file is left out](readmitted-persons-file-is-left-out.md)
 - [A reduce that hung was waited for, though others could have done it](hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
@@ -172,6 +174,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
 - [A restart made a rotten adopted copy count again](restart-forgot-rot.md)
 - [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
+- [A restore deleted the stand-ins of a file that had been adopted again](a-restore-deleted-the-stand-ins-of-a-file-adopted-again.md)
 - [A restore deleted the stand-ins that were newer than its backup](a-restore-deleted-stand-ins.md)
 - [A restore forgets racks, and a worker that has come back](restore-forgets-racks.md)
 - [A restore forgot a check with `--reuse none`](restore-forgets-a-reread.md)
@@ -211,6 +214,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
+- [A stand-in of version 6 outlived its removal](an-old-stand-in-outlived-its-removal.md)
+- [A stand-in outlived a removal after a restore](a-stand-in-outlived-a-removal-after-a-restore.md)
 - [A stand-in was sent to its own sender](stand-in-was-sent-to-its-sender.md)
 - [A store gave up its files while the disks were away](late-disks-erase-the-cohort-store.md)
 - [A stream program could fill its disk unseen](stream-write-refused-unseen.md)
@@ -235,6 +240,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A transfer could start over for ever](transfer-starts-over-for-ever.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
 - [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
+- [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
 - [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
 - [A withdrawal drops an adopted file with another's reads that the filters had hidden](withdrawal-drops-reads-that-the-filters-hid.md)
 - [A withdrawal erased the last pileups of the others in her file](withdrawal-erases-a-relatives-last-pileups.md)
@@ -243,6 +249,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A withdrawal misses the sheet of a running job, or of one that a restore has lost](withdrawal-misses-a-running-or-lost-sheet.md)
 - [A withdrawal waits for an output that no worker has](withdrawal-waits-for-a-lost-output.md)
 - [A withdrawn file's blocks stay if it is uploaded under another file's name](withdrawn-upload-stays-under-anothers-name.md)
+- [A withdrawn person's relative was listed as changed a night late](relative-was-listed-as-changed-a-night-late.md)
 - [A worker replaced a user's file named `withdrawals`](worker-replaces-a-file-named-withdrawals.md)
 - [A worker that had missed a revocation ended the wait for the rights](stale-worker-ends-the-wait-for-rights.md)
 - [A worker that kept restarting was given its lost work again](crash-looping-worker.md)
@@ -359,6 +366,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
 - [One file put every worker out of the cluster](one-file-locks-every-worker-out.md)
 - [One flipped bit in a packed reference failed a job](one-flipped-bit-in-the-reference-cache.md)
+- [One full disk blocked an erasure](full-disk-blocks-an-erasure.md)
 - [One job had every worker quarantined](one-job-quarantines-every-worker.md)
 - [One job that expanded its input had all large jobs of its kind refused](one-odd-job-has-others-refused.md)
 - [One outdated copy failed every job](old-copy-on-one-worker.md)
@@ -399,6 +407,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Some wrong keys for S3 were waited for](wrong-s3-key-waits.md)
 - [Stand-ins and third copies waited for an idle cluster](copies-waited-for-an-idle-cluster.md)
 - [Stand-ins were deleted on the strength of copies that nobody had read](stand-ins-were-deleted-for-unread-copies.md)
+- [Stand-ins were still sent after their removal](stand-ins-were-sent-after-their-removal.md)
 - [Tables of groups were misread](groups-are-misread.md)
 - [Tasks made the hidden folder again after Ctrl-C had removed it](interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](ten-analysts-use-up-the-leader.md)
@@ -411,6 +420,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The copies on a read-only disk counted after it had died](read-only-disk-went-on-counting.md)
 - [The copies on a worker's only disk counted after it had died](dead-only-disk-went-on-counting.md)
 - [The coverage of an exome was refused](coverage-of-an-exome-is-refused.md)
+- [The drain of a stand-in's holder never ended](the-drain-of-a-stand-ins-holder-never-ended.md)
 - [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
 - [The holder of the last adopted copy was shown as drained](drained-with-last-adopted-copy.md)
 - [The installer dropped a worker's second disk](installer-dropped-a-second-disk.md)

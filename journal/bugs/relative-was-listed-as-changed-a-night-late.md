@@ -6,8 +6,9 @@
 
 **Cause.** A reader may not add to a store, so her first night after the withdrawal used the carved pileups, which keep their old identity. The owner's next night read the file again, which gives a new one.
 
-**Fix.** No night uses carved pileups while a holder has their file. If all holders are down the line still comes late, which is a known issue. The judge allows that line, or its absence, only for such a relative whose own reads are the same.
+**Fix.** No night uses carved pileups while a holder or a stand-in has their file, and it waits 30 s for a holder that is down. After that the line can still come late, which is a known issue.
+Letting the judge allow that line was tried first, and undone: it then missed one of its forged records.
 
 The same run showed that the judge still expected a refusal for an unshifted indel that reads show. Such an indel is now counted, and the judge checks its counts.
 
-**Test.** None of its own.
+**Test.** `checker/test.sh mornings`, which shows it only in some runs.

@@ -3,13 +3,13 @@
 //! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
 //! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
 //! every holder that is up is [asked](Question::Rewritten), and the night fails if any has found such a file.
-//! A holder that is down, or whose disk does not answer, is not waited for.
+//! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
-use crate::tuning::MAX_LOOK_BYTES;
+use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
 use sluice_catalog::cohort::StoreId;
-use sluice_protocol::{AdoptedCopy, Finding, JobId, MemberId, Members, Question, Refusal};
+use sluice_protocol::{AdoptedCopy, Finding, JobId, MemberId, Members, Question, Refusal, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,8 @@ pub(super) struct RewriteCheck {
     /// The carved members that it asks about, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
+    /// The holders of those files, and until when each is waited for.
+    awaited: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,11 @@ impl RewriteCheck {
             }
             self.holders.extend(holder.asked.is_some().then_some((worker, holder)));
         }
-        Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none())
+        let may_answer = |(worker, until): (&NodeId, &Time)| {
+            !self.met.contains(worker) && cluster.now() < *until
+        };
+        let must_wait = !self.carved.is_empty() && self.awaited.iter().any(may_answer);
+        Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait)
     }
 
     /// The carved members whose files a holder still has. Each is told once.
@@ -93,8 +99,15 @@ impl RewriteCheck {
         }
         for file in meta.files_of_members(store, Some(job), members) {
             let carved = store.member_of(file).filter(|member| store.carved().contains(*member));
-            self.carved.extend(carved.map(|member| (file.name.clone(), member)));
+            if cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up) {
+                self.carved_with_files.extend(carved);
+            } else {
+                self.carved.extend(carved.map(|member| (file.name.clone(), member)));
+            }
             for (worker, listed) in file.adopted_copies() {
+                if let Some(holder) = carved.and_then(|_| cluster.workers().find(worker)) {
+                    self.awaited.entry(holder).or_insert(cluster.now() + MAX_PATIENCE);
+                }
                 let Some(worker) = new.get(worker) else { continue };
                 let (listed, bytes, hash) = (listed.clone(), file.bytes, file.hash);
                 let copy = AdoptedCopy { listed, bytes, hash, drain: None };
