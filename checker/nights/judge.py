@@ -317,7 +317,9 @@ def has_cause_to_ask(case: Case, night: Night) -> bool:
     tried = [one for one in case.own_deliveries(night) if one.start < night.end and one.job != night.job]
     alike = [one for one in tried if case.nights[one.job].options == night.options and not case.nights[one.job].subset]
     confirmed = [(one.of_changes, one.job) for one in alike if one.status == 0 and one.end < night.start]
-    _, last = max(confirmed, default=(False, 0))
+    has_changes, last = max(confirmed, default=(False, 0))
+    if not has_changes and any(one.of_changes and one not in alike for one in tried):
+        return True
     return case.is_removed(last, night.end) or any(one.job > last and (one.of_changes or one in alike) for one in tried)
 
 

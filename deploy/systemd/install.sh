@@ -13,7 +13,7 @@ fail() {
 # One on each line. A worker may have a list of them.
 folders_in() {
     # A list may span lines.
-    sed -n 's/\(^\|[][,"]\) *#.*/\1/; /^ *dir *= *\[[^]]*$/,/]/p; /^ *dir *=/p' "$1" | tr "'" '"' | grep -o '"[^"]*"'
+    tr "'" '"' <"$1" | sed -n 's/\(^\|[][,"]\) *#.*/\1/; /^ *dir *= *\[[^]]*$/,/]/p; /^ *dir *=/p' | grep -o '"[^"]*"'
 }
 
 # put FILE FOLDER BACKUP OPTIONS installs a file so that neither a running node nor a power cut finds only a part of it.

@@ -155,6 +155,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
 - [A readmission and a withdrawal erased a third person's pileups](readmission-and-withdrawal-erase-a-relatives-pileups.md)
+- [A readmitted person was listed as changed](readmitted-person-was-listed-as-changed.md)
 - [A readmitted person's file is left out](readmitted-persons-file-is-left-out.md)
 - [A reduce that hung was waited for, though others could have done it](hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
@@ -240,6 +241,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A transfer could start over for ever](transfer-starts-over-for-ever.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
 - [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
+- [A whole output with new options hid a withdrawal from the changes](whole-output-hid-a-withdrawal-from-changes.md)
 - [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
 - [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
 - [A withdrawal drops an adopted file with another's reads that the filters had hidden](withdrawal-drops-reads-that-the-filters-hid.md)

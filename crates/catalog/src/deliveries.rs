@@ -36,8 +36,8 @@ struct DeliveredVersion {
     store: StoreId,
     members: Members,
     remarks: Option<Arc<Remarks>>,
-    /// The labels of the members that withdrawals have taken since.
-    former: BTreeMap<MemberId, Vec<String>>,
+    /// The files and the labels of the members that withdrawals have taken since.
+    former: BTreeMap<MemberId, (MemberKey, Vec<String>)>,
 }
 
 impl JobRecord {
@@ -130,12 +130,16 @@ impl MetaState {
                  or a rollback; give --since a job whose samples you have, {START_AGAIN}"
             )));
         }
-        if self.last_delivered(&spec.user, self.lineage(spec), job).is_some() {
+        let since =
+            self.last_delivered(&spec.user, self.lineage(spec), job).map(|job| &self.jobs[&job]);
+        if since.is_some_and(JobRecord::tells_changes) {
             return Ok(());
         }
         let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
         match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
             None => Ok(()),
+            // A whole output will do if nothing has changed between it and those.
+            Some((_, last)) if since.is_some_and(|whole| whole.has_cohort_of(last)) => Ok(()),
             Some((last, _)) => Err(Refusal::invalid(format!(
                 "your last changes, those of job {last}, were for other options or an earlier \
                  data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
@@ -332,12 +336,12 @@ impl MetaState {
         &self,
         earlier: JobId,
         job: JobId,
-        members: &Members,
+        now_members: &Members,
     ) -> Result<Baseline, Refusal> {
         let found = || {
             let (then, now) = (self.jobs.get(&earlier)?, self.jobs.get(&job)?);
             if then.has_cohort_of(now) {
-                return Some(Baseline::Version(earlier, members.clone(), None));
+                return Some(Baseline::Version(earlier, now_members.clone(), None));
             }
             let version = then.handover.version.as_ref()?;
             let store = self.store_for(&now.spec).filter(|store| store.id == version.store)?;
@@ -346,7 +350,13 @@ impl MetaState {
                 true => None,
                 false => Some(version.remarks.clone()?),
             };
-            let former = version.former.values().flatten().cloned().collect();
+            let files = store.batches().iter().flat_map(|batch| batch.files());
+            let present = files
+                .filter(|(member, _)| !version.former.is_empty() && now_members.contains(*member));
+            let present = BTreeMap::from_iter(present.map(|(member, key)| (key, member)));
+            let former = version.former.values();
+            let former =
+                former.map(|(key, labels)| (labels.clone(), present.get(key).copied())).collect();
             let is_whole = members.difference(store.held()).is_empty();
             is_whole.then_some(Baseline::Remembered { job: earlier, members, former, remarks })
         };
@@ -455,7 +465,10 @@ impl MetaState {
                 if let Some(labels) = taken.get(key).filter(|_| version.members.contains(member))
                     && (has_names || witness.is_some_and(|(_, own)| own.members.contains(member)))
                 {
-                    Arc::make_mut(version).former.entry(member).or_insert_with(|| labels.clone());
+                    Arc::make_mut(version)
+                        .former
+                        .entry(member)
+                        .or_insert_with(|| (*key, labels.clone()));
                 }
             }
         }

@@ -155,8 +155,8 @@ pub enum Baseline {
         job: JobId,
         /// Those of its members that no withdrawal has taken.
         members: Members,
-        /// The labels of the others.
-        former: BTreeSet<String>,
+        /// The labels of each of the others, and the member that its file has again after a readmission.
+        former: Vec<(Vec<String>, Option<MemberId>)>,
         /// Its remarks, if they were others.
         remarks: Option<Arc<Remarks>>,
     },

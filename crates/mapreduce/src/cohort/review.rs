@@ -206,13 +206,7 @@ impl<'a> Census<'a> {
         match &order.baseline {
             None | Some(Baseline::Empty) => {}
             Some(Baseline::Version(_, members, _)) => baseline = members,
-            Some(Baseline::Remembered { members, former, .. }) => {
-                baseline = members;
-                // Any number will do for a file that is gone, so long as it changes her digest.
-                for name in former {
-                    labels.entry(name.as_str()).or_default().add_to_baseline(1);
-                }
-            }
+            Some(Baseline::Remembered { members, .. }) => baseline = members,
             Some(Baseline::Wider(..)) => {
                 for member in stored_baseline.ok_or_else(malformed)?.stored_members()? {
                     for name in member.labels {
@@ -239,6 +233,20 @@ impl<'a> Census<'a> {
                 if baseline.contains(*id) {
                     label.add_to_baseline(*identity);
                 }
+            }
+        }
+        if let Some(Baseline::Remembered { former, .. }) = &order.baseline {
+            for (names, again) in former {
+                let again = again.and_then(|id| members.iter().find(|member| member.id == id));
+                let same = again.filter(|member| {
+                    member.labels.len() == names.len()
+                        && names.iter().all(|name| member.labels.contains(&name.as_str()))
+                });
+                // Any number will do for a file that is gone, so long as it changes her digest.
+                let identity = same.map_or(1, |member| member.identity);
+                names.iter().for_each(|name| {
+                    labels.entry(name.as_str()).or_default().add_to_baseline(identity)
+                });
             }
         }
         Ok(Census { order, members, labels })
