@@ -323,8 +323,11 @@ impl Study<'_> {
             assert!(last.is_some() || !has_had_more, "{}: it has started from nothing", self.story);
             return last;
         };
+        // A whole output tells of no withdrawal, so it cannot follow changes of another cohort.
+        let skips_changes = last.is_some_and(|last| last.changes.is_none())
+            && earlier.iter().any(|other| other.changes.is_some());
         assert!(
-            has_had_more || last.is_some_and(|last| !last.is_kept),
+            has_had_more || skips_changes || last.is_some_and(|last| !last.is_kept),
             "{}: {question}",
             self.story
         );
