@@ -351,8 +351,9 @@ impl MetaState {
                 false => Some(version.remarks.clone()?),
             };
             let files = store.batches().iter().flat_map(|batch| batch.files());
-            let present = files
-                .filter(|(member, _)| !version.former.is_empty() && now_members.contains(*member));
+            // Another sheet may give the same names to other read groups.
+            let may_be_back = !version.former.is_empty() && then.names_like(now);
+            let present = files.filter(|(member, _)| may_be_back && now_members.contains(*member));
             let present = BTreeMap::from_iter(present.map(|(member, key)| (key, member)));
             let former = version.former.values();
             let former =

@@ -114,16 +114,21 @@ impl Store {
 
 impl MetaState {
     /// Follows a cold start. A version that was being made may be an output in the history that is lost, and to
-    /// remove its baseline is not to remove that.
+    /// remove its baseline is not to remove that. What was left by jobs that have ended is an output in no history.
     pub(crate) fn spare_unfinished_versions(&mut self) {
-        if !self.replays(6) {
-            self.stores.values_mut().for_each(|store| store.traces.outlive_outputs());
+        let is_read =
+            |store: &&Store| !self.replays(6) && self.first_reader(&store.dataset).is_some();
+        for id in Vec::from_iter(self.stores.values().filter(is_read).map(|store| store.id)) {
+            if let Some(store) = self.stores.get_mut(&id) {
+                store.traces.outlive_outputs();
+            }
         }
     }
 
     /// Prepares a backup's stores to carry on, before its unfinished jobs are ended. Those may have committed in
     /// the history that is lost, with members and batches that this one is about to let go of.
     pub(crate) fn restore_stores(&mut self) {
+        self.spare_unfinished_versions();
         for id in Vec::from_iter(self.stores.keys().copied()) {
             let reader = self.first_reader(&self.stores[&id].dataset);
             let Some(store) = self.stores.get_mut(&id) else { continue };

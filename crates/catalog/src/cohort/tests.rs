@@ -355,17 +355,21 @@ fn a_job_over_a_million_files_learns_which_are_new() {
 
 #[test]
 fn a_version_from_before_a_cold_start_does_not_go_with_its_baseline() {
-    for is_cold in [false, true] {
+    for (is_cold, has_ended) in [(false, false), (true, false), (true, true)] {
         let (mut meta, store) = (with_files(1, 1), StoreId(1));
         meta.apply(&StoreChange::Open(spec(0)).of(store));
         meta.apply(&Change::Submit { spec: spec(1), unix_ms: 0 });
         meta.apply(&end(JobId(1), Ending::Committed(Vec::new())));
         let (members, sources) = (Members::default(), vec![super::Source::Output(JobId(1))]);
+        meta.apply(&Change::Submit { spec: spec(2), unix_ms: 0 });
         meta.apply(&StoreChange::Begin { ids: 10..20, members, sources }.of(store));
+        if has_ended {
+            meta.apply(&end(JobId(2), Ending::Failed("its workers were lost".into())));
+        }
         if is_cold {
             meta.apply(&Change::ColdStart { term: 2, job_gap: 10, id_offset: 1 << 60, mark: 1 });
         }
         meta.apply(&Change::Remove(output_name(JobId(1))));
-        assert_eq!(meta.is_withdrawn_scratch(BlobId(10)), !is_cold);
+        assert_eq!(meta.is_withdrawn_scratch(BlobId(10)), !is_cold || has_ended);
     }
 }
