@@ -25,6 +25,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A client that was cut off from the leader found none](client-cut-from-the-leader.md)
 - [A client's slow storage failed its upload, and the firewall was blamed](slow-client-disk-fails-upload.md)
 - [A cloned scheduler made the winner delete confirmed blobs](clone-deletes-confirmed-blobs.md)
+- [A cold start left a withdrawn name in the trash](cold-start-left-a-withdrawn-name-in-the-trash.md)
 - [A command was refused for what its own first try had done](lost-answer-then-refused.md)
 - [A comment in other words made a sound table fail](comment-in-other-words-refuses-a-table.md)
 - [A copy that could not be read once was never compared](unread-copy-is-never-compared.md)
