@@ -47,6 +47,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A data set's own `_SUCCESS` was emptied on S3](s3-data-set-file-named-success.md)
 - [A delivered file had zeros in place of one worker's parts](delivery-with-a-hole.md)
 - [A delivery could not be stopped](delivery-cannot-be-stopped.md)
+- [A delivery from slow disks takes another round](delivery-from-slow-disks-takes-another-round.md)
 - [A delivery to S3 that failed deleted the old output and its own](failed-s3-delivery-deletes-both-outputs.md)
 - [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
 - [A disk that was never mounted passed for an empty subfolder](empty-subfolder-passes-for-no-input.md)
