@@ -34,8 +34,9 @@ Those are single runs on a busy machine. Programs are not slowed: the mapper `ca
 
 ## What is not seen
 
-A program that exists and fails can go unseen early in a background pipeline that ends in a loop, and before `&&` in text that comes from `eval` or
-standard input. The output is then that of a plain shell.
-An independent test added more: a command with a here-document or in backticks before `&&`, a job that nobody waits for, `$(<absent)` among arguments, and `bash --posix`.
+A program that exists and fails can go unseen before `&&`, if the text comes from `eval` or standard input, or the command has a here-document or is in backticks.
+So can `$(<absent)` among arguments, anything under `bash --posix`, and a job that outlasts a script which another one has called. The output is then that of a plain shell.
+Such an inner script cannot be made to wait: its caller may be the one to feed the job.
 
-It also found scripts for `sh` that still print other than under dash: `${#word}` after the script has chosen a UTF-8 locale, `$((--n))`, `10>file` and `$_`.
+A script for `sh` still gets bash's status of a failed builtin (1 for `cd`, where dash has 2), and bash's words from builtins such as `export -p`.
+[Other differences](bugs/sh-script-gets-the-result-of-bash.md) are matched or refused.

@@ -262,12 +262,86 @@ set +e; cat absent | sort; echo "${PIPESTATUS[0]}""#;
     check(in_bash, &IN_BASH, is_same);
 }
 
+#[test]
+fn a_failure_in_a_background_pipeline_fails_the_job() {
+    let lines = r#"cat absent | while read -r n; do echo "$n"; done & wait; echo end
+cat absent | sort | { read -r n || true; echo "a; $n"; } >g & wait $!; cat g
+g() { cat absent | (cat; echo more) & wait; }; g
+cat absent | while read -r n; do if true; then echo $n; fi; done | (cat) & wait; echo end
+n=f; cat $n | wc -l; n=absent; cat $n | wc -l & wait"#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], has_failed);
+    check("perl -e 'sleep 1; exit 3' | sort & echo end", &[IN_SH[0], IN_BASH[0]], has_failed);
+}
+
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "Ok(\"end\\n\")"]
-fn a_failure_before_a_loop_in_the_background_fails_the_job() {
-    let line = r#"cat absent | while read -r n; do echo "$n"; done & wait; echo end"#;
-    check(line, &IN_BASH[..1], has_failed);
+fn a_job_that_outlasts_an_inner_script_is_judged() {
+    let line = "perl -e 'sleep 1 while kill 0, $ARGV[0]; exit 3' $$ & echo end";
+    check(line, &IN_BASH[1..], has_failed);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "Ok(\"1\\n\")"]
+fn a_failed_builtin_has_the_status_that_dash_gives_it() {
+    check("dash -c 'cd absent || echo $?'", &IN_SH[..1], is_same_or_advised);
+}
+
+#[test]
+fn a_sound_background_pipeline_is_left_alone() {
+    let lines = r#"cat f | while read -r n; do yes | grep -q y && echo $n; break; done & wait $!; echo $?
+cat f | (head -n 1) >g & wait; if cat f | grep -q 1; then cat g; fi
+yes | head -n 1 & sh -c 'sleep 1; kill -PIPE $$' & wait %% || echo $?; wait
+mkfifo p; cat p | sort & exec 3>p; echo a >&3
+sleep 20 >/dev/null 2>&1 & echo end
+sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
+    check(lines, &[IN_SH[0], IN_BASH[0]], is_same);
+}
+
+#[test]
+fn a_check_or_a_tested_list_may_fail() {
+    let lines = r#"gzip -t f && echo packed; sort -C f && echo sorted; echo end
+gzip -qt <f 2>/dev/null && echo packed; echo end
+cat absent && awk '{ n++; m++ }' f || echo other; echo end
+cat absent && { echo a; echo b; } || echo other; echo end
+if awk '{ n++; m++ }' f && cat absent && true; then echo yes; else echo no; fi
+g() { cat absent && echo more; }; if g; then echo yes; else echo no; fi
+if sh -c 'cat absent && echo more'; then echo yes; else echo no; fi"#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
+    let untested = r#"gzip -dc f && echo more; echo end
+sort -t c absent && echo more; echo end
+cat absent && echo 'a || b'; echo end
+g() { cat absent && echo more; }; g; echo end
+g() { cat absent && echo more; }; echo "$(g)"
+sh -c 'cat absent && echo more'; echo end"#;
+    check(untested, &[IN_SH[0], IN_BASH[1]], has_failed);
+}
+
+#[test]
+fn a_script_for_sh_never_gets_the_result_of_bash() {
+    let same = r#"export LC_ALL=C.UTF-8; w=café; echo ${#w}; LC_ALL=C ls f; echo ${#w}; echo $w | wc -m
+unset LC_ALL; export LC_CTYPE=C.UTF-8; case é in ?) echo one ;; *) echo two ;; esac
+echo a | perl -ne 'print $_'; echo "$(echo b | perl -ne 'print $_')" "\$_" '${a/b/c}' '$((--x))'
+set -e; case $- in *e*) echo strict ;; esac; x=; echo ${x:-1} ${x:+2} ${x#*/} $((1 - -1)); [ == = == ]
+let() { echo mine; }; let; echo a b | { IFS=' ' read -r a b; echo $b; }"#;
+    check(same, &IN_SH[..1], is_same);
+    let doubtful = r#"x=3; echo $((--x))
+echo a 10>g; cat g
+echo a; echo "<$_>"
+echo "$-"
+true | true; echo "<$PIPESTATUS>"
+if [ a == a ]; then echo yes; else echo no; fi
+if [[ a = a ]]; then echo yes; else echo no; fi
+x=1; if ((x > 2)) || ((x)); then echo yes; else echo no; fi
+x=a; x+=b || true; echo $x
+x=abc; echo "<$(eval 'echo ${x:1}')>"
+echo a; echo "<$(echo $((2 ** 3)))>"
+echo abc | { read -n 1 x || true; echo "<$x>"; }
+printf '%q\n' 'a b' || echo no
+echo a; cat <<<b
+x=99999999999999999999; echo "<$(echo $((x + 0)))>""#;
+    check(doubtful, &IN_SH[..1], is_same_or_advised);
 }
 
 #[test]

@@ -8,7 +8,51 @@ if [[ -e /sluice/dash ]]; then
     shopt -u globskipdots 2>/dev/null || :
     # To dash, these are names like any other.
     unset BASH BASH_VERSION RANDOM SRANDOM SECONDS EPOCHSECONDS EPOCHREALTIME GROUPS HISTCMD DIRSTACK \
-        HOSTNAME HOSTTYPE MACHTYPE OSTYPE
+        HOSTNAME HOSTTYPE MACHTYPE OSTYPE OPTERR SHLVL
+    [[ ${SHELL@a} == *x* ]] || unset SHELL
+    [[ ${TERM@a} == *x* ]] || unset TERM
+
+    __sluice_refuse() {
+        builtin printf 'failed since it has `%.100s`, which sh and bash read differently; do without that, or name bash\n' \
+            "${1//$'\n'/ }" >/proc/1/fd/8
+        builtin kill -KILL 0
+    }
+
+    # The commands and the expansions that dash parses, but that only bash knows.
+    __sluice_commands='^([[:alnum:]_]+=[^ "'\''(`]* |IFS=[^r]* )*(\(\(|[[:alnum:]_]+(\+|\[[^ ]*\])=|read( -r)*( -r?[^rp -]|$| <)|'
+    __sluice_commands+='(\[\[|let|declare|typeset|source|mapfile|readarray|shopt|pushd|popd|dirs|disown|caller|compgen|enable|'
+    __sluice_commands+='printf -v|(local|type|exec) -[[:alpha:]]+|export -[fn])( |$))'
+    __sluice_expansions='\$(\{?(_|-|E?UID|LINENO|PIPESTATUS|FUNCNAME|SHELLOPTS|BASH(PID|OPTS|_SOURCE|_SUBSHELL|_VERSINFO))([^[:alnum:]_]|$)|'
+    __sluice_expansions+='\{(![[:alnum:]_]|#?([[:alnum:]_]+|[@*])([[/^,@]|:[^-=?+]))|\(\(([^()$]|\$[[:alnum:]_]|\([^()]*\))*(--|\+\+|\*\*|,|[0-9]#))'
+    declare -A __sluice_portable=()
+
+    # Runs before each command, so it also sees those from `eval` and `.`, and none that the script passes over.
+    __sluice_keep_to_dash() {
+        [[ ${LC_ALL-} == C ]] || __sluice_forget_locale LANG LC_CTYPE LC_COLLATE LC_ALL
+        [[ $BASH_COMMAND != *'$(('* ]] || __sluice_demand_numbers
+        [[ ! ${__sluice_portable[/$BASH_COMMAND]-} ]] || return 0
+        local __rest=$BASH_COMMAND __head= __form
+        __sluice_portable[/$__rest]=yes
+        [[ ! $__rest =~ $__sluice_commands ]] || declare -F -- "${__rest%% *}" >/dev/null || __sluice_refuse "$__rest"
+        case $__rest in 'for '*) __rest+='; do :; done' ;; 'case $- in '* | 'case "$-" in '*) return 0 ;; 'case '*) __rest+=' esac' ;; esac
+        # A broken substitution in its place is a syntax error, unless that place is quoted.
+        while [[ $__rest =~ $__sluice_expansions ]]; do
+            __form=$BASH_REMATCH __head+=${__rest%%"$__form"*} __rest=${__form:1}${__rest#*"$__form"}
+            [[ $__head == *\\ ]] || /sluice/dash -nc "$__head\$(;)\$$__rest" || __sluice_refuse "$BASH_COMMAND"
+            __head+=\$
+        done
+    }
+
+    # Dash knows only bytes, whatever locale it gives to programs. So these variables are all set to C, and
+    # then get their values back through REPLY, which bash does not notice.
+    __sluice_forget_locale() {
+        (($#)) || return 0
+        local __value=${!1-}
+        [[ ! $__value ]] || builtin printf -v "$1" C || __sluice_refuse "readonly $1"
+        __sluice_forget_locale "${@:2}"
+        local -n REPLY=$1
+        [[ ! $__value ]] || builtin read -r <<<"$__value"
+    }
 
     # Its only option is -n, and it knows the escapes of %b but for four.
     __sluice_echo() {
@@ -27,7 +71,7 @@ if [[ -e /sluice/dash ]]; then
     __sluice_printf() {
         local __format=${1-}
         [[ $__format != -- ]] || __format=${2-}
-        if [[ $__format == *@(\\[xuUE\"\'?]|%*([-+ #0-9.*])[aAeEfFgG])* || ($__format == *%*([-0-9.*])b* && $* == *\\[xuUE]*) ]]; then
+        if [[ $__format == *@(\\[xuUE\"\'?]|%*([-+ #0-9.*])[aAeEfFgGqQ\(])* || ($__format == *%*([-0-9.*])b* && $* == *\\[xuUE]*) ]]; then
             /sluice/dash -c 'printf "$@"' "$0" "$@"
         else
             builtin printf "$@"
@@ -45,6 +89,7 @@ if [[ -e /sluice/dash ]]; then
             [[ $((${#__quotes} % 2)) == 0 && $__sum != *@('$('|'`'|'${'*[#%:]*'}'|[[:word:]\ ]=[!=])* ]] || continue
             for __name in ${__sum//[![:word:]\$\{]/ }; do
                 [[ $__name != [[:alpha:]]*([[:word:]]) ||
+                    ${!__name-} != *@([1-9][0-9]|9)??????????????????* &&
                     ${!__name-} == *([[:space:]])?(?([-+])@(+([0-9])|0[xX]+([[:xdigit:]])))*([[:space:]]) ]] && continue
                 builtin printf 'failed since it calculates with %s, and %.100q is no whole number\n' "$__name" "${!__name}" >/proc/1/fd/8
                 builtin kill -KILL 0
@@ -55,14 +100,15 @@ if [[ -e /sluice/dash ]]; then
     # Only dash reads a number before a carriage return, and finds no file newer than a missing one.
     __sluice_test() {
         local IFS=' '
-        if [[ $* == *' -'[no]'t '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
+        [[ ${3-} != == || ${2-} == -[nz] || $2 == ! ]] && [[ ${4-} != == || ${3-} == ?(!)= ]] || __sluice_refuse "$*"
+        if [[ $* == *' == '* || $* == *' -'[no]'t '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
     }
 
     # Each command costs a run of the DEBUG trap, so the usual cases take few.
     echo() { case $* in -* | *\\*) __sluice_echo "$@" ;; *) builtin echo "$@" ;; esac }
     printf() { case ${1-} in -- | *\\[!nt]* | *%[!sd]*) __sluice_printf "$@" ;; *) builtin printf "$@" ;; esac }
-    test() { case $* in *$'\r'* | *-[no]t*) __sluice_test test "$@" ;; *) builtin test "$@" ;; esac }
-    [() { case $* in *$'\r'* | *-[no]t*) __sluice_test [ "$@" ;; *) builtin [ "$@" ;; esac }
+    test() { case $* in *$'\r'* | *-[no]t* | *==*) __sluice_test test "$@" ;; *) builtin test "$@" ;; esac }
+    [() { case $* in *$'\r'* | *-[no]t* | *==*) __sluice_test [ "$@" ;; *) builtin [ "$@" ;; esac }
 
     # Under `set -x`, the trace of these functions would otherwise follow `echo ... 2>&1` into the output.
     __sluice_hide_from_trace() {

@@ -21,6 +21,10 @@ __sluice_is_answer() {
     # A look at a file or for a program, whose complaint is thrown away.
     [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
         $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd)' '|*' --'@(version|help)' ')* ]] && return 0
+    # A program that is asked only to check a file.
+    [[ $1 == [12] && "$__words " == @(gzip|gunzip|pigz|bgzip|bzip2|xz|zstd)?(' '*)' '@(-*([qv])t*([qv])|--test)' '* ]] && return 0
+    [[ $1 == 1 && "$__words " == @(sort|md5sum|sha+([0-9])sum)?(' '*)' '@(-*([nru])[cC]*([nru])|--check)' '* ]] && return 0
+    [[ $1 -lt 126 && $__words == 'samtools quickcheck '* || "$1 $__words" == '1 jq -e '* ]] && return 0
     [[ $1 == 1 ]] || return 1
     case ${__words%% *} in
     '[' | '[[' | '(('* | test | let | false | read | return | command | type | hash | kill | shift | getopts) ;;
@@ -29,11 +33,42 @@ __sluice_is_answer() {
     esac
 }
 
+# Takes the quotations out of the variable $1, so that what they hold does not pass for syntax.
+__sluice_drop_quotations() {
+    local __rest=${!1//\\?/_} __kept= __head __mark
+    while __head=${__rest%%[\'\"]*} __mark=${__rest:${#__head}:1} && [[ $__mark && ${__rest:${#__head}+1} == *"$__mark"* ]]; do
+        __kept+=${__head}_ __rest=${__rest:${#__head}+1} __rest=${__rest#*"$__mark"}
+    done
+    builtin printf -v "$1" %s "$__kept$__rest"
+}
+
+# Whether the script pipes the command $1 into a loop or a block in the background. That pipeline is the
+# shortest text from there on that bash can parse.
+__sluice_feeds_a_job() {
+    local __rest=${__sluice_texts[/$__sluice_file]} __tail __pipeline __piece __key="$__sluice_file & $1"
+    [[ ! ${__sluice_places[$__key]+known} ]] || __rest=
+    __sluice_places[$__key]+=
+    while [[ $__rest == *"$1 | "* ]]; do
+        __rest=${__rest#*"$1 | "} __tail=$__rest __pipeline=
+        [[ ${__rest:0:6} == @(while|until|for|if|case|[\{\(])' '* ]] || continue
+        while [[ $__tail == *'&'* ]]; do
+            __piece=${__tail%%[$';&\n']*} __pipeline+=$__piece __tail=${__tail:${#__piece}}
+            if [[ $__piece == *@(done|fi|esac|[\}\)])* || $__pipeline == *[\<\>]"&$__piece" ]] &&
+                BASH_ENV= /sluice/bash -O extglob -nc "$__pipeline"; then
+                [[ $__tail != '&'* || $__tail == '&'[\&\>]* ]] || __sluice_places[$__key]=b
+                break
+            fi
+            __pipeline+=${__tail:0:1} __tail=${__tail:1}
+        done
+    done
+    [[ ${__sluice_places[$__key]} ]]
+}
+
 # Sets `__sluice_where` to a letter for each place where the script has the command $1: `p` before `|`,
 # `t` in a condition, `o` before `||`, `c` before `&&`, `b` before `&`, `l` last in a block, and `a` elsewhere.
 # Bash prints a script with each list on one line, and with each command as it is in BASH_COMMAND.
 __sluice_find() {
-    local __key="$__sluice_file $1" __text __before __after
+    local __key="$__sluice_file $1" __text __before __after __next
     __sluice_where=${__sluice_places[$__key]-}
     [[ ! ${__sluice_places[$__key]+known} ]] || return 0
     [[ ${__sluice_texts[/$__sluice_file]+known} ]] || __sluice_texts[/$__sluice_file]=$(
@@ -45,7 +80,14 @@ __sluice_find() {
         __before=${__text%%"$1"*}
         __text=${__text:${#__before}+${#1}}
         __before=${__before: ${#__before} > 999 ? -999 : 0} __after=${__text:0:999}
-        __before=${__before##*$'\n'} __after=${__after%%$'\n'*}
+        __before=${__before##*$'\n'}
+        if [[ $__after == ' && '* && $__before != *'"$('* ]]; then
+            __sluice_drop_quotations __before && __sluice_drop_quotations __after
+            while [[ ${__after%%[$';\n']*} == *' && { '* && ${__after#*' && { '} == *[[:space:]]'}'* ]]; do
+                __after="${__after%%' && { '*} && _${__after#*' && { '*[[:space:]]\}}"
+            done
+        fi
+        __next=${__after#"${__after%%[$';\n']*}"} __after=${__after%%$'\n'*}
         [[ $__before != *[![:space:]\(\`] && $__after == ?([\;\)\`]*|' '[\|\&\)\}]*) ]] || continue
         __before=${__before##*'; '} __after=${__after%%'; '*}
         # A condition does not test the commands in the middle of its substitutions.
@@ -59,7 +101,13 @@ __sluice_find() {
         elif [[ " $__before" == *' '@(if|elif|while|until|!)' '* ]]; then
             __sluice_where+=t
         elif [[ $__after == ' && '* ]]; then
-            __sluice_where+=c
+            # The status of the last list in a function or a script is judged where that was called.
+            if [[ $__after != *@([\)\`]|' &'?(' '*)) && ($__next == $'\n}'* ||
+                (! $__next && ${#__text} -lt 999 && $__sluice_lax != *x* && /proc/$PPID/exe -ef /sluice/bash)) ]]; then
+                __sluice_where+=l
+            else
+                __sluice_where+=c
+            fi
         elif [[ "${__text:0:80} " == *([\;[:space:]])?([\)\}]*|@(fi|done|esac|else|elif|then|do)[![:word:]]*) || $__text == *([[:space:]])';;'* ]]; then
             __sluice_where+=l
         elif [[ ${__text:0:80} == *([\;[:space:]])*(@(if|while|until|!)' ')'( '* ]]; then
@@ -119,16 +167,33 @@ __sluice_judge_pipeline() {
     done
 }
 
-# Judges the background jobs that have ended. With "all" or a job's number, it waits for those instead.
+# Judges the background jobs that have "ended". With "ending", "all" or a job's number, it waits for those instead.
 __sluice_reap() {
     local __job __status
     for __job in "${!__sluice_jobs[@]}"; do
-        [[ $1 == @(all|"$__job") || ($1 == ended && ! -e /proc/$__job) ]] || continue
+        [[ $1 == @(all|"$__job") || ($1 == ended && ! -e /proc/$__job) || ($1 == ending && ! -e /proc/$__job/exe) ]] || continue
         builtin wait "$__job" && __status=0 || __status=$?
         [[ $__status == @(0|141) || $__sluice_lax == *e* || ($__status -gt 128 && $__sluice_lax == *k*) ]] ||
             __sluice_fail "$__status" "${__sluice_jobs[__job]} &"
         unset '__sluice_jobs[__job]'
     done
+}
+
+# The sandbox lasts while a job holds its output, so the outermost script may stay as long to judge that job.
+__sluice_outlast_jobs() {
+    [[ ${#__sluice_jobs[@]} != 0 && $BASHPID == "$$" && $__sluice_lax != *x* && -p /dev/stdout ]] || return 0
+    [[ $(</proc/$PPID/comm) == "$(</proc/1/comm)" && $__sluice_script != *'exec'*([ 1])'>'* ]] || return 0
+    local - __file __job
+    set +f
+    # A job may be waiting for the end of a pipe that the script has open.
+    for __file in /proc/$$/fd/*; do
+        __file=${__file##*/}
+        ((__file < 3 || __file == 255)) || exec {__file}>&-
+    done
+    for __job in "${!__sluice_jobs[@]}"; do
+        while [[ /proc/$__job/fd/1 -ef /proc/$$/fd/1 ]]; do /bin/sleep 0.05; done
+    done
+    __sluice_reap ending
 }
 
 # The last job that `wait` names gives its status to the script. A bare `wait` drops them all.
@@ -137,6 +202,7 @@ wait() {
         local __sluice_job
         (($#)) || __sluice_reap all
         while [[ $# -gt 1 && $1 == +([0-9]) ]]; do __sluice_reap "$1" && shift; done
+        [[ $# != 1 || $1 != %[%+] || ! ${__sluice_jobs[${!:-0}]+known} ]] || set -- "$!"
         for __sluice_job; do [[ $__sluice_job != +([0-9]) ]] || unset '__sluice_jobs[__sluice_job]'; done
     } 2>/dev/null
     builtin wait "$@" && return 0
@@ -164,6 +230,9 @@ __sluice_look() {
     set -- "${*:2}" "$1"
     if [[ $__sluice_lax == *B* ]]; then
         set +o pipefail
+        # The same text may also stand in the foreground, where the option must not have changed a status.
+        [[ $__sluice_pid != "$BASHPID" || $__sluice_newest != "${!-}" || $1 != *[1-9]*' 0' ]] ||
+            __sluice_fail "${1% 0}" "$__sluice_last" ' or its pipeline'
         __sluice_lax=${__sluice_lax//[bB]/}b __sluice_piped[${!:-0}]=yes
     fi
     if [[ $__sluice_pid != "$BASHPID" ]]; then
@@ -206,7 +275,7 @@ __sluice_look() {
     if [[ $__sluice_has_jobs && ! -o pipefail && $__sluice_lax != *[ep]* ]]; then
         __sluice_find "| $BASH_COMMAND"
         [[ $__sluice_where != *b* || $__sluice_where == +(b) ]] || __sluice_find "$__sluice_last | $BASH_COMMAND"
-        [[ $__sluice_where != +(b) ]] || { set -o pipefail && __sluice_lax+=B; }
+        if [[ $__sluice_where == *b* ]] || __sluice_feeds_a_job "$BASH_COMMAND"; then set -o pipefail && __sluice_lax+=B; fi
     fi
     case "$BASH_COMMAND " in
     'trap ' | 'trap -p '* | 'trap '*' DEBUG ' | 'trap '*' RETURN ')
@@ -232,9 +301,9 @@ __sluice_step() {
     [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap)' '* ]] ||
         __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
     case ${__sluice_is_dash-}:$BASH_COMMAND in
-    yes:*'$(('*) __sluice_demand_numbers || : ;;
     # RETURN names the last command of our function for a test.
     'yes:builtin [ '* | 'yes:builtin test '* | 'yes:builtin "$@"' | yes:/sluice/dash*) return 0 ;;
+    yes:*) __sluice_keep_to_dash || : ;;
     esac
     __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
         __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
@@ -265,6 +334,7 @@ __sluice_exit() {
         __sluice_is_answer "$1" "$__command" || __sluice_fail "$1" "$__command"
     fi
     __sluice_reap ended
+    [[ $1 != 0 ]] || __sluice_outlast_jobs
     return "$1"
 }
 

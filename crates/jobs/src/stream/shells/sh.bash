@@ -35,5 +35,11 @@ if [[ -e /sluice/dash ]]; then
         [[ $__sluice_text =~ (^|[^[:alnum:]_])($__sluice_form=|(read|for)\ ([^\;$'\n']*\ )?$__sluice_form[^[:alnum:]_]) &&
             $__sluice_text =~ \$\{?$__sluice_form ]] && refuse "a variable $__sluice_form"
     done
+    # A script may end before text that neither shell can parse.
+    if ! __sluice_form=$(/sluice/dash -n 2>&1 <<<"$__sluice_text"); then
+        BASH_ENV= /sluice/bash -O extglob -n <<<"$__sluice_text" && refuse "syntax (${__sluice_form#*: })"
+    elif [[ $__sluice_text == *' '[0-9][0-9]*([0-9])[\<\>]* ]]; then
+        /sluice/dash -n <<<"${__sluice_text//[0-9][0-9][<>]/ ( ( ; ) ) }" || refuse 'a file descriptor above 9'
+    fi 2>/dev/null
 fi
 BASH_ENV=/sluice/scripts/as-sh.bash exec /sluice/bash "${__sluice_arguments[@]}"
