@@ -78,9 +78,8 @@ def overtaking(lab, small_limit_s=3, large_limit_s=150):
 def overtaking_uncached(lab, round_s):
     """Each disk needs a round to map its quarter, one to copy its part and one to deliver it, and
     half a round is allowed for the rest. A port receives one copy at a time, so if two happen to go
-    to one worker, that is another round. A further one is allowed for a known issue: see
-    journal/bugs/delivery-from-slow-disks-takes-another-round.md."""
-    *small, large = overtaking(lab, large_limit_s=5.5 * round_s)
+    to one worker, that is another round."""
+    *small, large = overtaking(lab, large_limit_s=4.5 * round_s)
     if large["met"] and max(large_parts(lab, worker) for worker in lab.workers) <= 2:
         large["limit_s"] -= round_s
         large["met"] = large["downloaded_s"] <= large["limit_s"]

@@ -497,6 +497,10 @@ pub const REPAIRS_PER_SLOT: usize = 4;
 pub const MAX_PASSED_OVER: usize = 64;
 /// While all workers are well, a running job learns of its input's new third copies only this often.
 pub const ANNOUNCE_THIRD_COPIES_EVERY: Duration = Duration::from_secs(120);
+/// A delivery begins within this time of the commit, and its requests follow each other as closely.
+pub const DELIVERY_GAP: Duration = Duration::from_secs(5);
+/// On slow disks, an output's third copies wait for its delivery until this long after the commit at most.
+pub const MAX_WAIT_FOR_DELIVERY: Duration = Duration::from_secs(120);
 /// Third copies leave free one part in so many of the room that a worker has for blobs.
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.

@@ -205,6 +205,7 @@ impl Cluster {
             Change::Add { .. } | Change::Edit(_) if let Some(id) = request_id => {
                 self.replicas.release(id.flow())
             }
+            Change::End { job, .. } => self.expect_delivery(*job),
             Change::Divide((job, _)) => self.charge_division(*job),
             Change::Elapsed(_) => self.ages.logged_at(self.now),
             Change::EndUpload(first) => self.upload_ended(*first),

@@ -329,6 +329,12 @@ impl Cluster {
         self.topology().port_rate(self.workers[worker].port) as f64 / SLOW_PORT_FACTOR
     }
 
+    /// Whether its disk was far slower than its port when it was last judged, whatever the others' are.
+    pub(super) fn reads_slowly(&self, worker: NodeId) -> bool {
+        let read_rate = self.workers[worker].health.read_rate;
+        read_rate.is_some_and(|(rate, _)| rate < self.slow_read_rate(worker))
+    }
+
     /// What to tell users of a worker. A job goes round a disk on which a transfer has stalled, and can
     /// end before that disk has been judged in any other way.
     pub fn symptom_of(&self, worker: NodeId) -> Option<Symptom> {

@@ -38,6 +38,7 @@ mod copies;
 mod drains;
 pub(crate) mod examinations;
 mod expiry;
+mod first_delivery;
 mod flows;
 mod garbage;
 mod health;

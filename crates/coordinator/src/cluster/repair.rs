@@ -17,6 +17,7 @@ pub(super) struct Repair {
     review_at: Option<Time>,
     pub queue: RepairQueue,
     pub cramped: super::making_room::Cramped,
+    pub first_deliveries: Vec<super::first_delivery::FirstDelivery>,
     under_way: Vec<(BlobId, Copying)>,
     /// The room that each worker keeps from third copies, for jobs and for copies that are needed.
     reserves: Vec<u64>,
@@ -121,6 +122,8 @@ impl Cluster {
         } else if self.urgency_of(blob) > urgency {
             self.queue_copy(blob, now);
             return Turn::Over;
+        } else if self.awaits_delivery(blob) && self.urgency_of(blob) == Urgency::ThirdCopy {
+            return Turn::Postponed(now);
         }
         self.replicas.fall_back_on_unconfirmed(blob, &self.workers);
         let holders = self.replicas.holders(blob).iter().copied();
@@ -165,6 +168,7 @@ impl Cluster {
     pub(super) fn start_passenger(&mut self, blob: BlobId, ends @ [from, to]: [NodeId; 2]) -> bool {
         let will_do = self.replicas.is_held_by(blob, from)
             && !self.replicas.is_copying(blob)
+            && !self.awaits_delivery(blob)
             && self.urgency_of(blob) == Urgency::ThirdCopy
             && self
                 .spread_of_staying(self.replicas.holders(blob))

@@ -125,6 +125,7 @@ impl Leader {
         let Some(operation) = self.operations.get_mut(&request_id) else { return };
         if let Some(job) = operation.delivered_job() {
             self.jobs.note_delivery(job, self.cluster.now());
+            self.cluster.note_delivery(job);
         }
         if let Some(finish) = operation.advance(&mut self.cluster, request_id) {
             self.finish_operation(request_id, finish);
