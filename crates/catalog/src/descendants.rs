@@ -230,6 +230,7 @@ impl MetaState {
             });
         }
         let withdrawn = entry.withdrawals.current.keys().copied().collect();
-        Descendants { latest_sheet, withdrawn, jobs, untraced }
+        let unrecorded = self.possible_old_sheets(entry, is_trusted);
+        Descendants { latest_sheet, unrecorded, withdrawn, jobs, untraced }
     }
 }

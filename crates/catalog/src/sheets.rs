@@ -4,7 +4,7 @@
 //! record outlasts that output. So a withdrawal knows that the headers prove nothing, also when no output is left.
 
 use crate::cohort::may_write;
-use crate::{JobRecord, MetaState, dataset_names};
+use crate::{Entry, JobRecord, MetaState, dataset_names};
 use sluice_protocol::{Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,6 +88,25 @@ impl MetaState {
             }
         }
         None
+    }
+
+    /// See [`Descendants::unrecorded`](sluice_protocol::Descendants::unrecorded).
+    pub(crate) fn possible_old_sheets(
+        &self,
+        entry: &Entry,
+        is_trusted: impl Fn(&JobRecord) -> bool,
+    ) -> Vec<Vec<JobId>> {
+        let mut by_options = BTreeMap::<_, Vec<_>>::new();
+        for (&job, record) in &self.jobs {
+            if record.spec.program.labels.names == NamedBy::Unrecorded
+                && Some(job) > entry.withdrawals.no_sheet_until
+                && record.has_named_files()
+                && is_trusted(record)
+            {
+                by_options.entry(record.fingerprint.request).or_default().push(job);
+            }
+        }
+        by_options.into_values().collect()
     }
 
     /// The jobs that [`MetaState::latest_sheet`] goes by, for all data sets. They must not be forgotten.

@@ -33,6 +33,9 @@ pub(crate) struct Withdrawals {
     /// The latest [`MAX_FORMER_FILES`] that any edit has taken out, each after the hashes of the labels that it declared.
     #[serde(with = "since::OptionalField::<7>")]
     pub former: VecDeque<(Vec<u64>, TracedFile)>,
+    /// A withdrawal has settled that no job of an earlier release up to this one had a sheet that still counts.
+    #[serde(with = "since::OptionalField::<7>")]
+    pub no_sheet_until: Option<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct ConsentChange {
     /// All labels of the files that it drops or marks, after the job that gave them and its sheet.
     #[serde(with = "since::OptionalField::<7>")]
     pub(crate) taken: (Option<JobId>, NamedBy, BTreeMap<MemberKey, Vec<String>>),
+    /// See [`Withdrawals::no_sheet_until`].
+    #[serde(with = "since::OptionalField::<7>")]
+    no_sheet_until: Option<JobId>,
 }
 
 impl ConsentChange {
@@ -107,6 +113,7 @@ fn trace(
 
 impl Withdrawals {
     fn apply(&mut self, change: &ConsentChange, last_job: JobId) {
+        self.no_sheet_until = self.no_sheet_until.max(change.no_sheet_until);
         for (label, files) in &change.withdrawn {
             let withdrawal =
                 self.current.entry(*label).or_insert(Withdrawal { last_job, files: Vec::new() });
@@ -207,10 +214,18 @@ impl Entry {
             withdrawn: BTreeMap::new(),
             readmitted: Vec::new(),
             taken: Default::default(),
+            no_sheet_until: None,
         };
         let marked = match consent {
-            Consent::Withdraw { state, labels, dropped, taken: (job, names, taken) } => {
+            Consent::Withdraw {
+                state,
+                labels,
+                dropped,
+                taken: (job, names, taken),
+                has_no_old_sheet,
+            } => {
                 self.check_state(*state)?;
+                change.no_sheet_until = job.filter(|_| *has_no_old_sheet);
                 let mut files = self.files_named(labels.values().flatten());
                 let named = |(name, file): (&&String, &&DataFile)| {
                     ((*name).clone(), trace(file, dropped.contains(*name), &keys))
@@ -386,7 +401,7 @@ impl MetaState {
                 None => {}
             }
         }
-        let (state, (readmitted, taken)) = (entry.state(), Default::default());
+        let (state, (readmitted, taken, no_sheet_until)) = (entry.state(), Default::default());
         let request = crate::hash_of(&(state, &withdrawn));
         let edit = DatasetEdit {
             added: Dataset { name: name.into(), files: marked, copies: entry.dataset.copies },
@@ -395,7 +410,7 @@ impl MetaState {
             token: format!("recalled-{:x}", request.id().0),
             request,
             absences: Default::default(),
-            consent: Some(ConsentChange { state, withdrawn, readmitted, taken }),
+            consent: Some(ConsentChange { state, withdrawn, readmitted, taken, no_sheet_until }),
         };
         if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
             self.edit_with_receipt(&edit);

@@ -126,6 +126,8 @@ pub enum Consent {
         dropped: BTreeSet<String>,
         /// All present labels of each of the files, where they are known, after the job that gave them and its sheet.
         taken: (Option<JobId>, NamedBy, BTreeMap<String, Vec<String>>),
+        /// Whether that job has shown that no sheet of an [earlier release](Descendants::unrecorded) renames a file.
+        has_no_old_sheet: bool,
     },
     /// Count these again. Their dropped files have to be added anew.
     Readmit(BTreeSet<String>),
@@ -180,6 +182,9 @@ pub enum CountedAs {
 pub struct Descendants {
     /// The last [trusted](Descendant::is_trusted) job that has overruled the files' own labels, or may have.
     pub latest_sheet: Option<LatestSheet>,
+    /// The trusted jobs of an earlier release, which has not recorded whether they had a sheet. Those with the same
+    /// options are together, oldest first.
+    pub unrecorded: Vec<Vec<JobId>>,
     /// The hashes of its withdrawn labels.
     pub withdrawn: BTreeSet<u64>,
     /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data

@@ -31,6 +31,14 @@ pub(super) struct Naming {
 }
 
 impl Naming {
+    /// Whether a job has shown that the files go by their headers, and no other says otherwise.
+    pub fn goes_by_headers(&self) -> bool {
+        let is_plain = |file: &NamedFile| !file.is_renamed && file.disputes.is_empty();
+        self.missed_sheet.is_none()
+            && !matches!(self.names, NamedBy::Sheet(_))
+            && self.files.iter().all(is_plain)
+    }
+
     /// The names of the files that are not shown to be anybody's.
     pub fn doubtful_files(&self) -> Vec<String> {
         let doubtful = self.files.iter().filter(|file| !file.is_shown());
@@ -133,8 +141,7 @@ impl NamedFile {
 type Testimony<'a> = (&'a Descendant, OutputLabels);
 
 /// Finds the files that this output has not read, and whose own labels are missing or cannot be trusted.
-fn find_unknown(files: &mut [NamedFile], output: Option<&OutputLabels>, has_sheet: bool) {
-    let renames = has_sheet || files.iter().any(|file| file.is_renamed);
+fn find_unknown(files: &mut [NamedFile], output: Option<&OutputLabels>, renames: bool) {
     // Some outputs have no record of their files. A label that no file declares may then stand for any that they lack.
     let unrecorded = output.filter(|_| !files.iter().any(|file| file.is_counted));
     let given = HashSet::<_>::from_iter(unrecorded.into_iter().flat_map(OutputLabels::names));
@@ -191,9 +198,9 @@ impl Client {
             )));
         }
         let (state, mut files) = self.named_files(name, output.as_ref(), withdrawn).await?;
-        let missed_sheet = witnesses.sheet.filter(|_| leading.is_none()).map(|sheet| sheet.job);
-        let has_sheet = leading.is_some_and(|job| matches!(job.names, NamedBy::Sheet(_)));
-        find_unknown(&mut files, labels, has_sheet || missed_sheet.is_some());
+        let has_counted = |files: &[NamedFile]| files.iter().any(|file| file.is_counted);
+        let mut heard =
+            BTreeSet::from_iter(leading.filter(|_| has_counted(&files)).map(|job| job.job));
 
         if let Some(job) = witnesses.sheet.and_then(|sheet| sheet.later_without) {
             files.iter_mut().for_each(|file| file.hear(job, &file.declared.clone(), withdrawn));
@@ -206,6 +213,7 @@ impl Client {
             if their_state != state {
                 return Ok(None);
             }
+            heard.extend(has_counted(&theirs).then_some(other.job));
             for (file, theirs) in files.iter_mut().zip(theirs) {
                 let is_by_header = theirs.labels.iter().all(|label| {
                     theirs.declared.contains(label) || !theirs.is_renamed && *label == theirs.stem()
@@ -214,6 +222,14 @@ impl Client {
                     file.hear(other.job, &theirs.labels, withdrawn);
                 }
             }
+        }
+        let has_sheet = leading.is_some_and(|job| matches!(job.names, NamedBy::Sheet(_)))
+            || files.iter().any(|file| file.is_renamed);
+        let missed_sheet = witnesses.sheet.filter(|_| leading.is_none()).map(|sheet| sheet.job);
+        let missed_sheet = missed_sheet.or(witnesses.unheard(&heard).filter(|_| !has_sheet));
+        match missed_sheet {
+            Some(_) => files.iter_mut().for_each(|file| file.is_unknown = true),
+            None => find_unknown(&mut files, labels, has_sheet),
         }
         Ok(Some(Naming {
             state,

@@ -199,6 +199,7 @@ impl Naming {
                 labels: files,
                 dropped: done.dropped_files.clone(),
                 taken: (self.job, self.names, taken),
+                has_no_old_sheet: self.goes_by_headers(),
             },
             done,
         )
@@ -238,7 +239,7 @@ impl Naming {
         Err(Error::Local(format!(
             "nobody was withdrawn, since it is not known whose reads are in {files}{why}; first count \
              all of data:{dataset}, with its sample sheet if it has one, without --count-mates-once, \
-             and with --deliver changes if it is large; if it no longer has a sheet, then give that \
+             and with --deliver changes if it is large; if it has no sheet now, then give that \
              job as --names-of"
         )))
     }

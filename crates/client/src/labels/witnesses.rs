@@ -4,12 +4,13 @@
 //! never changes whose a file is. The others are heard too, and can only dispute what it says.
 
 use sluice_protocol::{Descendant, Descendants, JobId, LatestSheet, NamedBy};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 pub(super) struct Witnesses<'a> {
     /// The newest comes first.
     outputs: Vec<&'a Descendant>,
     pub sheet: Option<LatestSheet>,
+    unrecorded: &'a [Vec<JobId>],
 }
 
 impl<'a> Witnesses<'a> {
@@ -23,7 +24,14 @@ impl<'a> Witnesses<'a> {
         Witnesses {
             outputs: all.jobs.iter().rev().filter(can_tell).collect(),
             sheet: all.latest_sheet.filter(|_| chosen.is_none()),
+            unrecorded: if chosen.is_none() { &all.unrecorded } else { &[] },
         }
+    }
+
+    /// The last job of an earlier release that may have had a sheet, which none of these outputs can show.
+    pub fn unheard(&self, heard: &BTreeSet<JobId>) -> Option<JobId> {
+        let is_unheard = |alike: &&Vec<JobId>| !alike.iter().any(|job| heard.contains(job));
+        self.unrecorded.iter().filter(is_unheard).flatten().max().copied()
     }
 
     /// Those that could lead, the best first.

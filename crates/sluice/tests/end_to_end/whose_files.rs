@@ -191,3 +191,30 @@ fn a_sheet_outlasts_a_restore() {
     sandbox.ok(&run);
     assert_eq!(dropped(&sandbox, "S1"), json!(["S2.sam"]));
 }
+
+/// Version 6 has counted three uploads, with a sheet that swaps S001 and S002. Also returns a later job without one.
+fn upgraded() -> (Sandbox, u64) {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    ["scheduler", "worker"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released/6-sheet.tar.gz");
+    sandbox.shell(&format!(
+        "tar --extract --no-same-owner -f {archive} && rm -r cluster/scheduler-1 cluster/worker-? \
+         && mv s1 cluster/scheduler-1 && for n in 1 2 3; do mv w$n cluster/worker-$n; done"
+    ));
+    sandbox.restart();
+    // The workers had other names then.
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain w{worker}")));
+    let trial = sandbox.ok("run variants --reference c/reference.fa data:cohort");
+    (sandbox, trial["job"].as_u64().unwrap())
+}
+
+#[test]
+fn a_job_from_before_the_upgrade_may_have_had_a_sheet_until_that_is_settled() {
+    let (sandbox, trial) = upgraded();
+    sandbox.fails("data withdraw cohort S002", "the jobs disagree");
+    assert_eq!(dropped(&sandbox, "S003"), json!(["S003.bam"]));
+    sandbox.ok("data rm job-1");
+    sandbox.fails("data withdraw cohort S002", "job 1 may have renamed them");
+    assert_eq!(dropped(&sandbox, &format!("S003 --names-of {trial}")), json!([]));
+    assert_eq!(dropped(&sandbox, "S002"), json!(["S002.bam"]));
+}
