@@ -430,7 +430,7 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
         Request::InputPaths(_) => vec![],
         // Workers look only in the folders that are shared with the caller.
         Request::Examine(_) => vec![],
-        Request::Cluster | Request::Revoked => vec![],
+        Request::Cluster | Request::Revoked | Request::StoreMemos => vec![],
     })
 }
 

@@ -25,6 +25,11 @@ pub enum Error {
         "the request was sent, but no leader answered ({0}); it may or may not have taken effect"
     )]
     Unanswered(String),
+    /// A right or a label is withdrawn, but too few workers are known to have stored that.
+    #[error(
+        "the withdrawal is made, but a restore or a rollback could still undo it: {0}; repeat the command"
+    )]
+    Unconfirmed(String),
     /// Something is wrong with a file or a folder on this machine.
     #[error("{0}")]
     Local(String),

@@ -15,6 +15,9 @@ const REMEMBERED_LABEL_BYTES: u64 = 16 << 20;
 /// How many credentials and holders can be revoked. All of them are remembered.
 pub const MAX_REVOKED: usize = 100_000;
 
+/// How long a request waits for memos to be stored. Its client is then told who is missing, and asks again.
+pub const STORE_MEMOS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// One fact, and its place in the log's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Memo {

@@ -126,6 +126,9 @@ pub enum Request {
     /// Have a holder read one adopted `file` of a data set, to learn whether it has records that its header
     /// gives to no label. Answered by [`Reply::Undeclared`].
     Undeclared { name: String, file: String },
+    /// Answered by [`Reply::Done`] once most workers have stored every [`Memo`](crate::Memo) so far. Only then is
+    /// a revocation, an unsharing or a withdrawal sure to outlast a restore.
+    StoreMemos,
 }
 
 /// See [`Request::Examine`].
@@ -186,6 +189,7 @@ impl Request {
             | InputPaths(_)
             | Examine(_)
             | Revoked
+            | StoreMemos
             | Audit { .. }
             | Trace(_) => false,
         }

@@ -170,6 +170,8 @@ pub enum ToLeader {
     BlobsRead((u64, Vec<BlobId>)),
     /// Some copy of an adopted file may no longer be as the worker last said.
     CopiesInDoubt,
+    /// The answer to the [`FromLeader::StoreMemos`] with this number.
+    MemosStored(u64),
 }
 
 impl ToLeader {
@@ -293,6 +295,8 @@ pub enum FromLeader {
     ReadBlobs((u64, Vec<(BlobId, ContentHash)>)),
     /// To a worker: the addresses that the schedulers have now.
     Schedulers(Vec<String>),
+    /// To a worker: answer with this number once all of your memos are on a disk.
+    StoreMemos(u64),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

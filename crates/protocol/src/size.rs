@@ -153,6 +153,7 @@ impl ToLeader {
             | ToLeader::LostBlob(_)
             | ToLeader::FoundBlob(_)
             | ToLeader::CopiesInDoubt
+            | ToLeader::MemosStored(_)
             | ToLeader::Syncing(_)
             | ToLeader::Kept(_)
             | ToLeader::Progress(_)
@@ -224,6 +225,7 @@ impl FromLeader {
             | FromLeader::StopExport(_)
             | FromLeader::Storage(_)
             | FromLeader::StopList(_)
+            | FromLeader::StoreMemos(_)
             | FromLeader::Delivered(_)
             | FromLeader::AskAbout(_)
             | FromLeader::SlowCommit(_)

@@ -58,6 +58,7 @@ pub async fn unshare(global: &Global, SharingArgs { what, whom }: SharingArgs) -
             client.change(Request::Unshare(Sharing { resource, with: whom.clone() })).await?;
         }
     }
+    client.confirm_withdrawals().await?;
     // Someone may still have it through a group, or a name may have been mistyped.
     let covers = |it: &Sharing| {
         let other = without_links(&it.resource);

@@ -180,6 +180,7 @@ async fn revoke(
         (answer, None) => answer?,
     }
     files.iter().flatten().filter(|it| is_meant(it)).try_for_each(fs::remove_file)?;
+    client.confirm_withdrawals().await?;
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));
     let text = format!("revoked {} of {holder}", show::count(serials.len() as u64, "credential"));
     Ok(Outcome::new(json!({ "revoked": serials }), text))

@@ -152,7 +152,7 @@ fn classify(error: &anyhow::Error) -> (&'static str, u8) {
         Some(Error::Refused(_)) => ("refused", 1),
         Some(Error::Denied(_)) => ("denied", 1),
         Some(Error::Unreachable(_)) => ("unreachable", 3),
-        Some(Error::Unanswered(_)) => ("unknown_outcome", 4),
+        Some(Error::Unanswered(_) | Error::Unconfirmed(_)) => ("unknown_outcome", 4),
         _ if error.is::<clap::Error>() => ("usage", 2),
         _ if error.is::<Interrupted>() => ("interrupted", 130),
         _ if let Some(HungUp(signal)) = error.downcast_ref() => ("interrupted", 128 + signal),

@@ -89,6 +89,7 @@ pub async fn withdraw(
     let outcome = Outcome::new(&done, describe(name, &samples, &done, removes_outputs))
         .with("withdrawn", samples);
     Ok(match left.is_empty() {
+        true if let Err(error) = client.confirm_withdrawals().await => outcome.failing(error),
         true => outcome,
         false => {
             let left = left.join("; ");

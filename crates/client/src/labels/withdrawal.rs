@@ -283,7 +283,7 @@ fn unread(dataset: &str, file: &str, error: Error) -> Error {
 
 impl Client {
     /// Withdraws labels from a data set, all or none. It may be repeated, to list their outputs again.
-    /// With `names_of`, that job's output alone says whose the files are.
+    /// With `names_of`, that job's output alone says whose the files are. Call [`Client::confirm_withdrawals`] afterwards.
     pub async fn withdraw(
         &mut self,
         name: &str,

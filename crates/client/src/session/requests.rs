@@ -57,6 +57,19 @@ impl Client {
         done(self.ask(request).await?)
     }
 
+    /// Waits until all that has been revoked, unshared or withdrawn is sure to outlast a restore or a rollback.
+    pub async fn confirm_withdrawals(&mut self) -> Result<()> {
+        // Other kinds of error say that nothing has changed.
+        self.change(Request::StoreMemos).await.map_err(|error| {
+            let why = match error {
+                crate::Error::Refused(refusal) => refusal.reason,
+                crate::Error::Unreachable(_) => "the cluster cannot be reached".into(),
+                error => error.to_string(),
+            };
+            crate::Error::Unconfirmed(why)
+        })
+    }
+
     /// Every job that the cluster remembers, oldest first.
     pub async fn jobs(&mut self) -> Result<Vec<JobStatus>> {
         expect_reply!(self.ask(Request::Jobs).await?, Reply::Jobs(jobs) => jobs)

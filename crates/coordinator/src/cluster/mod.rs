@@ -49,6 +49,7 @@ pub(crate) mod kept;
 mod lapses;
 mod links;
 mod making_room;
+mod memo_quorum;
 mod memos;
 mod missing_files;
 mod pending_uploads;
@@ -153,6 +154,7 @@ pub(crate) struct Cluster {
     links: links::Links,
     lapses: lapses::Lapses,
     sent_memos: memos::SentMemos,
+    memo_quorum: memo_quorum::MemoQuorum,
     replicas: Replicas,
     trash: garbage::Trash,
     repair: Repair,
@@ -216,6 +218,7 @@ impl Cluster {
             policies,
             uploads: PendingUploads::inherit(&meta.uploads, now),
             sent_memos: memos::SentMemos::new(&meta),
+            memo_quorum: Default::default(),
             meta,
             workers,
             places: Default::default(),

@@ -3,10 +3,9 @@
 use super::quota::cost_of_bytes;
 use super::session_table::SessionState;
 use super::{Cluster, Command, RequestId, SessionId};
-use crate::tuning::*;
+use sluice_catalog::Change;
 use sluice_catalog::access::Caller;
 use sluice_catalog::limits::{check_name, shorten, size_of};
-use sluice_catalog::{Change, Doubt};
 use sluice_protocol::*;
 use sluice_slots::NodeId;
 
@@ -71,70 +70,6 @@ impl Cluster {
             self.propose(Change::Recall(forgotten), None);
         }
         count > 0
-    }
-
-    /// Puts off a request whose right may have been withdrawn in a history that the log has lost. An
-    /// operator's credential may be among those, but she can always see which nodes are missing.
-    pub fn check_rights_known(&self, id: RequestId, request: &Request) -> Result<(), Refusal> {
-        let Some(doubt) = self.meta.memos.doubt() else { return Ok(()) };
-        // A job must not count somebody whose withdrawal has been lost.
-        let reads_dataset = matches!(request, Request::Submit(spec)
-            if sluice_catalog::dataset_names(&spec.inputs).any(|name| self.meta.entry(name).is_ok()));
-        let has_no_right_to_lose = doubt == Doubt::ColdStart
-            && !self.settings.has_credentials
-            && !reads_dataset
-            && !self.meta.memos.has_waiting();
-        if self.caller(id).is_operator && (has_no_right_to_lose || *request == Request::Cluster) {
-            return Ok(());
-        }
-        if self.have_workers_had_time()
-            && let Some(away) = self.too_many_away()
-        {
-            if matches!(request, Request::Configure(Setting::Drain(..))) {
-                return Ok(());
-            }
-            // `sluice nodes` does not list those that have never met this leader and hold nothing.
-            let why = format!(
-                "the schedulers were restored, and wait for most of the workers to tell them which \
-                 rights have been withdrawn; start them, or drain those that are lost (such as {})",
-                Vec::from_iter(away.into_iter().take(10).cloned()).join(", ")
-            );
-            return Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)));
-        }
-        let why = "the schedulers have started again, and wait for a worker to tell them which rights \
-                   have been withdrawn; if none is left, start one with an empty folder";
-        Err(Refusal::unavailable(why, std::time::Duration::from_millis(250)))
-    }
-
-    /// Ends the doubt about the rights once every worker has joined, or the others have had time to
-    /// follow the first. Whatever they knew has been withdrawn again by then.
-    pub fn settle_rights(&mut self) {
-        let is_pending = |it: &Change| matches!(it, Change::RightsChecked(_) | Change::Recall(_));
-        if self.meta.memos.doubt().is_none() || self.proposed().any(is_pending) {
-            return;
-        }
-        let is_up = |name: &String| self.workers.find(name).is_some_and(|id| self.workers[id].up);
-        if self.meta.workers.iter().all(is_up)
-            || (self.have_workers_had_time() && self.too_many_away().is_none())
-        {
-            self.propose(Change::RightsChecked(()), None);
-        }
-    }
-
-    fn have_workers_had_time(&self) -> bool {
-        let arrivals = self.workers.iter().filter(|(_, it)| it.up).filter_map(|(_, it)| it.since);
-        arrivals.min().is_some_and(|first| self.now - first > REJOIN_TIME)
-    }
-
-    /// The workers that have not joined since a restore, unless they are fewer than those that have.
-    fn too_many_away(&self) -> Option<Vec<&String>> {
-        let staying = self.meta.workers.iter().filter(|it| !self.meta.draining.contains(*it));
-        let is_back = |name: &&String| {
-            self.workers.find(name).is_some_and(|id| self.workers[id].since.is_some())
-        };
-        let (back, away): (Vec<_>, Vec<_>) = staying.partition(is_back);
-        let is_restored = self.meta.memos.doubt() == Some(Doubt::Restore);
-        (is_restored && !away.is_empty() && back.len() <= away.len()).then_some(away)
     }
 
     /// Proposes to note the workers that have left, once no slot is held on their account.
@@ -219,6 +154,7 @@ impl Cluster {
             self.propose(Change::NoteOnRoster(name), None);
         }
         self.note_place(node, inventory);
+        self.note_memory_of(node, inventory);
         self.send_missing_memos(node, &inventory.memos);
         if let Some(message) = self.meta.revocations_for_workers() {
             self.send(node, message);
@@ -325,6 +261,7 @@ impl Cluster {
                 self.repair.review_soon(now);
                 return Some((node, message));
             }
+            ToLeader::MemosStored(round) if is_worker => self.memos_stored(node, round),
             ToLeader::CopiesInDoubt if is_worker => self.doubt_copies(node),
             ToLeader::BlobsRead((number, sound)) if is_worker => {
                 self.blobs_read(node, number, &sound)

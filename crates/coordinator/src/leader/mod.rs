@@ -210,6 +210,7 @@ impl Leader {
         }
         self.cluster.settle_rights();
         self.cluster.send_memos(false);
+        self.cluster.confirm_memos();
         self.check_transfers();
         if now >= self.next_review {
             self.next_review = now + REVIEW_PAUSE_PER_WORKER * self.cluster.workers().len() as u32;

@@ -298,6 +298,10 @@ impl Leader {
             Request::Revoke(all, holder) => {
                 return self.change(request_id, Change::Revoke(all, holder));
             }
+            Request::StoreMemos => {
+                self.cluster.store_memos(request_id);
+                return Ok(None);
+            }
             Request::Revoked => Reply::Revoked(meta.revoked()),
             Request::InputPaths((job, destination, doomed)) => {
                 let may_see = |it: &Resource| caller.may(meta, Action::List, it);
@@ -381,6 +385,7 @@ impl Leader {
                     entry.totals().blocks as usize + entry.dataset.files.len() / 4
                 })
             }
+            Request::StoreMemos => self.cluster.workers().len() * 4,
             Request::Audit { .. } => self.cluster.meta().audit.len() as usize,
             _ => 0,
         };

@@ -115,6 +115,65 @@ fn a_worker_that_has_missed_a_readmission_does_not_undo_it_after_a_restore() {
     assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "S3 S4");
 }
 
+const EVE_GETS: &str = "--credential eve.pem data get cohort -o got";
+const REVOKE: &str = "credentials revoke cluster/credentials client-eve";
+const UNSHARE: &str = "unshare data:cohort eve";
+const WITHDRAW: &str = "data withdraw cohort S2";
+
+/// Each of three workers has all of a data set that Eve may read.
+fn shared_with_eve() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    ["S1", "S2"].iter().for_each(|name| write_file(&sandbox, name, &[name]));
+    sandbox.ok("data put --copies 3 cohort cohort/S1.sam cohort/S2.sam");
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.shell("cp cluster/credentials/client-eve.pem eve.pem");
+    sandbox.ok("share data:cohort eve");
+    sandbox
+}
+
+#[test]
+fn a_worker_that_has_missed_a_withdrawal_does_not_end_the_wait_after_a_rollback() {
+    for command in [REVOKE, UNSHARE, WITHDRAW] {
+        let sandbox = shared_with_eve();
+        sandbox.signal("scheduler", Signal::KILL);
+        sandbox.shell("cp -a cluster/scheduler-1 old");
+        sandbox.restart();
+        sandbox.signal("worker-3", Signal::KILL);
+        sandbox.ok(command);
+        for node in ["worker-1", "worker-2", "scheduler"] {
+            sandbox.signal(node, Signal::KILL);
+        }
+        sandbox.shell("rm -r cluster/scheduler-1 cluster/worker-2; mv old cluster/scheduler-1");
+        let start = |kind, id| sandbox.start(&format!("{kind} --config cluster/{kind}-{id}.toml"));
+        // Nor does one that has lost its disk.
+        let _nodes = [start("scheduler", 1), start("worker", 2), start("worker", 3)];
+        until("it names the worker that it waits for", || {
+            let said = sandbox.shell(&format!("sluice --timeout 1s {EVE_GETS} 2>&1 || true"));
+            assert!(!sandbox.path("got/S2.sam").exists(), "`{command}` is undone");
+            said.contains("such as worker-1)")
+        });
+        let _witness = start("worker", 1);
+        match command {
+            REVOKE => sandbox.fails(EVE_GETS, "revoked"),
+            UNSHARE => sandbox.fails(EVE_GETS, "share"),
+            _ => sandbox.ok(EVE_GETS),
+        };
+        assert!(!sandbox.path("got/S2.sam").exists());
+    }
+}
+
+#[test]
+fn a_withdrawal_is_in_force_at_once_but_confirmed_only_when_most_workers_have_stored_it() {
+    let sandbox = shared_with_eve();
+    ["worker-1", "worker-2"].iter().for_each(|name| sandbox.signal(name, Signal::KILL));
+    for command in [UNSHARE, REVOKE, WITHDRAW] {
+        sandbox.exits(4, &format!("--timeout 5s {command}"), "could still undo it");
+    }
+    sandbox.fails(EVE_GETS, "revoked");
+    sandbox.restart();
+    [UNSHARE, REVOKE, WITHDRAW].iter().for_each(|command| _ = sandbox.ok(command));
+}
+
 fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {

@@ -118,7 +118,8 @@ fn a_withdrawal_does_not_wait_for_an_output_that_no_worker_has() {
         let listed = sandbox.ok("data ls");
         listed["datasets"].as_array().unwrap().iter().all(|dataset| dataset["copies"] == 0)
     });
-    let answer = sandbox.ok("data withdraw cohort S4 --outputs");
+    let withdraw = "--timeout 10s data withdraw cohort S4 --outputs";
+    let answer = sandbox.exits(4, withdraw, "most of the workers must store it");
     assert_eq!(answer["outputs"][0]["removed"], true);
 }
 

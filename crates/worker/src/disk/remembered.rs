@@ -17,7 +17,12 @@ use tokio::task::spawn_blocking;
 /// The schedulers begin an epoch whenever most of them have been down at once.
 const MAX_EPOCHS: usize = 64;
 
-pub struct Remembered<T>(watch::Sender<Vec<T>>);
+pub struct Remembered<T> {
+    /// How often the list has changed, and the list.
+    latest: watch::Sender<(u64, Vec<T>)>,
+    /// The last of those changes that is on some disk.
+    saved: watch::Sender<u64>,
+}
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered<T> {
     /// Reads the file of this name on each disk, and from now on keeps on all of them what any had. If none
@@ -42,12 +47,14 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered
         let (mut held, mut seen) = (lists.concat(), BTreeSet::new());
         held.retain(|entry| seen.insert(hash_of(entry)));
         let is_any_behind = lists.iter().any(|list| list.len() < held.len());
-        let remembered = Remembered(watch::Sender::new(held));
+        let remembered =
+            Remembered { latest: watch::Sender::new((0, held)), saved: watch::Sender::new(0) };
         for volume in store.volumes() {
             tokio::spawn(keep_saving(
                 volume.clone(),
                 volume.root().join(name),
-                remembered.0.subscribe(),
+                remembered.latest.subscribe(),
+                remembered.saved.clone(),
             ));
         }
         if is_any_behind {
@@ -58,15 +65,28 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered
 
     /// Some disk may lack the list.
     pub fn save_again(&self) {
-        self.0.send_if_modified(|held| !held.is_empty());
+        self.latest.send_if_modified(|(_, held)| !held.is_empty());
+    }
+
+    /// Ends once some disk has the list as it is now.
+    pub fn stored(&self) -> impl Future<Output = Result<(), watch::error::RecvError>> + use<T> {
+        let (wanted, mut saved) = (self.latest.borrow().0, self.saved.subscribe());
+        if *saved.borrow() < wanted {
+            // The last try may have failed.
+            self.save_again();
+        }
+        async move { saved.wait_for(|saved| *saved >= wanted).await.map(drop) }
     }
 
     pub fn held(&self) -> Vec<T> {
-        self.0.borrow().clone()
+        self.latest.borrow().1.clone()
     }
 
     pub fn change(&self, change: impl FnOnce(&mut Vec<T>)) {
-        self.0.send_modify(change);
+        self.latest.send_modify(|(number, held)| {
+            *number += 1;
+            change(held)
+        });
     }
 }
 
@@ -83,7 +103,7 @@ impl Remembered<Memo> {
 impl Remembered<u64> {
     /// Adds an epoch, unless it is known.
     pub fn note(&self, epoch: u64) {
-        if !self.0.borrow().contains(&epoch) {
+        if !self.latest.borrow().1.contains(&epoch) {
             self.change(|held| {
                 held.push(epoch);
                 held.drain(..held.len().saturating_sub(MAX_EPOCHS));
@@ -95,14 +115,18 @@ impl Remembered<u64> {
 async fn keep_saving<T: Clone + Serialize + Send + 'static>(
     volume: Volume,
     path: PathBuf,
-    mut changes: watch::Receiver<Vec<T>>,
+    mut changes: watch::Receiver<(u64, Vec<T>)>,
+    saved: watch::Sender<u64>,
 ) {
     while changes.changed().await.is_ok() {
-        let (file, held) = (path.clone(), changes.borrow_and_update().clone());
+        let (file, (number, held)) = (path.clone(), changes.borrow_and_update().clone());
         if volume.health() == Health::Sound
-            && let Ok(Err(error)) = spawn_blocking(move || save(&file, &held)).await
+            && let Ok(result) = spawn_blocking(move || save(&file, &held)).await
         {
-            tracing::warn!(%error, "cannot store {}", path.display());
+            match result {
+                Ok(()) => saved.send_modify(|saved| *saved = number.max(*saved)),
+                Err(error) => tracing::warn!(%error, "cannot store {}", path.display()),
+            }
         }
     }
 }

@@ -24,7 +24,9 @@ use sluice_catalog::migrations;
 use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
-use sluice_protocol::{FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, ToLeader};
+use sluice_protocol::{
+    FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
+};
 use sluice_store::{Health, Store};
 use sluice_wire::{Dialer, Security, Session};
 use std::convert::Infallible;
@@ -388,6 +390,14 @@ impl Node {
             }
             FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
             FromLeader::Memos(more) => self.memos.add(more.to_vec()),
+            FromLeader::StoreMemos(number) => {
+                let (stored, uplink) = (self.memos.stored(), session.uplink());
+                tokio::spawn(async move {
+                    if let Ok(Ok(())) = tokio::time::timeout(STORE_MEMOS_TIMEOUT, stored).await {
+                        uplink.send(ToLeader::MemosStored(number));
+                    }
+                });
+            }
             FromLeader::Revoked(revoked) => _ = self.security.revoke(revoked),
             FromLeader::Recover(blobs) => _ = spawn_blocking(worker.store.recover(blobs)),
             FromLeader::Attach(file) => worker.arrivals.add(file),
