@@ -174,6 +174,24 @@ fn a_withdrawal_is_in_force_at_once_but_confirmed_only_when_most_workers_have_st
     [UNSHARE, REVOKE, WITHDRAW].iter().for_each(|command| _ = sandbox.ok(command));
 }
 
+#[test]
+fn pileups_that_were_kept_by_path_go_with_a_withdrawal_also_on_a_worker_that_was_down() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    write_file(&sandbox, "S1", &["S1"]);
+    write_file(&sandbox, "hers", &["Wanda_Example"]);
+    let holders =
+        || sandbox.shell("grep -rlas Wanda_Example cluster/worker-?/kept | cut -d/ -f2 || true");
+    until("her pileups are kept", || {
+        sandbox.ok(&format!("run {VARIANTS} cohort/hers.sam"));
+        !holders().is_empty()
+    });
+    sandbox.ok("data put cohort cohort/S1.sam cohort/hers.sam");
+    sandbox.signal(holders().lines().next().unwrap(), Signal::KILL);
+    sandbox.ok("data withdraw cohort Wanda_Example");
+    sandbox.restart();
+    until("her pileups are gone", || holders().is_empty());
+}
+
 fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {

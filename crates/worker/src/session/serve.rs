@@ -25,7 +25,7 @@ use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
 use sluice_protocol::{
-    FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
+    Fact, FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
 };
 use sluice_store::{Health, Store};
 use sluice_wire::{Dialer, Security, Session};
@@ -389,7 +389,14 @@ impl Node {
                 spawn_blocking(move || store.drop_damaged(&blobs));
             }
             FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
-            FromLeader::Memos(more) => self.memos.add(more.to_vec()),
+            FromLeader::Memos(more) => {
+                // Nothing says under which paths a withdrawn label's files, or copies of them, have been read.
+                if more.iter().any(|memo| matches!(memo.fact, Fact::Consent { files: Some(_), .. }))
+                {
+                    worker.update(|state| state.drop_kept_by_path());
+                }
+                self.memos.add(more.to_vec())
+            }
             FromLeader::StoreMemos(number) => {
                 let (stored, uplink) = (self.memos.stored(), session.uplink());
                 tokio::spawn(async move {

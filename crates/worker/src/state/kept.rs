@@ -138,6 +138,12 @@ impl<D: Disk> WorkerState<D> {
         }
     }
 
+    /// Deletes the runs of all files that were given by their paths.
+    pub fn drop_kept_by_path(&mut self) {
+        let by_path = self.kept_runs().filter(|run| !run.file.is_in_catalog);
+        self.drop_kept(&Vec::from_iter(by_path.copied()));
+    }
+
     /// The kept runs that a job has taken up since this was last asked. When one of its tasks meets
     /// damage, the driver checks these.
     pub fn take_suspects(&mut self, job: JobId) -> Vec<KeptRun> {
