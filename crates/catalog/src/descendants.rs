@@ -63,15 +63,7 @@ impl<'a> Trail<'a> {
         for label in labels {
             let hash = name_hash(label);
             let Some(withdrawal) = entry.withdrawals.current.get(&hash) else { continue };
-            // A sheet goes by the files' names, and so a file that hers has replaced was hers too.
-            let former =
-                entry.withdrawals.former.iter().filter(|(declared, file)| match has_sheet {
-                    true => withdrawal
-                        .files
-                        .iter()
-                        .any(|hers| hers.name == file.name && hers.contents != file.contents),
-                    false => declared.contains(&hash),
-                });
+            let former = entry.withdrawals.former_files_of(hash, has_sheet);
             for file in withdrawal.files.iter().chain(former.map(|(_, file)| file)) {
                 file.aliases
                     .iter()

@@ -14,6 +14,7 @@ use sluice_protocol::{
     Attachment, Consent, ContentHash, DataFile, Dataset, Edit, Fact, FileKey, FileLabels, JobId,
     LabelRules, Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
 };
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -46,6 +47,9 @@ pub(crate) struct Withdrawal {
 }
 
 type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
+
+/// The `files` and the `former` ones of each label's [`Fact::Consent`].
+type Recalled = BTreeMap<u64, (Vec<TracedFile>, Vec<(u64, ContentHash)>)>;
 
 /// What an edit does to the withdrawals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +116,35 @@ fn trace(
 }
 
 impl Withdrawals {
+    /// Those of the former files that had a label which is now withdrawn.
+    pub fn former_files_of(
+        &self,
+        label: u64,
+        has_sheet: bool,
+    ) -> impl Iterator<Item = &(Vec<u64>, TracedFile)> {
+        let hers = self.current.get(&label).map_or(&[][..], |withdrawal| &withdrawal.files);
+        // A sheet goes by the files' names, and so a file that hers has replaced was hers too.
+        self.former.iter().filter(move |(declared, file)| match has_sheet {
+            true => {
+                hers.iter().any(|hers| hers.name == file.name && hers.contents != file.contents)
+            }
+            false => declared.contains(&label),
+        })
+    }
+
+    /// The names and contents of those of them that are not known to have had anybody else.
+    fn former_files_of_only(&self, label: u64, has_sheet: bool) -> Vec<(u64, ContentHash)> {
+        let Some(Withdrawal { files, .. }) = self.current.get(&label) else { return Vec::new() };
+        let only_hers = self.former_files_of(label, has_sheet).filter(|(declared, file)| {
+            let is_shared = files.iter().any(|hers| hers.name == file.name && !hers.is_dropped);
+            let are_all_out = declared.iter().all(|label| self.current.contains_key(label));
+            !is_shared && (declared.len() == 1 || are_all_out)
+        });
+        let pairs = only_hers
+            .flat_map(|(_, file)| file.contents.iter().map(|content| (file.name, *content)));
+        pairs.collect()
+    }
+
     fn apply(&mut self, change: &ConsentChange, last_job: JobId) {
         self.no_sheet_until = self.no_sheet_until.max(change.no_sheet_until);
         for (label, files) in &change.withdrawn {
@@ -353,24 +386,28 @@ impl MetaState {
         let (before, after) = (&before.current, &entry.withdrawals.current);
         let labels = BTreeSet::from_iter(before.keys().chain(after.keys())).into_iter();
         let changed = labels.filter(|label| before.get(label) != after.get(label));
+        let id = entry.id();
+        let is_trusted = |job: &crate::JobRecord| job.spoken_for().any(|other| *other == id);
+        let has_sheet = LazyCell::new(|| self.latest_sheet(&id, is_trusted).is_some());
         let facts = Vec::from_iter(changed.map(|&label| Fact::Consent {
             owner: entry.owner.clone(),
-            dataset: entry.id(),
+            dataset: id.clone(),
             label,
             files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
+            former: entry.withdrawals.former_files_of_only(label, *has_sheet),
         }));
         self.remember(facts);
     }
 
     /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
     /// readmission is not made again, but it cancels a lost withdrawal.
-    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, FilesByLabel> {
-        let mut by_id = BTreeMap::<_, FilesByLabel>::new();
+    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
+        let mut by_id = BTreeMap::<_, Recalled>::new();
         for memo in self.memos.due_with(change) {
-            if let Fact::Consent { dataset, label, files, .. } = memo.fact {
+            if let Fact::Consent { dataset, label, files, former, .. } = memo.fact {
                 let labels = by_id.entry(dataset).or_default();
                 labels.remove(&label);
-                labels.extend(files.map(|files| (label, files)));
+                labels.extend(files.map(|files| (label, (files, former))));
             }
         }
         let lost =
@@ -385,14 +422,20 @@ impl MetaState {
     }
 
     /// Makes those of one data set again.
-    fn withdraw_labels_again(&mut self, name: &str, withdrawn: FilesByLabel) {
+    fn withdraw_labels_again(&mut self, name: &str, recalled: Recalled) {
         let Some(entry) = self.datasets.get(name) else { return };
         let mut hers = FxHashMap::<_, bool>::default();
-        for file in withdrawn.values().flatten() {
+        for file in recalled.values().flat_map(|(files, _)| files) {
             for content in &file.contents {
                 *hers.entry((file.name, *content)).or_default() |= file.is_dropped;
             }
         }
+        // A user has taken these out. They are not barred, since only their names or headers say whose they are.
+        for file in recalled.values().flat_map(|(_, former)| former) {
+            hers.entry(*file).or_insert(true);
+        }
+        let withdrawn =
+            FilesByLabel::from_iter(recalled.into_iter().map(|(label, (files, _))| (label, files)));
         let (mut marked, mut remove) = (Vec::new(), Vec::new());
         for file in &entry.dataset.files {
             match contents(file).find_map(|content| hers.get(&(name_hash(&file.name), content))) {

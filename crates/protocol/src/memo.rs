@@ -51,6 +51,8 @@ pub enum Fact {
         label: u64,
         /// All of her files, unless she is readmitted.
         files: Option<Vec<TracedFile>>,
+        /// The names and contents of those that were all hers, and had left the data set before.
+        former: Vec<(u64, ContentHash)>,
     },
     /// A user has begun to have a job's changes delivered.
     Delivery {
@@ -209,7 +211,10 @@ mod tests {
     fn a_flood_of_withdrawn_labels_pushes_out_nobody_elses() {
         let of = |owner: &str, label| {
             let (owner, dataset, files) = (owner.into(), "x".repeat(1000), Some(Vec::new()));
-            Memo { id: (0, label), fact: Fact::Consent { owner, dataset, label, files } }
+            Memo {
+                id: (0, label),
+                fact: Fact::Consent { owner, dataset, label, files, former: vec![] },
+            }
         };
         let mut all = vec![of("ada", 0)];
         all.extend((1..=20_000).map(|label| of("eve", label)));

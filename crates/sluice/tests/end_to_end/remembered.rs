@@ -192,6 +192,27 @@ fn pileups_that_were_kept_by_path_go_with_a_withdrawal_also_on_a_worker_that_was
     until("her pileups are gone", || holders().is_empty());
 }
 
+#[test]
+fn a_restore_does_not_bring_back_a_file_that_had_left_before_her_withdrawal() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    for (stem, sample) in [("S1", "S1"), ("S2", "S2"), ("lane", "S2")] {
+        write_file(&sandbox, stem, &[sample]);
+        sandbox.shell(&format!("sed -i '1a @CO\t{stem}' cohort/{stem}.sam"));
+    }
+    sandbox.ok("data put cohort cohort/S1.sam cohort/S2.sam cohort/lane.sam");
+    sandbox.ok("admin backup before");
+    sandbox.shell("sed -i '1a @CO\tagain' cohort/S2.sam");
+    sandbox.ok("data add cohort --replace cohort/S2.sam");
+    sandbox.ok("data drop cohort lane.sam");
+    sandbox.ok("data withdraw cohort S2");
+    wipe_and_restore(&sandbox, "before");
+    let listed = sandbox.shell("sluice data ls cohort");
+    assert_eq!(
+        ["S1.sam", "S2.sam", "lane.sam"].map(|name| listed.contains(name)),
+        [true, false, false]
+    );
+}
+
 fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {
