@@ -422,6 +422,9 @@ fn uses(facts: &Facts, request: &Request) -> Result<Vec<Use>, Refusal> {
             let none = (all.is_empty() && holder.is_none()).then(|| "revoke".into());
             listed.chain(of_holder).chain(none).map(administer).collect()
         }
+        Request::StopJobsOf { user, role } => {
+            vec![administer(format!("stop the jobs of {role:?} {user:.200}"))]
+        }
         Request::Probe => vec![administer("probe".into())],
         Request::Backup { .. } => vec![administer("backup".into())],
         Request::Purge => vec![administer("purge".into())],

@@ -129,6 +129,8 @@ pub enum Request {
     /// Answered by [`Reply::Done`] once most workers have stored every [`Memo`](crate::Memo) so far. Only then is
     /// a revocation, an unsharing or a withdrawal sure to outlast a restore.
     StoreMemos,
+    /// End all jobs that a user has submitted in this role; operators only. Answered by [`Reply::Done`] once none is left.
+    StopJobsOf { user: String, role: crate::Role },
 }
 
 /// See [`Request::Examine`].
@@ -154,6 +156,7 @@ impl Request {
         match self {
             Submit(_)
             | Cancel(_)
+            | StopJobsOf { .. }
             | Put { .. }
             | Adopt { .. }
             | Remove(_)

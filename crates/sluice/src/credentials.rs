@@ -150,6 +150,9 @@ async fn revoke(
     keep_newest: bool,
 ) -> Result<Outcome> {
     let (credentials, whole_holder) = to_revoke(authority, holder, keep_newest)?;
+    let dismissed = whole_holder
+        .clone()
+        .filter(|holder| !keep_newest && matches!(holder.role, Role::Client | Role::Operator));
     ensure!(is_own_cluster(global, authority)?, "nothing is revoked: {OTHER_CLUSTER}");
     let mut client = global.client()?;
     let is_meant =
@@ -180,6 +183,13 @@ async fn revoke(
         (answer, None) => answer?,
     }
     files.iter().flatten().filter(|it| is_meant(it)).try_for_each(fs::remove_file)?;
+    if let Some(RevokedHolder { role, name, .. }) = dismissed {
+        let stopped = client.change(Request::StopJobsOf { user: name, role }).await;
+        ensure!(
+            stopped.is_ok(),
+            "{holder} is revoked, but may still have jobs; repeat the command"
+        );
+    }
     client.confirm_withdrawals().await?;
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));
     let text = format!("revoked {} of {holder}", show::count(serials.len() as u64, "credential"));

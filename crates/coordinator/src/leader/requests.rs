@@ -298,6 +298,7 @@ impl Leader {
             Request::Revoke(all, holder) => {
                 return self.change(request_id, Change::Revoke(all, holder));
             }
+            Request::StopJobsOf { user, role } => self.stop_jobs_of(&user, role)?,
             Request::StoreMemos => {
                 self.cluster.store_memos(request_id);
                 return Ok(None);

@@ -4,7 +4,7 @@ use super::Leader;
 use crate::cluster::RequestId;
 use crate::data::Operation;
 use sluice_catalog::{Change, Ending};
-use sluice_protocol::{Action, Refusal, Resource};
+use sluice_protocol::{Action, JobId, JobSpec, Refusal, Reply, Resource, Role};
 use std::time::Duration;
 
 impl Leader {
@@ -14,12 +14,7 @@ impl Leader {
         let withdrawn = unfinished
             .filter_map(|(job, record)| Some((*job, meta.withdrawn_input(*job, &record.spec)?)));
         for (job, reason) in withdrawn.collect::<Vec<_>>() {
-            let report = Box::new(self.status(job).map(|it| it.report).unwrap_or_default());
-            let (ending, unix_ms) = (Ending::Failed(reason), self.cluster.unix_ms());
-            self.cluster.propose(
-                Change::End { job, ending, report, unix_ms, provenance: None, profile: None },
-                None,
-            );
+            self.fail_job(job, reason);
         }
 
         let refused = self.operations.iter().filter_map(|(request_id, operation)| {
@@ -28,6 +23,36 @@ impl Leader {
         for (request_id, refusal) in refused.collect::<Vec<_>>() {
             self.finish_operation(request_id, Err(refusal));
         }
+    }
+
+    /// Fails the jobs of a user who has been revoked. The request is put off until they have ended, so that it
+    /// also finds one that was still on its way into the log.
+    pub(super) fn stop_jobs_of(&mut self, user: &str, role: Role) -> Result<Reply, Refusal> {
+        let is_hers = |spec: &JobSpec| {
+            let own = if spec.program.folders.is_none() { Role::Operator } else { Role::Client };
+            spec.user == user && own == role
+        };
+        let jobs = self.cluster.meta().jobs.iter();
+        let hers = jobs.filter(|(_, record)| record.end.is_none() && is_hers(&record.spec));
+        let hers = Vec::from_iter(hers.map(|(job, _)| *job));
+        let submits =
+            |change: &Change| matches!(change, Change::Submit { spec, .. } if is_hers(spec));
+        if hers.is_empty() && !self.cluster.proposed().any(submits) {
+            self.cluster.discard_audit();
+            return Ok(Reply::Done);
+        }
+        hers.into_iter().for_each(|job| self.fail_job(job, format!("{user} has been revoked")));
+        let why = format!("the jobs of {user} have yet to end");
+        Err(Refusal::unavailable(why, Duration::from_millis(250)))
+    }
+
+    fn fail_job(&mut self, job: JobId, reason: String) {
+        let report = Box::new(self.status(job).map(|it| it.report).unwrap_or_default());
+        let (ending, unix_ms) = (Ending::Failed(reason), self.cluster.unix_ms());
+        self.cluster.propose(
+            Change::End { job, ending, report, unix_ms, provenance: None, profile: None },
+            None,
+        );
     }
 
     fn check_operation(&self, request_id: RequestId, operation: &Operation) -> Result<(), Refusal> {

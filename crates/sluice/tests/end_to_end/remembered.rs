@@ -213,6 +213,20 @@ fn a_restore_does_not_bring_back_a_file_that_had_left_before_her_withdrawal() {
     );
 }
 
+#[test]
+fn a_revoked_users_jobs_fail_unless_she_keeps_a_credential() {
+    let sandbox = shared_with_eve();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.ok("--credential eve.pem submit wordcount data:cohort");
+    sandbox.ok("submit wordcount data:cohort");
+    let has_failed = |job: usize| sandbox.ok("jobs")["jobs"][job - 1]["state"] == "failed";
+    sandbox.ok("credentials issue cluster/credentials --user eve");
+    sandbox.ok(&format!("{REVOKE} --keep-newest"));
+    assert_eq!([1, 2].map(has_failed), [false, false]);
+    sandbox.ok(REVOKE);
+    assert_eq!([1, 2].map(has_failed), [true, false]);
+}
+
 fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {
