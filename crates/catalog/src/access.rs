@@ -178,6 +178,11 @@ impl Caller {
         })
     }
 
+    /// Whether this caller may learn the names of a job's files. A share of the job does not give those.
+    pub fn may_see_input_of(&self, meta: &MetaState, job: JobId) -> bool {
+        self.is_operator || meta.owner(&Resource::Job(job)) == Some(&self.user)
+    }
+
     /// An analyst sees what she did herself, and what others did to what was hers.
     pub fn may_see(&self, entry: &AuditEntry) -> bool {
         self.is_operator || entry.user == self.user || entry.owner.as_ref() == Some(&self.user)

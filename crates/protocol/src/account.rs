@@ -27,7 +27,10 @@ impl crate::JobReport {
             let files = parts.map(|part| &mut part.file).chain(bounds).flatten();
             files.for_each(|file| *file = SOME_FILE.into());
         }
-        let differing = self.differing_files.pop_first().map(|_| (SOME_FILE.into(), String::new()));
+        let differing = self
+            .differing_files
+            .pop_first()
+            .map(|_| (SOME_FILE.into(), format!("the copies of {SOME_FILE} differ")));
         self.differing_files = differing.into_iter().collect();
         self.unproved_copies.fill(SOME_FILE.into());
     }

@@ -21,8 +21,8 @@ use sluice_slots::{Flow, Link, NodeId};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// What a monitor sees in place of a text that may quote a job's input.
-const WITHHELD: &str = "only those who may read the job are told more";
+/// What others see in place of a text that may quote a job's input.
+const WITHHELD: &str = "of those who may read the job, only its owner and operators are told more";
 /// Requests that one session may have waiting.
 const MAX_WAITING: usize = 256;
 /// Requests that all of one analyst's sessions may have waiting.
@@ -101,7 +101,8 @@ impl Leader {
                     return Err(Refusal::unavailable(why, Duration::from_millis(100)));
                 }
                 let mut trace = self.jobs.history(&self.cluster, job);
-                if let Some(trace) = trace.as_mut().filter(|_| !self.may_read(caller, job)) {
+                if let Some(trace) = trace.as_mut().filter(|_| !caller.may_see_input_of(meta, job))
+                {
                     Arc::make_mut(trace).faults.iter_mut().for_each(|it| it.what = WITHHELD.into());
                 }
                 Reply::Trace(Box::new(self.status_for(caller, job)?), trace)
@@ -246,7 +247,7 @@ impl Leader {
             }
             Request::Topic(name) => {
                 let job = meta.topic(caller, &name)?;
-                let (status, is_outdated) = (self.status(job)?, meta.is_outdated(job));
+                let (status, is_outdated) = (self.status_for(caller, job)?, meta.is_outdated(job));
                 let output = meta.topic_output(caller, job, self.jobs.will_fill(job));
                 Reply::Topic(Topic { status, is_outdated, output }.into())
             }
@@ -517,11 +518,13 @@ impl Leader {
     }
 
     /// A monitor is not told why a job waits or has failed, nor its warnings, since those may quote the input.
-    /// Nor is it told of files, whose names may be patients'.
+    /// Nor is it told of files, whose names may be patients'. A share of the job adds only the warnings, which bear on its rows.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
         if !self.may_read(caller, job) {
             status.report.warnings.fill(WITHHELD.into());
+        }
+        if !caller.may_see_input_of(self.cluster.meta(), job) {
             status.report.withhold_files();
             if status.state == JobState::Failed
                 || status.state == JobState::Running && status.message.is_some()

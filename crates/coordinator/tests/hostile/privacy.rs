@@ -221,9 +221,18 @@ fn a_monitor_sees_how_jobs_stand_and_reads_nothing() {
 
 #[test]
 fn a_monitor_is_not_told_the_names_of_a_jobs_files() {
+    no_file_is_named_with_a_share_of(Resource::Group("monitors".into()));
+}
+
+#[test]
+fn a_share_of_a_job_does_not_tell_the_names_of_its_files() {
+    no_file_is_named_with_a_share_of(Resource::Job(JobId(2)));
+}
+
+fn no_file_is_named_with_a_share_of(resource: Resource) {
     let mut scenario = scenario();
-    scenario.ok(OPERATOR, Request::Share(sharing(Resource::Group("monitors".into()), "bob")));
     scenario.ok(ADA, Request::Submit(JobSpec { token: "second".into(), ..reading("genome") }));
+    scenario.ok(OPERATOR, Request::Share(sharing(resource, "bob")));
     let name = || String::from("Garcia.bam");
     let part = TimePart {
         step: Step::default(),
