@@ -4,7 +4,7 @@
 
 **Cause.** The errors of the questions that follow the edit were passed on as the command's own.
 
-**Fix.** They give status 1, and say that the withdrawal is made and that a repeat finishes it.
+**Fix.** They say that the withdrawal is made and that a repeat finishes it. At first they gave status 1, on which scripts give up, as a later independent test showed. An outage now gives status 4.
 
 **Test.** The suites have none. The script that found it was run again.
 

@@ -25,10 +25,8 @@ pub enum Error {
         "the request was sent, but no leader answered ({0}); it may or may not have taken effect"
     )]
     Unanswered(String),
-    /// A right or a label is withdrawn, but too few workers are known to have stored that.
-    #[error(
-        "the withdrawal is made, but a restore or a rollback could still undo it: {0}; repeat the command"
-    )]
+    /// A right or a label is withdrawn, but an outage has kept what follows from being done.
+    #[error("the withdrawal is made, but {0}; repeat the command")]
     Unconfirmed(String),
     /// Something is wrong with a file or a folder on this machine.
     #[error("{0}")]

@@ -185,10 +185,7 @@ async fn revoke(
     files.iter().flatten().filter(|it| is_meant(it)).try_for_each(fs::remove_file)?;
     if let Some(RevokedHolder { role, name, .. }) = dismissed {
         let stopped = client.change(Request::StopJobsOf { user: name, role }).await;
-        ensure!(
-            stopped.is_ok(),
-            "{holder} is revoked, but may still have jobs; repeat the command"
-        );
+        stopped.map_err(|_| Error::Unconfirmed(format!("{holder} may still have jobs")))?;
     }
     client.confirm_withdrawals().await?;
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));

@@ -58,6 +58,7 @@ pub async fn withdraw(
 ) -> Result<Outcome> {
     let (mut done, mut left) =
         (client.withdraw(name, &samples, names_of, registry).await?, Vec::new());
+    let mut is_outage = false;
     for holder in done.outputs.iter_mut().filter(|_| removes_outputs) {
         let output = format!("job-{}", holder.job);
         if holder.running {
@@ -68,7 +69,13 @@ pub async fn withdraw(
                 Err(Error::Refused(Refusal { code: RefusalCode::NotFound, .. })) => {
                     holder.removed = true
                 }
-                Err(error) => left.push(format!("{output} ({error})")),
+                Err(error) => {
+                    is_outage |= match &error {
+                        Error::Refused(refusal) => refusal.code.is_temporary(),
+                        error => matches!(error, Error::Unreachable(_) | Error::Unanswered(_)),
+                    };
+                    left.push(format!("{output} ({error})"))
+                }
             }
         } else if holder.lost {
             left.push(format!("{output} (it cannot be read; wait for its workers or remove it)"));
@@ -88,13 +95,12 @@ pub async fn withdraw(
     );
     let outcome = Outcome::new(&done, describe(name, &samples, &done, removes_outputs))
         .with("withdrawn", samples);
+    let rest = format!("these were not removed: {}", left.join("; "));
     Ok(match left.is_empty() {
         true if let Err(error) = client.confirm_withdrawals().await => outcome.failing(error),
         true => outcome,
-        false => {
-            let left = left.join("; ");
-            outcome.failing(anyhow!("the withdrawal is made, but these were not removed: {left}"))
-        }
+        false if is_outage => outcome.failing(Error::Unconfirmed(rest)),
+        false => outcome.failing(anyhow!("the withdrawal is made, but {rest}")),
     })
 }
 

@@ -324,14 +324,16 @@ impl Client {
             Ok(done)
         };
         // Other kinds of error say that nothing has changed.
-        traced.await.map_err(|error| {
-            let why = match error {
-                Error::Unreachable(_) => "the cluster cannot be reached".into(),
-                error => error.to_string(),
-            };
-            Error::Local(format!(
-                "the withdrawal is made, but its outputs were not traced ({why}); repeat the command"
-            ))
+        let untraced = |why: &str| format!("its outputs were not traced ({why})");
+        traced.await.map_err(|error| match error {
+            Error::Unreachable(_) => Error::Unconfirmed(untraced("the cluster cannot be reached")),
+            Error::Refused(refusal) if refusal.code.is_temporary() => {
+                Error::Unconfirmed(untraced(&refusal.reason))
+            }
+            error => Error::Local(format!(
+                "the withdrawal is made, but {}",
+                untraced(&error.to_string())
+            )),
         })
     }
 

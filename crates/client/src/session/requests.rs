@@ -66,7 +66,7 @@ impl Client {
                 crate::Error::Unreachable(_) => "the cluster cannot be reached".into(),
                 error => error.to_string(),
             };
-            crate::Error::Unconfirmed(why)
+            crate::Error::Unconfirmed(format!("a restore or a rollback could still undo it: {why}"))
         })
     }
 
