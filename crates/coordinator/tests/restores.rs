@@ -286,3 +286,37 @@ fn a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down() 
     let lost = vec![Event::Closed(SessionId(0)), joining(1, "old")];
     assert!(misses_old_after_a_rollback(&[], lost, 2), "its files are left out");
 }
+
+/// The log knows only the worker `old`. While that is down, two others join and store a revocation.
+#[test]
+#[should_panic = "a confirmed revocation is undone"]
+fn a_revocation_outlasts_a_rollback_that_also_loses_most_of_the_roster() {
+    let mut meta = MetaState::default();
+    [Change::Found(1), Change::RegisterWorker("old".into())].iter().for_each(|it| meta.apply(it));
+    let now = Time(0);
+    let lead = |term, meta| {
+        let (settings, policies, seed) = Default::default();
+        Leader::new(LeaderInit { term, meta, settings, policies, seed, now, unix_ms: 0 })
+    };
+    let (lost, operator) = (&mut lead(1, meta.clone()), SessionId(9));
+    let eve = Credential { serial: Serial(1), role: Role::Client, name: "eve".into() };
+    let history = [
+        joining(2, "b"),
+        joining(3, "c"),
+        Event::Opened(operator, hello("root", "desk", None), Role::Operator),
+        Event::Received(operator, ToLeader::Request(1, Request::Revoke(vec![eve], None))),
+        Event::Received(operator, ToLeader::Request(2, Request::StoreMemos)),
+        Event::Received(SessionId(2), ToLeader::MemosStored(1)),
+        Event::Received(SessionId(3), ToLeader::MemosStored(1)),
+        Event::Tick,
+    ];
+    let confirmation = Command::Send(operator, FromLeader::Reply(2, Ok(Reply::Done)));
+    let is_confirmed =
+        history.into_iter().any(|event| happen(lost, now, event).contains(&confirmation));
+
+    meta.apply(&meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap());
+    let leader = &mut lead(2, meta);
+    happen(leader, now, joining(0, "old"));
+    let is_undone = is_served(leader, now, Role::Client, Request::Datasets);
+    assert!(!(is_confirmed && is_undone), "a confirmed revocation is undone");
+}

@@ -5,6 +5,7 @@ use crate::samples::{columns, three_files, write_file};
 use crate::sandbox::{Sandbox, VARIANTS, until};
 use serde_json::{Value, json};
 use sluice::local_cluster::Signal;
+use sluice_client::{Client, Contact};
 
 /// The sheet says that the tubes of S1 and S2 were swapped. Returns the command that counts them without it.
 fn swapped() -> (Sandbox, String) {
@@ -218,4 +219,19 @@ fn a_job_from_before_the_upgrade_may_have_had_a_sheet_until_that_is_settled() {
     sandbox.fails("data withdraw cohort S002", "job 1 may have renamed them");
     assert_eq!(dropped(&sandbox, &format!("S003 --names-of {trial}")), json!([]));
     assert_eq!(dropped(&sandbox, "S002"), json!(["S002.bam"]));
+}
+
+#[tokio::test]
+#[should_panic = "the sheet is shared"]
+async fn a_share_of_some_samples_does_not_name_the_others() {
+    let (sandbox, run) = swapped();
+    sandbox.ok(&format!("{run} --sample-sheet sheet --samples S1"));
+    sandbox.ok("credentials issue cluster/credentials --user bob");
+    sandbox.ok("share job-1 bob");
+    let mut contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    contact.credential = Some(sandbox.path("cluster/credentials/client-bob.pem"));
+    let (_, program) = Client::new(&contact).unwrap().dataset("job-1").await.unwrap();
+    let options: sluice_variants::Variants =
+        serde_json::from_str(&program.unwrap().options).unwrap();
+    assert!(!format!("{options:?}").contains("four.sam"), "the sheet is shared");
 }
