@@ -64,6 +64,7 @@ impl Failure {
             | Failure::Retryable(why)
             | Failure::Disk(why)
             | Failure::Unreadable(why)
+            | Failure::Deleted(why)
             | Failure::Outage(why)
             | Failure::Damaged(why)
             | Failure::OtherFile(why)

@@ -516,6 +516,9 @@ pub enum Failure {
     /// A reduce has found that what a stage map took to be [exclusive](crate::Exclusive) was not.
     #[error("another worker has records that a stage's map took to be its own")]
     NotExclusive,
+    /// This worker's copy of an adopted file has been deleted: its folder is there, and has other files.
+    #[error("{0}")]
+    Deleted(String),
 }
 
 /// Whose fault a [`Failure`] is.
@@ -538,7 +541,7 @@ impl Failure {
         match self {
             Input(_) | Fatal(_) | Retryable(_) | NotShared(_) | OtherFile(_) => Blame::Job,
             Disk(_) | LostBlob(_) | LostSegment(_) | LacksFile(..) | Damaged(_) => Blame::Machine,
-            Unreadable(_) | Outage(_) | OutsideRoots(_) => Blame::Storage,
+            Unreadable(_) | Outage(_) | OutsideRoots(_) | Deleted(_) => Blame::Storage,
             UncertainBoundary(_) | Indivisible | NotLocal(_) | Touched(_) | NotExclusive => {
                 Blame::Nobody
             }

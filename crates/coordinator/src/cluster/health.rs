@@ -270,7 +270,11 @@ impl Cluster {
                 self.send(worker, FromLeader::AskAbout(*blob));
                 self.replace_damaged(*blob);
             }
-            Failure::Input(_) | Failure::Fatal(_) | Failure::Unreadable(_) | Failure::Outage(_) => {
+            Failure::Input(_)
+            | Failure::Fatal(_)
+            | Failure::Unreadable(_)
+            | Failure::Deleted(_)
+            | Failure::Outage(_) => {
                 self.doubt_copies(worker);
                 return false;
             }

@@ -152,6 +152,18 @@ impl Mounts {
             .or_else(|| bare().map(|folder| format!("the folder {} is empty", folder.display())))
             .map_or(failure, |why| Failure::Outage(format!("{file} is not there, and {why}")))
     }
+
+    /// Tells an adopted file that has been deleted from one that may be back with its folder or its disk.
+    pub fn tell_if_deleted(&self, host: &Host, file: &str, failure: Failure) -> Failure {
+        let path = Path::new(file);
+        let has_neighbours = || path.parent().is_some_and(|folder| !is_empty(folder));
+        match self.excuse(host, file, failure.clone()) {
+            Failure::Unreadable(why) if is_removed(path) && has_neighbours() => {
+                Failure::Deleted(why)
+            }
+            _ => failure,
+        }
+    }
 }
 
 fn roots(host: &Host) -> impl Iterator<Item = &Path> {

@@ -57,6 +57,9 @@ impl Input {
             (Ok(host), failure) => worker.mounts.excuse(&host, &listed.path, failure),
             (Err(_), failure) => failure,
         };
+        let tell_if_deleted = |listed: &PlainFile, failure| {
+            worker.mounts.tell_if_deleted(&worker.host, &listed.path, failure)
+        };
         let backing = match source {
             Source::Plain(listed, hash) => {
                 let (host, slots) = (host()?, &worker.storage_slots);
@@ -74,20 +77,27 @@ impl Input {
                 };
                 opened.map_err(|failure| excuse(listed, failure))?
             }
-            Source::Adopted(listed, hash) => Backing::Plain(match hash {
-                Some(hash) => {
-                    Plain::open_adopted(&host_with(listed)?, &worker.hashes, listed, bytes, *hash)
-                        .inspect_err(|_| crate::files::findings::suspect(&listed.path))?
+            Source::Adopted(listed, hash) => Backing::Plain(
+                match hash {
+                    Some(hash) => Plain::open_adopted(
+                        &host_with(listed)?,
+                        &worker.hashes,
+                        listed,
+                        bytes,
+                        *hash,
+                    )
+                    .inspect_err(|_| crate::files::findings::suspect(&listed.path)),
+                    None => Plain::open(&host_with(listed)?, listed, bytes),
                 }
-                None => Plain::open(&host_with(listed)?, listed, bytes)?,
-            }),
+                .map_err(|failure| tell_if_deleted(listed, failure))?,
+            ),
             Source::Unproved(listed) => {
                 let opened =
                     Plain::open_unproved(&host_with(listed)?, &worker.hashes, listed, bytes);
                 if let Err(Failure::Touched(_)) = opened {
                     unproved::report_hash(worker, listed, &drop)?;
                 }
-                Backing::Plain(opened?)
+                Backing::Plain(opened.map_err(|failure| tell_if_deleted(listed, failure))?)
             }
             Source::Blobs(blobs) => {
                 let mut extents = Vec::new();

@@ -161,7 +161,7 @@ impl MapStage {
                     self.checks.repeat(file);
                 }
                 Failure::Fatal(reason) => cx.job.fail(reason),
-                Failure::Unreadable(_) | Failure::OutsideRoots(_) => {
+                Failure::Unreadable(_) | Failure::Deleted(_) | Failure::OutsideRoots(_) => {
                     cx.trace_fault(worker, &failure);
                     self.cannot_read(cx, file, worker, &failure);
                     cx.setback(Need::Map, worker, &failure);

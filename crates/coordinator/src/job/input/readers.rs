@@ -5,6 +5,8 @@
 //! ever read, and that every worker is refused. To find that out, all are asked to check such a file.
 //! Most workers will do for a file that is missing, but each has roots of its own, and speaks only for those.
 //!
+//! Nor is an adopted file waited for if all of its holders are up, and say that it has been deleted.
+//!
 //! Under a partition the job's [crew](crate::job::crew) has to include a worker that can read each
 //! file. So while none of the crew is known to, the others are asked to check it too. Likewise a draining
 //! worker is asked about the files that no other is known to read, and maps those that it can.
@@ -30,6 +32,8 @@ pub(super) struct Readers {
     outside: BTreeMap<NodeId, BTreeSet<String>>,
     /// The copies of adopted files that could not be read.
     pauses: BTreeMap<(u32, NodeId), Backoff>,
+    /// Those of them that were last found deleted, each with the beginning of the session that said so.
+    deleted: BTreeMap<(u32, NodeId), Option<Time>>,
     /// What a worker last said of a file whose content it found bad.
     pub complaint: Option<String>,
     /// The same for each file of which another copy is tried.
@@ -48,6 +52,7 @@ impl Readers {
     pub fn has_read(&mut self, file: u32, worker: NodeId) {
         self.read.insert(file);
         self.refused.remove(&file);
+        self.deleted.remove(&(file, worker));
         self.note_verdict(file, worker, true);
     }
 
@@ -264,6 +269,11 @@ impl MapStage {
         let (now, readers) = (cx.now(), &mut self.readers);
         if !matches!(self.locality.file(file).location, Location::Shared(_)) {
             readers.pauses.entry((file, worker)).or_default().fail(now);
+            let holder = &cx.cluster.workers()[worker];
+            match matches!(why, Failure::Deleted(_)) && now >= holder.mounts_due {
+                true => readers.deleted.insert((file, worker), holder.since),
+                false => readers.deleted.remove(&(file, worker)),
+            };
             if self.locality.set_readable(file, worker, false) {
                 self.checks.relist();
                 self.shares.invalidate();
@@ -289,6 +299,31 @@ impl MapStage {
             refused.barred.extend(is_barred.then_some(worker));
             refused.reason = why.to_string();
         }
+    }
+
+    /// Whether an adopted file has been deleted, and no worker that could still bring a good copy is away.
+    pub(super) fn is_gone(&self, cx: &Context, file: u32) -> bool {
+        let (workers, meta) = (cx.cluster.workers(), cx.cluster.meta());
+        let lacks_it = |id: NodeId| {
+            workers[id].up && self.readers.deleted.get(&(file, id)) == Some(&workers[id].since)
+        };
+        let is_forgotten =
+            |id: NodeId| !workers[id].up && !meta.workers.contains(&workers[id].name);
+        let has_had_time = |name: &String| {
+            workers
+                .find(name)
+                .is_some_and(|id| workers[id].up && cx.now() >= workers[id].mounts_due)
+        };
+        let may_have_unknown_copies = || {
+            meta.stand_ins.of(self.locality.file(file)).is_some()
+                || sluice_catalog::dataset_names(&cx.job.spec.inputs)
+                    .flat_map(|name| meta.entry(name))
+                    .any(|entry| entry.adoption.is_some() || !entry.searches.is_empty())
+        };
+        self.locality.possible_holders(file).any(lacks_it)
+            && self.locality.possible_holders(file).all(|id| lacks_it(id) || is_forgotten(id))
+            && meta.growing_input(&cx.job.spec).is_none()
+            && (!may_have_unknown_copies() || meta.workers.iter().all(has_had_time))
     }
 
     /// Ends the pauses that are over, and notes if no worker is left that is trusted with the input.
