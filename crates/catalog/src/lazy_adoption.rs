@@ -245,8 +245,10 @@ fn judge_rewritten(file: &mut DataFile) {
 
 impl MetaState {
     pub(super) fn check_step(&self, step: &AdoptionStep) -> Result<(), Refusal> {
-        let AdoptionStep::Begin { name, token, adoption, .. } = step else { return Ok(()) };
-        let Some(entry) = self.added_by(name, token)? else { return Ok(()) };
+        let AdoptionStep::Begin { name, owner, token, adoption } = step else { return Ok(()) };
+        let Some(entry) = self.added_by(name, token)? else {
+            return self.receipts.check_new_dataset((name, owner), token, true);
+        };
         let is_same = |it: &LazyAdoption| {
             it.edited.is_some()
                 || (&it.folder, &it.options) == (&adoption.folder, &adoption.options)

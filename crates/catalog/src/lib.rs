@@ -648,7 +648,9 @@ impl MetaState {
                 let attachments = &spec.program.attachments;
                 attachments.iter().try_for_each(|it| self.attachment_block(it).map(drop))
             }
-            Change::Add { dataset, token, .. } => match self.added_by(&dataset.name, token)? {
+            Change::Add { dataset, owner, token, .. } => match self
+                .added_by(&dataset.name, token)?
+            {
                 Some(entry)
                     if entry.first_files() != dataset_identity(dataset)
                         || entry.dataset.copies.confirmed_at() != dataset.copies.confirmed_at()
@@ -656,7 +658,8 @@ impl MetaState {
                 {
                     Err(entry.token_conflict())
                 }
-                _ => Ok(()),
+                Some(_) => Ok(()),
+                None => self.receipts.check_new_dataset((&dataset.name, owner), token, true),
             },
             Change::Remove(name) | Change::Expire(name)
                 if let Some(user) = self.attachments_in_use().get(name.as_str()) =>
@@ -1006,6 +1009,9 @@ impl MetaState {
         let entry = self.datasets.remove(name)?;
         self.access.forget(&Resource::Dataset(name.into()));
         self.receipts.note_removed(&entry);
+        if !self.replays(6) {
+            self.receipts.retire_token(&entry);
+        }
         (!self.take_out_of_stores(name, fate)).then_some(entry)
     }
 

@@ -59,6 +59,9 @@ pub struct Receipts {
     pub(super) jobs: Ledger<(ContentHash, JobId)>,
     /// These outlast their data sets, and are kept under the data sets' owners.
     pub(super) edits: Ledger<MadeEdit>,
+    /// For each data set that is gone, the hash of its name and of the token that made it.
+    #[serde(with = "encoding::since::Field::<7>")]
+    pub(super) removed: Ledger<ContentId>,
 }
 
 /// An edit as it was asked for.
@@ -192,6 +195,34 @@ impl Receipts {
     pub fn check_new_edit(&self, entry: &Entry, token: &str, is_own: bool) -> Result<(), Refusal> {
         let key = (hash_of(&entry.dataset.name), hash_of(&token));
         self.edits.check_new(&entry.owner, hash_of(&key).id(), is_own, "an edit")
+    }
+
+    /// Refuses a token that has made a data set of this name which is gone. To make that again would undo its
+    /// removal, and to call it done would say that the files are stored.
+    pub fn check_new_dataset(
+        &self,
+        (name, owner): (&str, &str),
+        token: &str,
+        is_own: bool,
+    ) -> Result<(), Refusal> {
+        let key = hash_of(&(name, token)).id();
+        if self.removed.of(owner).any(|removed| *removed == key) {
+            return Err(Refusal::conflict(format!(
+                "this token has already made a data set called {name}, which was then removed; if \
+                 you mean to make it again, use a new token"
+            )));
+        }
+        self.removed.check_new(owner, key, is_own, "a data set")
+    }
+
+    /// Keeps the token of a data set that is gone. An attachment is rightly uploaded again when a job needs it.
+    pub(super) fn retire_token(&mut self, Entry { dataset, owner, origin, .. }: &Entry) {
+        if let super::Origin::Client { token } = origin
+            && !token.is_empty()
+            && !Attachment::is_dataset(&dataset.name)
+        {
+            self.removed.add(owner, hash_of(&(&dataset.name, token)).id(), 1, |key| Some(*key));
+        }
     }
 
     pub fn note_removed(&mut self, entry: &Entry) {

@@ -19,7 +19,12 @@ impl Migrate for Receipts {
 
     fn migrate(self) -> Self::Live {
         let Receipts { commands, jobs, edits } = self;
-        Self::Live { commands: commands.migrate(), jobs: jobs.migrate(), edits: edits.migrate() }
+        Self::Live {
+            commands: commands.migrate(),
+            jobs: jobs.migrate(),
+            edits: edits.migrate(),
+            removed: Default::default(),
+        }
     }
 }
 

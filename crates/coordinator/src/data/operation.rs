@@ -179,6 +179,15 @@ impl Target {
         }
     }
 
+    /// Refuses the token of a data set that has been removed, before anything is sent or hashed in vain.
+    pub fn check_token(&self, cluster: &Cluster, id: RequestId) -> Result<(), Refusal> {
+        let (meta, is_own) = (cluster.meta(), cluster.is_own_token(id, &self.token));
+        if meta.datasets.contains_key(&self.name) || Attachment::is_dataset(&self.name) {
+            return Ok(());
+        }
+        meta.receipts.check_new_dataset((&self.name, &self.owner), &self.token, is_own)
+    }
+
     /// The data set, if this is an edit that has been made already.
     pub fn edited_before<'a>(
         &self,

@@ -180,6 +180,7 @@ impl Leader {
                 } else {
                     Target { copies, ..new_dataset(name, &user, token)? }
                 };
+                dataset.check_token(&self.cluster, request_id)?;
                 self.cluster.check_footprint(request_id.0, size_of(&files), false)?;
                 // The user's own blocks count twice, so that one user cannot use up the allowance.
                 let all = self.operations.values().chain(self.operations_of(&user));
@@ -202,6 +203,7 @@ impl Leader {
                     None if Attachment::is_dataset(&name) => return Err(bad_name(&name)),
                     None => new_dataset(name, &user, token)?,
                 };
+                dataset.check_token(&self.cluster, request_id)?;
                 self.cluster.check_footprint(request_id.0, size_of(&options), false)?;
                 let adoption = Adoption::new(dataset, folder, options);
                 return self.start_operation(request_id, &user, Operation::Adoption(adoption));

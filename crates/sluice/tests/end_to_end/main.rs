@@ -19,6 +19,7 @@ mod first_night;
 mod first_year;
 mod formats;
 mod full_schedulers;
+mod gone_for_good;
 mod greed;
 mod http_api;
 mod inputs;
