@@ -290,3 +290,25 @@ fn processor_time() -> Duration {
     let user_ticks = figures.rsplit_once(')').unwrap().1.split(' ').nth(12).unwrap();
     Duration::from_millis(10 * user_ticks.parse::<u64>().unwrap())
 }
+
+#[test]
+fn a_loan_that_keeps_being_preempted_gets_long_enough_in_the_end() {
+    let mut scenario = Scenario::new(1, &["ann", "bo"]);
+    scenario.borrow(0, 0, "far");
+    let (mut latest, mut held_s, mut turns_of_bo) = (0, 0, 0);
+    for second in 0..600 {
+        scenario.borrow(1, second, "elsewhere");
+        scenario.pretend(|borrower| borrower == 0);
+        while scenario.holders().last() == Some(&1) {
+            scenario.finish(scenario.granted.len() - 1);
+            turns_of_bo += 1;
+        }
+        let is_same = std::mem::replace(&mut latest, scenario.granted.len()) == latest;
+        held_s = if is_same { held_s + 1 } else { 0 };
+        assert!(scenario.denied.is_empty(), "denied after {second} s");
+        if held_s == 60 {
+            return assert!(turns_of_bo >= 4, "bo had {turns_of_bo} turns in between");
+        }
+    }
+    panic!("it never had a minute");
+}

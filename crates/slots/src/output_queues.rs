@@ -77,6 +77,7 @@ impl OutputQueues {
                 failures: 0,
                 resume: None,
                 restarts: Default::default(),
+                preemptions: 0,
             }),
         }
     }

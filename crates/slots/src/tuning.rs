@@ -24,6 +24,10 @@ pub(crate) const MAX_RETURNED_UPLOADS: usize = 1 << 16;
 pub(crate) const WORKER_QUEUE_HOLD: Duration = Duration::from_secs(120);
 /// A pair that could not even connect is left alone for this long.
 pub(crate) const CONNECT_BACKOFF: Duration = Duration::from_millis(250);
+/// A client's dead route is left alone for this long, so that its tries leave both ports mostly free.
+pub(crate) const DEAD_ROUTE_PAUSE: Duration = Duration::from_secs(5);
+/// It is avoided for this long, unless a transfer gets through. To find it dead again takes three tries.
+pub(crate) const DEAD_ROUTE_LASTS: Duration = Duration::from_secs(600);
 /// A disk that holds a transfer still for longer than this is failing, and not merely slow.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 /// A disk holds a transfer up if, for this long, it gives or takes less than one part in so many of
@@ -85,7 +89,9 @@ pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) const SPARE_INTAKE: f64 = 2.0;
 /// How long a loan may keep a slot or a port that another user needs.
 pub(crate) const LOAN_TURN: Duration = Duration::from_secs(5);
-/// How long a stand-in or a third copy may. It is more than a batch of small blobs takes.
+/// That doubles with each preemption, up to 640 s, in which 100 Mbit/s carry 8 GB.
+pub(crate) const MAX_LOAN_TURN_DOUBLINGS: u32 = 7;
+/// How long a stand-in or a third copy may keep them. It is more than a batch of small blobs takes.
 pub(crate) const COPY_TURN: Duration = Duration::from_secs(2);
 /// How long a job's transfers may leave repair without any slot.
 pub(crate) const REPAIR_PATIENCE: Duration = Duration::from_secs(5);

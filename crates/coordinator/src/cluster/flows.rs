@@ -81,6 +81,26 @@ impl Cluster {
         self.table.withdraw(flow, end, wanted);
     }
 
+    /// When the route between a request's client and a worker last failed, if it is dead. The least
+    /// of these marks the worker to try next.
+    pub fn found_dead(&self, request_id: RequestId, worker: NodeId) -> Option<Time> {
+        self.table.found_dead(request_id.flow(), self.sessions.get(request_id.0)?.port, worker)
+    }
+
+    /// Whether known cuts part a blob's holder from every worker on which a further copy would count.
+    pub fn is_cut_off_from_targets(&self, from: NodeId, holders: &[NodeId], bytes: u64) -> bool {
+        let (workers, now) = (&self.workers, self.now);
+        if workers.cut_off_from(now, from).next().is_none() {
+            return false;
+        }
+        let spread = self.spread_of_staying(holders);
+        !workers.schedulable(now).any(|(to, target)| {
+            target.free_bytes > bytes
+                && spread.would_gain_from(target.port)
+                && !workers.are_cut_off(now, from, to)
+        })
+    }
+
     /// Of these holders, one that is up to send to `to`; one that can reach it, if possible, and
     /// then one whose route is fast and takes no trunk.
     pub fn choose_sender(&mut self, holders: &[NodeId], to: NodeId) -> Option<NodeId> {

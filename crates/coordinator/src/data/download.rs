@@ -46,7 +46,11 @@ impl Download {
                     "the data set was removed or edited while it was being fetched",
                 )));
             };
-            let holders = cluster.replicas().holders(blob).to_vec();
+            let mut holders = cluster.replicas().holders(blob).to_vec();
+            holders.retain(|holder| cluster.workers()[*holder].up);
+            let found_dead = |holder: &_| cluster.found_dead(request_id, *holder);
+            let least = holders.iter().map(found_dead).min();
+            holders.retain(|holder| Some(found_dead(holder)) == least);
             match cluster.choose_sender(&holders, request_id.0) {
                 Some(from) => {
                     cluster.want(request_id.flow(), Purpose::Download, from, request_id.0, item);

@@ -9,6 +9,7 @@ use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
 use sluice_catalog::{Change, PendingUpload, hash_of};
 use sluice_protocol::*;
+use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -241,21 +242,19 @@ impl Upload {
         let mut holders = cluster.replicas().holders(block.blob).to_vec();
         holders.retain(|holder| !cluster.workers().is_out_of_reach(cluster.now(), *holder));
         let is_sound = |cluster: &Cluster, worker| {
-            !cluster.workers()[worker].sends_slowly() && !cluster.is_stalled(worker)
+            !cluster.workers()[worker].sends_slowly()
+                && !cluster.is_stalled(worker)
+                && !cluster.is_cut_off_from_targets(worker, &holders, item.bytes())
         };
-        // The client sends a block again rather than wait for a bad disk to copy it.
+        // The client sends a block again rather than wait for a bad disk to copy it, or for a cut to heal.
         let can_copy = holders.iter().any(|holder| is_sound(cluster, *holder))
             || (!holders.is_empty() && cluster.replicas().is_copying(block.blob));
         // Repair would leave a data set's blob to this copy, which ends if the client leaves.
         if can_copy && !has_copies && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
-        let Some(target) = cluster.choose_target(
-            request_id.flow(),
-            Purpose::Upload,
-            (block.blob, item.bytes()),
-            &holders,
-        ) else {
+        let Some(target) = choose_target(cluster, request_id, (block.blob, item.bytes()), &holders)
+        else {
             return has_copies;
         };
         cluster.want(request_id.flow(), Purpose::Upload, request_id.0, target, item);
@@ -283,6 +282,24 @@ impl Upload {
             })
             .collect()
     }
+}
+
+/// A worker to which the client is to send a blob; if possible, one that it reaches. Each choice counts as
+/// load on its worker, so asking again goes round the candidates.
+fn choose_target(
+    cluster: &mut Cluster,
+    request_id: RequestId,
+    blob: (BlobId, u64),
+    holders: &[NodeId],
+) -> Option<NodeId> {
+    let mut target = None;
+    for _ in 0..cluster.workers().len() {
+        target = cluster.choose_target(request_id.flow(), Purpose::Upload, blob, holders);
+        if cluster.found_dead(request_id, target?).is_none() {
+            break;
+        }
+    }
+    target
 }
 
 /// The blocks in which the data set of an edit has some of these files, by the files' indexes.

@@ -232,3 +232,55 @@ fn a_split_is_raced_again_though_both_of_the_only_two_workers_have_a_hung_try() 
         world.commits_within(ms(3_600_000), client, &format!("seed {seed}"));
     }
 }
+
+#[test]
+fn an_upload_ends_though_a_rack_is_cut_off_from_the_others() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        for node in 0..WORKERS {
+            world.restart(node, ms(100));
+            world.worker(node).rack = Some(format!("r{}", node / 3));
+        }
+        world.run(ms(10_000), |_| false);
+        world.cut_for_good(WORKERS, |a, b| a / 3 != b / 3 && (a < 3 || seed % 2 == 0));
+        let uploader = world.add_client("ada", put("reads"));
+        assert!(world.answers_within(ms(120_000), &[uploader]), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_client_that_cannot_reach_the_fastest_worker_uses_the_others() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        for node in 1..WORKERS {
+            world.restart(node, ms(100));
+            world.worker(node).port_rate = Some(312_500);
+        }
+        world.run(ms(10_000), |_| false);
+        let downloader = downloader(&mut world);
+        world.block_permanently(downloader, 0..1);
+        assert_eq!(world.refusal(downloader), None, "seed {seed}");
+    }
+}
+
+/// Her other commands keep asking for data, from a machine that reaches no worker or all but one.
+#[test]
+fn tries_over_a_clients_dead_routes_do_not_hold_up_her_job() {
+    for (seed, unreached) in (0..10).zip([1, WORKERS].into_iter().cycle()) {
+        let mut world = cluster(seed);
+        let small = crate::client::put("reads", vec![("f0".into(), 800)], 100);
+        let uploader = world.add_client("ada", small);
+        assert_eq!(world.refusal(uploader), None);
+        for turn in 0..100 {
+            world.after(ms(1000) * turn, move |world| {
+                let script = [Request::Dataset("reads".into())];
+                let node = world.add(Node::client("ada", "laptop", Client::new(script)));
+                world.block_permanently(node, 0..unreached);
+                world.start(node);
+            });
+        }
+        world.run(ms(50_000), |_| false);
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(30_000), client, &format!("seed {seed}"));
+    }
+}

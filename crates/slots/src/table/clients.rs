@@ -39,12 +39,24 @@ impl SlotTable {
         }
     }
 
+    /// Ends a loan's turn. Its borrower may have to begin again at the first byte, so the next is twice as long.
+    pub(super) fn preempt(&mut self, now: Time, id: TransferId) {
+        let Some(Transfer { batch, .. }) = self.transfers.get_mut(&id) else { return };
+        let was_longest = batch.preemptions == MAX_LOAN_TURN_DOUBLINGS;
+        batch.preemptions += u32::from(!was_longest);
+        tracing::info!(%id, "a loan was preempted for another user");
+        self.time_ports(id, None);
+        self.try_again(now, id, was_longest, None);
+    }
+
     /// The loans that have had their turn, and hold what another user needs: one of its ports, or
     /// more than an equal share of a full trunk.
     pub(super) fn loans_to_preempt(&self, now: Time) -> Vec<TransferId> {
         let is_granted = |it: &Transfer| matches!(it.phase, Phase::Granted { .. });
         let overdue = self.select(|it| {
-            it.batch.route.purpose == Purpose::Loan && is_granted(it) && now - it.since > LOAN_TURN
+            it.batch.route.purpose == Purpose::Loan
+                && is_granted(it)
+                && now - it.since > LOAN_TURN * (1 << it.batch.preemptions)
         });
         if overdue.is_empty() {
             return overdue;

@@ -34,11 +34,13 @@ impl SlotTable {
         let mut batch = self.end_try(now, id);
         let is_excused = !is_at_fault || (client_disk.is_some() && resume.is_some());
         batch.failures = if has_advanced { 0 } else { batch.failures + u32::from(!is_excused) };
+        let is_dead =
+            !has_advanced && !is_excused && slow_disk.is_none() && self.note_failed_try(now, route);
         let outcome = match (client_disk, slow_disk) {
             (Some(client), _) if resume.is_some_and(|it| it.still > DISK_TIMEOUT) => {
                 Outcome::Failed(client, hung_disk())
             }
-            _ if batch.failures < MAX_TRANSFER_TRIES => {
+            _ if batch.failures < MAX_TRANSFER_TRIES && !is_dead => {
                 if resume.is_some() {
                     self.suspended.insert(id, route);
                     self.actions.push_back(Action::Suspend(id, route));
