@@ -1,7 +1,8 @@
 //! From packets to transfers. No I/O and no clock.
 //!
 //! A *transfer* is a burst of new payload in one direction of one TCP connection on a data port,
-//! with no gap longer than ten full packets take on the slower port. Payload is *new* if those
+//! with no gap longer than ten full packets take on the slower port, and no receipt and call within it.
+//! Payload is *new* if those
 //! sequence numbers have not left the core before, so resending what the core dropped counts, and
 //! resending what it passed does not. [Requests and handshakes](super::requests) are left out, and
 //! their bytes are reported.
@@ -49,13 +50,18 @@ struct Connection {
     /// From its lower end, and from its higher one.
     directions: [Option<Direction>; 2],
     dialogue: Dialogue,
+    /// Its last clear-to-send, as the download that this may turn out to be.
+    cleared: Option<Transfer>,
     /// When it last had a packet.
     last_ns: u64,
 }
 
 impl Connection {
     fn transfers(&self) -> impl Iterator<Item = Transfer> + use<> {
-        self.directions.each_ref().map(|it| it.as_ref()?.transfer).into_iter().flatten()
+        let download =
+            self.cleared.filter(|_| matches!(self.dialogue, Dialogue::OneByteDownloaded));
+        let latest = self.directions.each_ref().map(|it| it.as_ref()?.transfer);
+        latest.into_iter().flatten().map(move |transfer| download.unwrap_or(transfer))
     }
 }
 
@@ -173,6 +179,14 @@ impl Count {
             self.totals.left_out_bytes += new_bytes;
             self.totals.hand_offs += u64::from(payload == Payload::ClearToSend);
         }
+        match payload {
+            Payload::Call => self.ended.extend(direction.transfer.take()),
+            Payload::ClearToSend => {
+                connection.cleared =
+                    Some(Transfer { bytes: requests::CLEAR_TO_SEND_BYTES, ..opening })
+            }
+            Payload::Data | Payload::Request => {}
+        }
     }
 
     pub fn totals(&self) -> Totals {
@@ -256,6 +270,45 @@ mod tests {
         assert_eq!((totals.left_out_bytes, totals.hand_offs), (304, 2));
         assert_eq!(count_dialogue(&[60, -67, 500, -20]).0, [500]);
         assert_eq!(count_dialogue(&[60, -48, -48, 20]).0, [48], "a download");
+    }
+
+    #[test]
+    fn a_download_of_one_byte_is_a_transfer_and_its_receipt_is_none() {
+        assert_eq!(count_dialogue(&[60, -48, -19, 20]).0, [19]);
+        assert_eq!(count_dialogue(&[60, -67, 20]).0, [19]);
+        // Chained transfers the other way begin alike.
+        assert_eq!(count_dialogue(&[60, -48, -19, 20, -20]).0, [20]);
+        assert_eq!(count_dialogue(&[60, -48, -19, 20, 500]).0, [20, 500]);
+        assert_eq!(count_dialogue(&[60, -48, 500, -20, 26, -19, 20]).0, [500, 20]);
+    }
+
+    /// The peak of packets of (worker, payload), 1 ms apart, on those workers' connections to another.
+    fn peak(packets: &[(u32, i32)]) -> u32 {
+        let shape = Arc::new(Shape::new(3, 1, FULL_PACKET_BYTES * 1000));
+        let mut count = Count::new(vec![crate::DATA_PORT..=crate::DATA_PORT], shape.clone());
+        let mut sent = FxHashMap::<_, u32>::default();
+        for (at_ms, &(worker, bytes)) in (0..).zip(packets) {
+            let caller = SocketAddrV4::new(Node::Worker(worker as _).address(), 40000);
+            let callee = SocketAddrV4::new(Node::Worker(2).address(), crate::DATA_PORT);
+            let (from, to) = if bytes < 0 { (callee, caller) } else { (caller, callee) };
+            let (sent, payload_bytes) = (sent.entry((from, to)).or_default(), bytes.unsigned_abs());
+            let tcp = Some(Tcp { from, to, sequence: *sent, syn: false, payload_bytes });
+            *sent += payload_bytes;
+            count.see(&Packet { at_ns: at_ms * 1_000_000, wire_bytes: 0, headers: &[], tcp });
+        }
+        super::super::timeline::summarize(&count.transfers(), &shape).peak_unweighted as _
+    }
+
+    #[test]
+    fn transfers_that_take_turns_on_kept_connections_do_not_overlap_and_others_do() {
+        let peak_of = |rest: &[_]| peak(&[&[(0, 60), (0, -48), (1, 60), (1, -48)], rest].concat());
+        let (first, other) = ((0, 900), (1, 900));
+        assert_eq!(peak_of(&[first, (0, -20), other, (1, -20), (0, 26), first]), 1);
+        assert_eq!(peak_of(&[first, other, first]), 2);
+        assert_eq!(peak_of(&[first, (0, -20), other, first]), 2, "a receipt alone");
+        assert_eq!(peak_of(&[first, (0, 26), other, first]), 2, "a call alone");
+        assert_eq!(peak_of(&[first, (0, -20), other, (0, 26), first, other]), 2, "begun early");
+        assert_eq!(peak_of(&[first, (1, -19), first, (1, 20)]), 2, "a download of one byte");
     }
 
     #[test]

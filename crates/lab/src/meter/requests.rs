@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 const KNOCK_BYTES: u64 = 60;
 const ANSWER_BYTES: u64 = 48;
 const CALL_BYTES: u64 = 26;
-const CLEAR_TO_SEND_BYTES: u64 = 19;
+pub const CLEAR_TO_SEND_BYTES: u64 = 19;
 const RECEIPT_BYTES: u64 = 20;
 
 /// On another system's port, no request has this many bytes in a packet...
@@ -23,6 +23,8 @@ pub enum Payload {
     Request,
     /// The request with which a slot passes along a transfer chain.
     ClearToSend,
+    /// The request that names a connection's next transfer, after the receipt for its last.
+    Call,
 }
 
 /// How far a connection on Sluice's data port has come in its dialogue.
@@ -33,6 +35,9 @@ pub enum Payload {
 ///
 /// A packet is a request only if it has the size of the signal that is due, and comes from the end
 /// that sends that signal. Anything else is data, however small it is.
+///
+/// A download of one byte has the size of a clear-to-send, and its receipt that of two bytes the other way. A download has a
+/// connection of its own, which ends with the receipt, and so it is known by the silence that follows.
 #[derive(Clone, Copy, Default)]
 pub enum Dialogue {
     #[default]
@@ -40,7 +45,10 @@ pub enum Dialogue {
     /// A transfer has been named, and the callee may reply with so many more bytes.
     Called {
         reply_bytes: u64,
+        is_first: bool,
     },
+    /// It has been a download of one byte, unless more follows.
+    OneByteDownloaded,
     Sending {
         by_caller: bool,
     },
@@ -59,20 +67,24 @@ impl Dialogue {
         let payload;
         (*self, payload) = match (*self, from_caller, bytes) {
             (Self::Opened, true, KNOCK_BYTES) => {
-                (Self::Called { reply_bytes: BOTH_BYTES }, Payload::Request)
+                (Self::Called { reply_bytes: BOTH_BYTES, is_first: true }, Payload::Request)
             }
             (Self::Idle, true, CALL_BYTES) => {
-                (Self::Called { reply_bytes: CLEAR_TO_SEND_BYTES }, Payload::Request)
+                (Self::Called { reply_bytes: CLEAR_TO_SEND_BYTES, is_first: false }, Payload::Call)
             }
             (
-                Self::Called { reply_bytes },
+                Self::Called { reply_bytes, is_first },
                 false,
                 ANSWER_BYTES | CLEAR_TO_SEND_BYTES | BOTH_BYTES,
             ) if bytes <= reply_bytes => {
                 let kind =
                     if bytes == ANSWER_BYTES { Payload::Request } else { Payload::ClearToSend };
-                (Self::Called { reply_bytes: reply_bytes - bytes }, kind)
+                (Self::Called { reply_bytes: reply_bytes - bytes, is_first }, kind)
             }
+            (Self::Called { reply_bytes: 0, is_first: true }, true, RECEIPT_BYTES) => {
+                (Self::OneByteDownloaded, Payload::Data)
+            }
+            (Self::OneByteDownloaded, false, RECEIPT_BYTES) => (Self::Idle, Payload::Request),
             (Self::Sending { by_caller }, _, RECEIPT_BYTES) if by_caller != from_caller => {
                 (Self::Idle, Payload::Request)
             }
