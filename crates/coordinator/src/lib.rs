@@ -31,6 +31,7 @@ mod transfers;
 mod tuning;
 
 pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
+pub use job::end_of_culprit;
 pub use leader::{Event, Leader};
 pub use settings::Settings;
 pub use sluice_catalog::{

@@ -6,6 +6,7 @@ use crate::driver::Driver;
 use crate::leader_thread::LeaderThread;
 use crate::session::{Link, NewSession};
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use sluice_catalog::migrations;
 use sluice_consensus::{History, LeaderEvent, LeaderTerm, Member, State};
@@ -14,6 +15,7 @@ use sluice_protocol::encoding::Version;
 use sluice_wire::{Role, Security};
 use std::convert::Infallible;
 use std::io;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
@@ -77,13 +79,21 @@ impl Leadership {
         threads: &[&tokio::runtime::Handle],
     ) -> Result<Infallible> {
         loop {
-            let (leader_term, meta) = self.await_election().await?;
+            let (mut leader_term, meta) = self.await_election().await?;
             let term = leader_term.term();
             tracing::info!("leading in term {term}");
             self.handle.is_leader.store(true, Ordering::Relaxed);
-            let end = self.lead(leader_term, meta, thread, threads).await;
+            let leading = self.lead(&mut leader_term, meta, thread, threads);
+            let end = AssertUnwindSafe(leading).catch_unwind().await;
             self.handle.is_leader.store(false, Ordering::Relaxed);
-            tracing::warn!("no longer leading in term {term}: {}", end?);
+            let why = match end {
+                Ok(why) => why?,
+                Err(panic) => match sluice_coordinator::end_of_culprit(unix_ms()) {
+                    Some(end) => fail_culprit(leader_term, end).await,
+                    None => resume_unwind(panic),
+                },
+            };
+            tracing::warn!("no longer leading in term {term}: {why}");
         }
     }
 
@@ -103,7 +113,7 @@ impl Leadership {
     /// Serves for one term, and returns why it ended. An error is a panic in a session.
     async fn lead(
         &mut self,
-        mut leader_term: LeaderTerm<ReplicatedMeta>,
+        leader_term: &mut LeaderTerm<ReplicatedMeta>,
         meta: MetaState,
         thread: &Arc<LeaderThread>,
         threads: &[&tokio::runtime::Handle],
@@ -116,7 +126,7 @@ impl Leadership {
             policies: self.policies,
             seed: rand::random(),
             now: sluice_wire::now(),
-            unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            unix_ms: unix_ms(),
         });
         let mut driver =
             Driver::new(leader, leader_term.proposer(), self.handle.clone(), thread.clone());
@@ -167,6 +177,25 @@ impl Leadership {
                 }
             }
             driver.run_commands();
+        }
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Logs the end of the job in whose code the leader has panicked, so that the next does not take it up.
+/// Returns why the term ends.
+async fn fail_culprit(mut leader_term: LeaderTerm<ReplicatedMeta>, end: Change) -> io::Error {
+    leader_term.proposer().propose(end.clone());
+    loop {
+        match leader_term.next_event().await {
+            Ok(LeaderEvent::Applied(change)) if change == end => {
+                return io::Error::other("it has panicked in a job, which has been failed");
+            }
+            Ok(_) => {}
+            Err(why) => return why,
         }
     }
 }

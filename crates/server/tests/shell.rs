@@ -579,3 +579,22 @@ async fn a_leader_whose_step_never_ends_is_given_up() {
     let (workers_end, clients_end) = timeout(FOR_EVER, ends).await.unwrap();
     assert_eq!([workers_end.kind(), clients_end.kind()], [ErrorKind::TimedOut; 2]);
 }
+
+#[tokio::test]
+async fn a_panic_in_one_job_fails_that_job_and_stops_no_scheduler() {
+    let strategy = |spec: &JobSpec| {
+        assert!(spec.token != "once", "an invariant is broken");
+        &Installments as _
+    };
+    for size in [1, 3] {
+        let policies = Policies { strategy, ..Policies::default() };
+        let mut cluster = Cluster::started_with(size, policies).await;
+        let (mut worker, _client) = sessions_with_a_job(&cluster).await;
+        timeout(FOR_EVER, end_of(&mut worker)).await.unwrap();
+        let reply = ask(&mut cluster.operator().await, Request::Jobs).await;
+        let Ok(Reply::Jobs(jobs)) = reply else { panic!("{reply:?}") };
+        assert_eq!(jobs[0].state, JobState::Failed);
+        assert!(jobs[0].message.as_ref().unwrap().contains("a bug of its own"));
+        (1..=size).for_each(|id| cluster.stop(id));
+    }
+}

@@ -62,6 +62,7 @@ impl Debts {
 pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
     let mut speeds = BTreeMap::new();
     let mut ranks = Vec::from_iter(jobs.iter().map(|view| {
+        let _suspect = view.job.suspect();
         let (workers, kind) = (view.cluster.workers(), view.job.kind());
         let judge = || (workers.thread_speed(kind), workers.has_timed(kind));
         let (thread_speed, is_timed) = *speeds.entry(kind).or_insert_with(judge);
@@ -96,6 +97,7 @@ pub(in crate::job) fn rank(jobs: &[MapView], debts: &Debts) -> Vec<Rank> {
 pub(in crate::job) fn next_job(cluster: &Cluster, jobs: &[MapView], id: NodeId) -> Option<JobId> {
     let worker = &cluster.workers()[id];
     let offers = |it: &&MapView| {
+        let _suspect = it.job.suspect();
         it.job.is_running()
             && it.may_map(id)
             && it.strategy().next_group(*it, id).is_some()
