@@ -218,7 +218,8 @@ impl Rig {
             source: None,
             inspection: Default::default(),
         };
-        let token = if edit.is_some() { "edit" } else { "token" }.into();
+        // Any other token could not make the data set again after its removal.
+        let token = if edit.is_some() { "edit" } else { "" }.into();
         let (files, block_bytes) = (vec![file], 1 << 26);
         self.join(OTHER, self.blobs.clone());
         self.sent.clear();
