@@ -196,7 +196,7 @@ fn a_request_that_made_a_data_set_is_confirmed_again_after_edits_and_undoes_none
     for (name, word) in [("in/a", "a"), ("in/b", "b"), ("in/c", "c"), ("newer/c", "C")] {
         sandbox.write(name, word);
     }
-    let adopt = format!("data adopt text {} --token once", sandbox.path("in").display());
+    let adopt = format!("data adopt text {} --token anew", sandbox.path("in").display());
     for make in ["data put text in/a in/b in/c --token once", &adopt] {
         sandbox.ok(make);
         for (edit, left) in [("drop text b", "a c "), ("add text newer/c --replace", "C a ")] {

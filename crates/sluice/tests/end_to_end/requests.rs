@@ -72,12 +72,13 @@ fn a_repeated_upload_is_confirmed_only_while_its_blocks_are_there() {
 #[test]
 fn a_removal_with_its_token_spares_a_later_data_set_that_is_the_same_in_all_else() {
     let sandbox = cluster_with_text();
+    // Only the empty token can make a data set twice.
     let id = || sandbox.ok("data ls")["datasets"][0]["id"].as_str().map(String::from);
-    sandbox.ok("data put set text --token nightly");
+    sandbox.ok("data put set text --token=");
     let remove = format!("data rm set --token {}", id().unwrap());
     sandbox.ok(&remove);
     assert_eq!(id(), None);
-    sandbox.ok("data put set text --token nightly");
+    sandbox.ok("data put set text --token=");
     sandbox.ok(&remove);
     assert!(id().is_some());
 }
