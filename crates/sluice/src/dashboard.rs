@@ -6,12 +6,13 @@
 
 use crate::global::Global;
 use crate::outcome::{Outcome, say};
+use crate::reported_samples::samples_of;
 use crate::show;
 use anyhow::{Context, Result};
-use sluice_client::{Client, Error, Inquiry, new_token};
+use sluice_client::{Client, Error, new_token};
 use sluice_mapreduce::Registry;
 use sluice_protocol::{JobId, JobStatus, Refusal, Reply, Request};
-use sluice_web::{Backend, JobView, SchedulerHealth};
+use sluice_web::{Backend, JobView, Samples, SchedulerHealth};
 use sluice_wire::{Certificate, Identity, Security};
 use std::fs::File;
 use std::net::Ipv4Addr;
@@ -25,12 +26,22 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a job is looked at while someone waits for its end.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-struct Proxy(Mutex<Client>);
+struct Proxy {
+    client: Mutex<Client>,
+    /// A look at a job's samples may take long, and must not hold up the page.
+    for_samples: Mutex<Client>,
+    registry: Registry,
+}
 
 impl Proxy {
     async fn pass_on(&self, request: Request) -> Result<Reply, Refusal> {
-        self.0.lock().await.ask(request).await.map_err(|error| match error {
+        self.client.lock().await.ask(request).await.map_err(|error| match error {
             Error::Refused(refusal) => refusal,
+            Error::Denied(_) => Refusal::forbidden(error.to_string()),
+            Error::Unreachable(cause) => Refusal::unavailable(
+                format!("the cluster has no leader that serves this request: {cause}"),
+                TIMEOUT,
+            ),
             error => Refusal::unavailable(error.to_string(), TIMEOUT),
         })
     }
@@ -56,24 +67,35 @@ impl Backend for Proxy {
         }
     }
 
+    async fn samples(&self, status: &JobStatus) -> Samples {
+        samples_of(&mut *self.for_samples.lock().await, status, &self.registry).await
+    }
+
     fn health(&self) -> Option<SchedulerHealth> {
         None
     }
 }
 
-pub async fn serve(global: &Global, port: u16) -> Result<Outcome> {
+pub async fn serve(global: &Global, port: u16, registry: &Registry) -> Result<Outcome> {
     let mut client = global.client()?;
     // A wrong address or credential is better learned here than in the browser.
     client.datasets().await?;
     client.timeout = TIMEOUT;
     client.observe(drop);
+    let mut for_samples = global.client()?;
+    for_samples.observe(drop);
+    let proxy = Proxy {
+        client: client.into(),
+        for_samples: for_samples.into(),
+        registry: registry.clone(),
+    };
     let (listener, secret) =
         (Security::plaintext(false).listen((Ipv4Addr::LOCALHOST, port).into())?, new_token());
     let address = listener.local_addr()?;
     say(format_args!(
         "http://{address}/{secret}/\nWhoever has this link acts as you, until you press Ctrl-C."
     ));
-    sluice_web::serve_by_link(listener, &secret, Proxy(Mutex::new(client))).await;
+    sluice_web::serve_by_link(listener, &secret, proxy).await;
     Ok(Outcome::done(""))
 }
 
@@ -90,6 +112,7 @@ pub async fn report(
         .iter()
         .chain(&view.verdict)
         .cloned()
+        .chain(view.warnings.iter().map(|what| format!("warning: {what}")))
         .collect::<Vec<_>>()
         .join("\n  ");
     text += format!("\n{}{}", show::time(&view.time), show::stages(&view.status)).trim_end();
@@ -102,12 +125,11 @@ pub async fn report(
             is_free || is_report(),
             "{shown} exists and is no report; choose another name"
         );
-        let samples =
-            samples_of(&mut client, &view.status, registry).await.unwrap_or_else(|error| {
-                say(format_args!("the report has no plot of the samples: {error}"));
-                None
-            });
-        std::fs::write(&path, sluice_web::report(&view, samples.as_deref()))
+        let samples = samples_of(&mut client, &view.status, registry).await;
+        for what in &samples.warnings {
+            say(format_args!("warning: {}", show::on_one_line(what)));
+        }
+        std::fs::write(&path, sluice_web::report(&view, samples))
             .with_context(|| format!("cannot write {shown}"))?;
         text += &match view.trace {
             Some(_) => format!("\nwrote {shown}"),
@@ -115,24 +137,4 @@ pub async fn report(
         };
     }
     Ok(Outcome::new(&view, text))
-}
-
-/// The table of a job's samples, as text with tabs. Its holders make it now, so it has cost the job nothing.
-async fn samples_of(
-    client: &mut Client,
-    status: &JobStatus,
-    registry: &Registry,
-) -> Result<Option<String>> {
-    let Some((name, look_up)) = status.output.as_ref().zip(registry.reported_look_up(&status.kind))
-    else {
-        return Ok(None);
-    };
-    let Some(output) = client.topic(name).await?.output else { return Ok(None) };
-    let folder = sluice_client::private_folder()?;
-    let (inquiry, path) = (
-        Inquiry { job: status.job, output, look_up: Some(look_up), registry },
-        folder.path().join("samples"),
-    );
-    client.print_answer(inquiry, File::create(&path)?).await?;
-    Ok(Some(std::fs::read_to_string(path)?))
 }

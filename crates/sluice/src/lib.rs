@@ -26,12 +26,11 @@ mod outcome;
 mod probe;
 mod progress;
 mod racks_file;
+mod reported_samples;
 mod s3_options;
 mod s3_outage;
 mod samples;
 mod setup;
-mod show;
-mod show_stores;
 
 pub use sluice_jobs::registry;
 pub use sluice_mapreduce::{self as mapreduce, Registry, typed};
@@ -42,6 +41,7 @@ use clap::{ArgMatches, FromArgMatches};
 use interrupt::Interrupts;
 use job_args::Submission;
 use outcome::Outcome;
+use sluice_web::{show, show_stores};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -139,7 +139,9 @@ async fn run(
         Command::Report { job, html } => {
             interrupts.or(dashboard::report(&global, job, html, registry)).await
         }
-        Command::Dashboard { port } => interrupts.or(dashboard::serve(&global, port)).await,
+        Command::Dashboard { port } => {
+            interrupts.or(dashboard::serve(&global, port, registry)).await
+        }
         Command::Jobs => interrupts.or(jobs::list(&global)).await,
         Command::Nodes => interrupts.or(admin::nodes(&global)).await,
         Command::Data(command) => interrupts.or(data::run(&global, command, registry)).await,

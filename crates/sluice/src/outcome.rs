@@ -5,6 +5,8 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 use sluice_client::{Client, Error};
 use sluice_protocol::Refusal;
+pub use sluice_web::show::on_one_line;
+use sluice_web::show::printable;
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::process::ExitCode;
@@ -75,27 +77,6 @@ impl Outcome {
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic if the pipe is closed.
 pub fn say(line: impl Display) {
     let _ = stderr().write_all(printable(&format!("{line}\n")).as_bytes());
-}
-
-/// Escapes the control characters by which another user's text could command a terminal.
-fn printable(text: &str) -> String {
-    escaped(text, "\n\t")
-}
-
-/// Escapes all control characters, so that a user's text cannot begin a line of its own either.
-pub fn on_one_line(text: &str) -> String {
-    escaped(text, "")
-}
-
-fn escaped(text: &str, spared: &str) -> String {
-    let mut escaped = String::new();
-    for letter in text.chars() {
-        match letter.is_control() && !spared.contains(letter) {
-            true => escaped.extend(letter.escape_default()),
-            false => escaped.push(letter),
-        }
-    }
-    escaped
 }
 
 /// Prints the outcome.

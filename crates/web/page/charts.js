@@ -81,7 +81,7 @@ function drawTimeLeft(view, endS) {
   const most = Math.min(Math.max(wholeS, ...estimates.map((moment) => moment.remaining_s)), 2 * wholeS);
   const plot = new Plot('left', { endS, most, margin: { ...WIDE, left: 44, right: 14 } });
   const step = TIME_STEPS.find((step) => step * 4 > most) ?? most;
-  plot.levels([0, step, 2 * step, 3 * step].filter((level) => level <= most), (level) => (level < 1 ? level || '0' : roughly(level)));
+  plot.levels([0, step, 2 * step, 3 * step].filter((level) => level <= most), (level) => (step < 60 ? `${+level.toFixed(2)} s` : roughly(level)));
   plot.frame(view);
   plot.line('muted', [[0, wholeS], [wholeS, 0]], PLANNED);
   plot.line('ink', estimates.map((moment) => [moment.at_s, moment.remaining_s]), { lineWidth: 1.5 });

@@ -4,10 +4,10 @@ const MAX_NAMED_TILES = 48;
 
 function showJobs(jobs, current) {
   const entry = (job) => {
-    const { elapsed_s: elapsedS, remaining_s: remainingS, input_bytes: size } = job.report;
+    const { elapsed_s: elapsedS, remaining_s: remainingS, input_bytes: size, mapped_bytes: mapped } = job.report;
     const link = make(`a.entry.${job.state}`, make('b', `${job.job} · ${job.kind}`), make('small', when(job)[0]),
       make('small', job.user), make('small', size ? bytes(size) : ''));
-    if (job.state === 'running') link.append(bar('map', remainingS === null ? 0 : elapsedS / (elapsedS + remainingS)));
+    if (job.state === 'running') link.append(bar('map', remainingS === null ? 0 : Math.min(elapsedS / (elapsedS + remainingS), mapped / size)));
     link.classList.toggle('current', job.job === current);
     return Object.assign(link, { href: `#job-${job.job}` });
   };
@@ -20,17 +20,20 @@ function showJobs(jobs, current) {
   $('to-cluster').classList.toggle('current', !current);
 }
 
-function showBrief({ workers, slots }) {
-  const down = workers.filter((worker) => !worker.up).length;
-  $('cluster-brief').textContent = `${count(workers.length - down, 'worker')}, ${down ? `${down} down` : count(slots, 'slot')}`;
+function showBrief({ workers, slots, shown: { states, warnings } }) {
+  const [up, down] = [workers.filter((worker) => worker.up).length, states.filter((state) => state === 'down').length];
+  const amiss = warnings.length ? [count(warnings.length, 'warning')] : [];
+  $('cluster-brief').textContent = [count(up, 'worker'), down ? `${down} down` : count(slots, 'slot'), ...amiss].join(', ');
 }
 
-function showCluster(cluster, datasets) {
-  const workers = cluster.workers.toSorted((a, b) => byName(a.name, b.name));
+// The states, the rows and the warnings in `shown` are those that the command line prints.
+function showCluster(cluster, { datasets, shown }) {
+  const workers = cluster.workers.map((worker, at) => ({ ...worker, state: cluster.shown.states[at] })).sort((a, b) => byName(a.name, b.name));
   const up = workers.filter((worker) => worker.up);
   const total = (key) => sum(up.map((worker) => worker[key]));
   document.title = 'Cluster · Sluice';
   $('cluster-about').textContent = `term ${cluster.term}`;
+  showWarnings('cluster-warnings', cluster.shown.warnings);
   fill('figures', [
     [`${up.length} of ${workers.length}`, 'workers up'],
     [`${total('mapping')} of ${total('threads')}`, 'threads mapping'],
@@ -44,7 +47,7 @@ function showCluster(cluster, datasets) {
   const isDense = workers.length > MAX_NAMED_TILES;
   $('tiles').classList.toggle('dense', isDense);
   fill('tiles', workers.map((worker) => {
-    const hue = !worker.up ? 'fault' : worker.draining ? 'send' : worker.mapping ? 'map' : 'idle';
+    const hue = ['down', 'sick'].includes(worker.state) || (worker.up && worker.failed_disks) ? 'fault' : worker.state !== 'up' ? 'send' : worker.mapping ? 'map' : 'idle';
     return make(`div.${hue}`, isDense ? '' : describeWorker(worker));
   }));
   explain($('tiles'), (x, y, tile) => {
@@ -52,14 +55,17 @@ function showCluster(cluster, datasets) {
     return isDense && worker && describeWorker(worker);
   });
 
-  const table = (id, heads, rows) => fill(id, [heads, ...rows].map((cells, row) => make('tr', ...cells.map((cell) => make(row ? 'td' : 'th', cell)))));
+  const table = (id, heads, rows, isAmiss) => fill(id, [
+    make('tr', ...heads.map((head) => make('th', head))),
+    ...rows.map((cells, at) => make(isAmiss(at) ? 'tr.fault' : 'tr', ...cells.map((cell) => make('td', cell)))),
+  ]);
   table('schedulers', ['Id', 'Address', 'State'],
-    cluster.schedulers.map(({ id, address, leads, up }) => [id, address, leads ? 'leader' : up ? 'up' : 'down']));
-  table('datasets', ['Name', 'Owner', 'Files', 'Size', 'Copies'],
-    datasets.map((dataset) => [dataset.name, dataset.owner, dataset.files, bytes(dataset.bytes), dataset.copies]));
+    cluster.schedulers.map(({ id, address, leads, up }) => [id, address, leads ? 'leader' : up ? 'up' : 'down']), (at) => !cluster.schedulers[at].up);
+  table('datasets', ['Name', 'Owner', 'Files', 'Size', 'Copies'], shown.rows, (at) => datasets[at].copies < datasets[at].wanted_copies);
+  fill('dataset-notes', shown.notes.map((note) => make('p', note)));
 }
 
 function describeWorker(worker) {
-  const state = worker.drained ? 'drained' : !worker.up ? 'down' : worker.draining ? 'draining' : worker.mapping ? `${worker.mapping} of ${worker.threads} mapping` : 'idle';
+  const state = worker.state !== 'up' ? worker.state : worker.mapping ? `${worker.mapping} of ${worker.threads} mapping` : 'idle';
   return `${worker.name}${worker.rack ? ` in ${worker.rack}` : ''}${worker.port_rate ? `\nport of ${bytes(worker.port_rate)}/s` : ''}\n${state}, ${bytes(worker.speed)}/s\n${bytes(worker.stored_bytes)} stored, ${bytes(worker.free_bytes)} free`;
 }

@@ -4,20 +4,23 @@ const shuffleBytes = ({ report }) => Math.max(report.flushed_bytes, report.shuff
 
 function showJob(view) {
   const { status, verdict, time, trace } = view;
-  document.title = `Job ${status.job}: ${when(status)[0]} · Sluice`;
+  // A hidden page stops asking, so its title must not keep an estimate.
+  document.title = `Job ${status.job}${document.hidden && !isOver(status) ? '' : `: ${when(status)[0]}`} · Sluice`;
   $('job-title').textContent = `Job ${status.job} · ${status.kind}`;
   Object.assign($('job-state'), { textContent: status.state, className: status.state });
   $('job-about').textContent = `${status.user || 'nobody'}, submitted ${clock(status.submitted_unix_ms)}`;
   [$('when').textContent, $('when-detail').textContent] = when(status);
   const reason = status.message && status.state !== 'cancelled' ? [status.message.replace(/^waiting/, 'Waiting')] : [];
   const headed = verdict.flatMap((sentence) => sentence.split(/(?<=^Limited by [^:]+): /));
-  fill('verdict', [...reason, ...headed.map((line) => line[0].toUpperCase() + line.slice(1))].map((line) => make('p', line)));
+  fill('verdict', [...reason, ...headed.map(capital)].map((line) => make('p', line)));
   fill('bounds', verdict.length && status.report.account?.bounds ? bounds(status.report) : []);
   fill('phases', phases(status));
   $('time-card').hidden = !time.length;
   fill('time', timeRows(time));
   $('samples-card').hidden = !view.samples;
-  if (view.samples) showSamples(view.samples);
+  if (view.samples) showSamples(view.samples, view.sample_warnings);
+  showWarnings('sample-warnings', view.sample_warnings ?? []);
+  showWarnings('job-warnings', view.warnings);
 
   const gap = gapInTrace(view);
   Object.assign($('gap'), { hidden: !gap, textContent: gap });
@@ -40,13 +43,16 @@ function when({ state, message, submitted_unix_ms: submittedMs, report }) {
   if (state === 'committed') return [seconds(report.elapsed_s), `committed ${end}`];
   if (state === 'failed') return ['Failed', `after ${seconds(report.elapsed_s)}`];
   if (state === 'cancelled') return ['Cancelled', `after ${seconds(report.elapsed_s)}`];
+  if (isStale()) return ['Unknown', `${state} when last heard of`];
   if (state === 'queued') return ['Queued', soFar];
   if (message) return ['Held up', soFar];
   if (report.remaining_s === null) return ['Measuring', soFar];
   if (report.remaining_s >= 0.5) return [`${roughly(report.remaining_s)} left`, `ends about ${end}`];
   // The planner does not foresee a straggler or a hot key, so it has no estimate to give for one.
   const isOverdue = ({ cause, seconds: span }) => ['straggler', 'large_partition'].includes(cause) && span > report.elapsed_s / 4;
-  return [report.account?.parts.some(isOverdue) ? 'Overdue' : 'Finishing', soFar];
+  if (report.account?.parts.some(isOverdue)) return ['Overdue', soFar];
+  const mapped = Math.floor((100 * report.mapped_bytes) / report.input_bytes);
+  return [mapped < 100 ? `${mapped}% mapped` : 'Finishing', soFar];
 }
 
 function bounds({ account, bound_s: boundS, elapsed_s: elapsedS, remaining_s: remainingS }) {

@@ -1,18 +1,21 @@
-// What is on the page, and keeping it fresh. While there is no leader, the last picture stays and asking goes on.
+// What is on the page, and keeping it fresh. While there is no leader, the last picture stays, marked as old, and asking goes on.
 
 const REFRESH_MS = 1000;
-const NODES_EVERY_MS = 5000;
+const SLOW_REFRESH_MS = 5000;
+const LATE_MS = 2500;
 const TIMEOUT_MS = 15000;
 const ENDED_JOBS = 50;
 
-const page = { job: null, view: null, nodesAt: -Infinity, round: 0, timer: null };
+const page = { job: null, jobs: [], view: null, slowAt: -Infinity, heardAt: null, round: 0, timer: null };
 
-async function ask(path, method = 'GET') {
-  const response = await fetch(`api/v1/${path}`, { method, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const answer = await response.json().catch(() => ({ error: `the answer was ${response.status}` }));
-  if (!response.ok) throw Object.assign(new Error(answer.error), { code: response.status });
-  return answer;
+async function request(path, options) {
+  const response = await fetch(`api/v1/${path}`, options);
+  if (response.ok) return response;
+  const { error } = await response.json().catch(() => ({ error: `the answer was ${response.status}` }));
+  throw Object.assign(new Error(error), { status: response.status });
 }
+
+const ask = async (path, method = 'GET') => (await request(path, { method, signal: AbortSignal.timeout(TIMEOUT_MS) })).json();
 
 // The job in the address. Without one, the page follows the largest running job, and stays on it when it ends.
 function chosenJob(jobs) {
@@ -21,42 +24,65 @@ function chosenJob(jobs) {
   return running[0]?.job ?? page.job ?? jobs.at(-1)?.job ?? null;
 }
 
+// The page's copy of an ended job's trace outlives the leader's.
+function withKeptTrace(view, kept) {
+  const isSame = ['job', 'submitted_unix_ms', 'state'].every((key) => view.status[key] === kept?.status[key]);
+  return !view.trace && isSame && isOver(view.status) ? { ...view, trace: kept.trace, time: kept.time } : view;
+}
+
 async function load(isCurrent) {
   const { jobs } = await ask(`jobs?ended=${ENDED_JOBS}`);
   const job = chosenJob(jobs);
-  // An ended job's trace never changes, and this copy of it outlives the leader's.
-  const isSettled = page.view?.status.job === job && isOver(page.view.status);
-  const [view, nodes, catalog] = await Promise.all([
-    job && (isSettled ? page.view : ask(`jobs/${job}/trace`)),
-    (!job || performance.now() - page.nodesAt > NODES_EVERY_MS) && ask('nodes'),
+  const isSlowDue = performance.now() - page.slowAt > SLOW_REFRESH_MS;
+  // Only its delivery and its warnings change after a job's end.
+  const canWait = page.view?.status.job === job && isOver(page.view.status) && !isSlowDue;
+  const asRefusal = (error) => ([400, 403, 404].includes(error.status) ? { refusal: error.message } : Promise.reject(error));
+  const [answer, nodes, catalog] = await Promise.all([
+    job && (canWait ? page.view : ask(`jobs/${job}/trace`).catch(asRefusal)),
+    (!job || isSlowDue) && ask('nodes'),
     !job && ask('datasets'),
   ]);
   if (!isCurrent()) return;
-  Object.assign(page, { job, view }, nodes && { nodesAt: performance.now() });
-  [$('job').hidden, $('cluster').hidden] = [!job, !!job];
-  showJobs(jobs, job);
+  const view = answer?.status ? withKeptTrace(answer, page.view) : null;
+  Object.assign(page, { job, jobs, view, heardAt: Date.now() }, nodes && { slowAt: performance.now() });
+  [$('job').hidden, $('cluster').hidden] = [!view, !!job];
+  $('cancel').hidden = !view || isOver(view.status);
+  showTrouble(answer?.refusal ? `Job ${job} cannot be shown: ${answer.refusal}` : '', false);
   if (nodes) showBrief(nodes);
-  if (!job) return showCluster(nodes, catalog.datasets);
-  $('save').href = `api/v1/jobs/${job}/report`;
-  $('cancel').hidden = isOver(view.status);
-  if (!isSettled) showJob(view);
+  if (!job) showCluster(nodes, catalog);
+  else if (!view) document.title = 'Sluice';
+  else if (!canWait) showJob(view);
+}
+
+function showTrouble(trouble, isOld) {
+  const [age, wasOld] = [isOld && page.heardAt ? ` These figures are from ${clock(page.heardAt)}.` : '', isStale()];
+  Object.assign($('trouble'), { hidden: !trouble, textContent: `${capital(trouble).replace(/\.$/, '')}.${age}` });
+  document.body.classList.toggle('stale', isOld);
+  // The last picture must not pass for that of another job.
+  if (isOld) $('job').hidden = !page.view || chosenJob(page.jobs) !== page.job;
+  showJobs(page.jobs, page.job);
+  if (isOld !== wasOld) redraw();
 }
 
 async function refresh() {
   clearTimeout(page.timer);
   const round = ++page.round;
   const isCurrent = () => round === page.round;
-  const trouble = await load(isCurrent).then(() => '', (error) => {
-    if (error.code === 503) return 'The cluster has no leader at the moment. Jobs wait for the next one, and so does this page.';
-    return error.code ? error.message : `Out of touch with the cluster (${error.message}). Trying again.`;
+  const late = setTimeout(() => isCurrent() && !isStale() && showTrouble('Waiting for an answer', true), LATE_MS);
+  await load(isCurrent).catch((error) => {
+    if (isCurrent()) showTrouble(error.status ? error.message : `Out of touch with the cluster (${error.message})`, true);
   });
-  if (!isCurrent()) return;
-  Object.assign($('trouble'), { hidden: !trouble, textContent: trouble });
-  document.body.classList.toggle('stale', !!trouble);
-  if (!document.hidden) page.timer = setTimeout(refresh, REFRESH_MS);
+  clearTimeout(late);
+  if (isCurrent() && !document.hidden) page.timer = setTimeout(refresh, REFRESH_MS);
 }
 
-const redraw = () => page.view && showJob(page.view);
+async function saveReport(job) {
+  const href = URL.createObjectURL(await (await request(`jobs/${job}/report`)).blob());
+  Object.assign(make('a'), { href, download: `job-${job}.html` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), TIMEOUT_MS);
+}
+
+const redraw = () => page.view && !$('job').hidden && showJob(page.view);
 addEventListener('resize', redraw);
 matchMedia('(prefers-color-scheme: dark)').addEventListener('change', redraw);
 
@@ -70,6 +96,12 @@ if ($('saved')) {
     const { job } = page;
     if (confirm(`Cancel job ${job}? Its work so far is lost.`)) ask(`jobs/${job}/cancel`, 'POST').then(refresh, (error) => alert(error.message));
   };
+  $('save').onclick = async () => {
+    $('save').disabled = true;
+    await saveReport(page.job).catch((error) => alert(`The report was not saved: ${error.message}`));
+    $('save').disabled = false;
+  };
+  document.addEventListener('visibilitychange', redraw);
   addEventListener('hashchange', refresh);
   document.addEventListener('visibilitychange', refresh);
   refresh();

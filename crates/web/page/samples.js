@@ -1,7 +1,7 @@
 // The samples of a saved report: two scatter plots, and what was found in words.
 
-const LISTED_SAMPLES = 200;
 const LABELLED_SAMPLES = 12;
+const SAMPLES_IN_A_TIP = 5;
 
 // Undoes what keeps a name from being read as a quotation or a formula.
 function textOfCell(cell) {
@@ -14,14 +14,14 @@ function samplesOf(table) {
   return lines.map((cells) => Object.fromEntries(titles.map((title, at) => [title.toLowerCase(), at && cells[at] === '.' ? null : cells[at]])));
 }
 
-function showSamples(table) {
+function showSamples(table, warnings) {
   const samples = samplesOf(table);
   const flagged = samples.filter(({ flags }) => flags);
   const inPercent = (share) => `${+(100 * share).toFixed(1)}%`;
-  $('samples-brief').textContent = `${flagged.length} of ${count(samples.length, 'sample')} flagged`;
+  $('samples-brief').textContent = `${flagged.length} of ${count(samples.length, 'sample')} flagged${warnings.length ? ', but not all checks could be made' : ''}`;
   scatter('purity', samples, ['depth', 1, (depth) => `${+depth.toFixed(1)}×`], ['foreign_reads', 0.05, inPercent]);
   scatter('sexes', samples, ['heterozygous', 0.1, inPercent], ['x_depth', 1, inPercent]);
-  fill('findings', flagged.slice(0, LISTED_SAMPLES).map(({ sample, flags, findings }) => make('div', make('b', sample), ` (${flags}): ${findings}`)));
+  fill('findings', flagged.map(({ sample, flags, findings }) => make('div', make('b', sample), ` (${flags}): ${findings}`)));
 }
 
 // Each axis is a column, the least value that it spans, and how a value is written.
@@ -47,8 +47,13 @@ function scatter(id, samples, ...axes) {
   }
   labelled.forEach(({ sample, x, y }) => plot.text(sample, x, y - 10, 'center', 'fault'));
   explain(plot.canvas, (atX, atY) => {
-    const isNear = ({ x, y }) => Math.hypot(x - atX, y - atY) < 6;
-    const near = flagged.find(isNear) ?? points.find(isNear);
-    return near && `${near.sample}\n${near.findings ?? 'nothing found'}`;
+    const distance = ({ x, y }) => Math.hypot(x - atX, y - atY);
+    const least = points.reduce((so, point) => Math.min(so, distance(point)), 6);
+    // The pointer cannot choose among those within half a pixel.
+    const nearest = points.find((point) => distance(point) === least);
+    const here = nearest ? points.filter(({ x, y }) => Math.hypot(x - nearest.x, y - nearest.y) < 0.5) : [];
+    here.sort((a, b) => !a.flags - !b.flags || distance(a) - distance(b));
+    const lines = here.slice(0, SAMPLES_IN_A_TIP).map(({ sample, findings }) => `${sample}\n${findings ?? 'nothing found'}`);
+    return [...lines, ...(here.length > lines.length ? [`and ${here.length - lines.length} more`] : [])].join('\n');
   });
 }

@@ -7,6 +7,8 @@ const count = (number, noun) => `${number.toLocaleString('en')} ${noun}${number 
 const percent = (part) => `${Math.round(100 * part)}%`;
 const byName = new Intl.Collator('en', { numeric: true }).compare;
 const isOver = (job) => job.state !== 'running' && job.state !== 'queued';
+const isStale = () => document.body.classList.contains('stale');
+const capital = (line) => line.charAt(0).toUpperCase() + line.slice(1);
 
 function seconds(span) {
   const whole = Math.round(span);
@@ -56,8 +58,13 @@ function bar(hue, ...parts) {
 function fill(id, children) {
   const [element, wanted] = [$(id), children.flat()];
   const same = (child, index) => child.isEqualNode(element.childNodes[index]);
-  if (wanted.length !== element.childNodes.length || !wanted.every(same)) element.replaceChildren(...wanted);
+  if (wanted.length === element.childNodes.length && wanted.every(same)) return;
+  const focused = element.contains(document.activeElement) && document.activeElement.href;
+  element.replaceChildren(...wanted);
+  if (focused) wanted.find((child) => child.href === focused)?.focus({ preventScroll: true });
 }
+
+const showWarnings = (id, warnings) => fill(id, warnings.map((what) => make('p.notice.warning', `Warning: ${what}`)));
 
 // Shows beside the pointer what `describe(x, y, target)` says of the place in `element` that it is over.
 function explain(element, describe) {

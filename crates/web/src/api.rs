@@ -1,6 +1,6 @@
 //! The HTTP API: each route is a request to the leader, with its reply as JSON.
 
-use crate::{Backend, metrics, page, verdict};
+use crate::{Backend, metrics, page, show, verdict};
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
@@ -35,6 +35,8 @@ pub(crate) fn routes<B: Backend>() -> Router<Arc<B>> {
 pub struct JobView {
     /// Where it stands.
     pub status: JobStatus,
+    /// What whoever uses its output must know.
+    pub warnings: Vec<String>,
     /// Why it takes as long as it does, in a few plain sentences.
     pub verdict: Vec<String>,
     /// Where its time went, in rows that add up.
@@ -47,7 +49,8 @@ impl JobView {
     /// The verdict rests on the status alone, so it is the same whichever scheduler leads.
     pub fn new(status: JobStatus, trace: Option<Arc<JobTrace>>) -> JobView {
         let time = verdict::time_rows(&status, trace.as_deref());
-        JobView { verdict: verdict::sentences(&status), time, status, trace }
+        let warnings = show::all_warnings(&status.report);
+        JobView { warnings, verdict: verdict::sentences(&status), time, status, trace }
     }
 }
 
@@ -126,13 +129,15 @@ async fn trace<B: Backend>(
 }
 
 async fn report<B: Backend>(leader: Leader<B>, Path(job): Path<JobId>) -> Result<Response, Error> {
+    let backend = leader.backend.clone();
     let Json(view) = trace(leader, Path(job)).await?;
+    let samples = backend.samples(&view.status).await;
     let saving = format!("attachment; filename=\"job-{job}.html\"");
     let headers = [
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_DISPOSITION, &saving),
     ];
-    Ok((headers, page::report(&view, None)).into_response())
+    Ok((headers, page::report(&view, samples)).into_response())
 }
 
 async fn cancel<B: Backend>(
@@ -142,13 +147,21 @@ async fn cancel<B: Backend>(
     ask!(leader, Request::Cancel(job), Reply::Job(status) => Json(*status))
 }
 
-async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Json<ClusterStatus>, Error> {
-    ask!(leader, Request::Cluster, Reply::Cluster(cluster) => Json(cluster))
+async fn nodes<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
+    let cluster = ask!(leader, Request::Cluster, Reply::Cluster(cluster) => cluster)?;
+    let warnings = show::scheduler_warnings(&cluster).chain(show::worker_warnings(&cluster));
+    let states = Vec::from_iter(cluster.workers.iter().map(show::worker_state));
+    let mut answer = json!(cluster);
+    answer["shown"] = json!({ "states": states, "warnings": Vec::from_iter(warnings) });
+    Ok(Json(answer).into_response())
 }
 
 async fn list_datasets<B: Backend>(leader: Leader<B>) -> Result<Response, Error> {
     let datasets = ask!(leader, Request::Datasets, Reply::Datasets(all) => all)?;
-    Ok(Json(json!({ "datasets": datasets })).into_response())
+    let rows = Vec::from_iter(datasets.iter().map(show::dataset_row));
+    let notes = Vec::from_iter(datasets.iter().flat_map(show::dataset_notes));
+    let shown = json!({ "rows": rows, "notes": notes });
+    Ok(Json(json!({ "datasets": datasets, "shown": shown })).into_response())
 }
 
 async fn newest_output<B: Backend>(

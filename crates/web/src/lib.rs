@@ -14,14 +14,16 @@ mod api;
 mod metrics;
 mod page;
 mod server;
+pub mod show;
+pub mod show_stores;
 mod verdict;
 
 pub use api::JobView;
-pub use page::{is_report, report};
+pub use page::{Samples, is_report, report};
 pub use server::{serve_by_credential, serve_by_link};
 pub use verdict::TimeRow;
 
-use sluice_protocol::{Refusal, Reply, Request};
+use sluice_protocol::{JobStatus, Refusal, Reply, Request};
 use sluice_wire::{Certificate, Identity};
 use std::time::Duration;
 
@@ -34,6 +36,14 @@ pub trait Backend: Send + Sync + 'static {
         certificate: Option<&Certificate>,
         request: Request,
     ) -> impl Future<Output = Result<Reply, Refusal>> + Send;
+
+    /// What a job's report says of its samples. That takes the job's code, which a scheduler does not run.
+    fn samples(&self, status: &JobStatus) -> impl Future<Output = Samples> + Send {
+        std::future::ready(Samples::missing(format_args!(
+            "a scheduler cannot look at them; if the job has any, use `sluice report {} --html`",
+            status.job
+        )))
+    }
 
     /// Charges a caller for work that this process does, and returns how long she has to wait.
     fn charge(&self, _caller: &Identity, _work: Duration) -> Duration {

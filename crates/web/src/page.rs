@@ -32,14 +32,29 @@ pub(crate) fn routes() -> Router {
         .route("/script.js", get(([(CONTENT_TYPE, "text/javascript; charset=utf-8")], SCRIPT)))
 }
 
-/// One HTML file that shows a job, and needs nothing else. `samples` is the text of `--sample-stats`.
-pub fn report(view: &JobView, samples: Option<&str>) -> String {
+/// What a report says of a job's samples. The default is for a kind of job that has none.
+#[derive(Debug, Default)]
+pub struct Samples {
+    /// The text of `--sample-stats`.
+    pub table: Option<String>,
+    /// What could not be judged, or why there is no table.
+    pub warnings: Vec<String>,
+}
+
+impl Samples {
+    /// No table, for this reason.
+    pub fn missing(why: impl std::fmt::Display) -> Samples {
+        Samples { table: None, warnings: vec![format!("the samples are not shown: {why}")] }
+    }
+}
+
+/// One HTML file that shows a job, and needs nothing else.
+pub fn report(view: &JobView, samples: Samples) -> String {
     // Names and error messages come from users, and must not be able to end the element that holds
     // them.
     let mut data = serde_json::json!(view);
-    if let Some(samples) = samples {
-        data["samples"] = samples.into();
-    }
+    data["samples"] = samples.table.into();
+    data["sample_warnings"] = samples.warnings.into();
     let data = data.to_string().replace('<', "\\u003c");
     let scripts = format!("{SAVED}{data}</script>\n<script>{SCRIPT}</script>");
     HTML.replace(r#"<link rel="stylesheet" href="style.css">"#, &format!("<style>{STYLE}</style>"))

@@ -102,7 +102,7 @@ impl Simulate {
         let timing =
             if self.alone { night.run(self.seed) } else { night.run_beside_undisturbed(self.seed) };
         if let Some(path) = self.html {
-            let report = sluice_web::report(&view(self.name, &timing), None);
+            let report = sluice_web::report(&view(self.name, &timing), Default::default());
             std::fs::write(&path, report)
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }

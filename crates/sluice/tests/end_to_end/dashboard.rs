@@ -1,6 +1,8 @@
 //! The dashboard and the report in headless Chromium, on a real cluster.
 
-use crate::sandbox::{Sandbox, until};
+mod agreement;
+
+use crate::sandbox::{Running, Sandbox, until};
 use serde_json::{Value, json};
 use sluice::local_cluster::Signal;
 use std::fs;
@@ -15,6 +17,14 @@ struct Browser {
 fn curl(arguments: &[&str]) -> String {
     let output = Command::new("curl").args(["-s", "--noproxy", "*"]).args(arguments).output();
     String::from_utf8(output.expect("this test needs curl").stdout).unwrap()
+}
+
+/// Starts `sluice dashboard`, and gives its link.
+fn start_dashboard(sandbox: &Sandbox, options: &str) -> (Running, String) {
+    let mut dashboard = sandbox.start(&format!("dashboard {options}"));
+    dashboard.until_it_says("Ctrl-C");
+    let link = dashboard.said().lines().find(|line| line.starts_with("http://")).unwrap().into();
+    (dashboard, link)
 }
 
 impl Browser {
@@ -32,9 +42,22 @@ impl Browser {
             port.map(|(port, _)| browser.session = format!("http://127.0.0.1:{port}/session"))
                 .is_some()
         });
-        let flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1440,1000"];
-        let no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
-        let options = json!({ "args": ([&flags[..], &[no_outside]].concat()) });
+        let mut flags = vec![
+            "--headless",
+            "--no-sandbox",
+            "--window-size=1440,1000",
+            // It may contact nothing but our server.
+            "--no-proxy-server",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+            "--disable-quic",
+            "--no-first-run",
+        ];
+        flags.retain(|flag| *flag != "--no-sandbox" || rustix::process::geteuid().is_root());
+        let downloads = json!({ "download.default_directory": sandbox.path("") });
+        let options = json!({ "args": flags, "prefs": downloads });
         let started = browser.post(
             "",
             json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": options } } }),
@@ -59,10 +82,13 @@ impl Browser {
         self.post("/execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
     }
 
+    fn text(&self) -> String {
+        self.evaluate("document.body.innerText").as_str().unwrap().into()
+    }
+
     #[track_caller]
     fn until_it_shows(&self, words: &str) {
-        let shows = || self.evaluate("document.body.innerText").as_str().unwrap().contains(words);
-        until(&format!("the page shows `{words}`"), shows);
+        until(&format!("the page shows `{words}`"), || self.text().contains(words));
     }
 
     /// Whether a chart has any pixel of a colour, as opposed to the greys of its axes.
@@ -97,10 +123,7 @@ fn the_link_waits_for_a_job_for_longer_than_it_waits_for_a_leader() {
     sandbox.write("text", "to be");
     sandbox.signal("worker", Signal::STOP);
     sandbox.ok("submit wordcount text");
-    let mut dashboard = sandbox.start("dashboard");
-    dashboard.until_it_says("Ctrl-C");
-    let said = dashboard.said();
-    let link = said.lines().find(|line| line.starts_with("http://")).unwrap();
+    let (_dashboard, link) = start_dashboard(&sandbox, "");
     // On a busy machine the leader may at times be too slow for the link.
     let state = |wait_s: u64| {
         let answer = curl(&[&format!("{link}api/v1/jobs/1?wait_s={wait_s}")]);
@@ -116,10 +139,7 @@ fn the_page_follows_a_job_through_a_change_of_leader_and_the_report_stands_alone
     let sandbox = Sandbox::with_cluster("--workers 3 --threads 1");
     let words: String = (0..400_000).map(|number| format!("word{number}\n")).collect();
     sandbox.write("words.txt", words);
-    let mut dashboard = sandbox.start("dashboard");
-    dashboard.until_it_says("Ctrl-C");
-    let link =
-        dashboard.said().lines().find(|line| line.starts_with("http://")).unwrap().to_owned();
+    let (_dashboard, link) = start_dashboard(&sandbox, "");
     let (root, _secret) = link.trim_end_matches('/').rsplit_once('/').unwrap();
     assert_eq!(curl(&["-w", "%{http_code}", &format!("{root}/api/v1/jobs")]), "404");
     assert_eq!(curl(&["-w", "%{http_code}", &format!("{root}/guess/api/v1/jobs")]), "404");

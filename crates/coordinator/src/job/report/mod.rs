@@ -375,6 +375,7 @@ pub(super) fn record_transfer(cx: &mut Context, route: Route, items: &[Item]) {
 /// Brings a running job's trace and account up to date, if that is due.
 pub(super) fn observe(job: &mut RunningJob, cluster: &Cluster) {
     let now_s = job.core.elapsed_s(cluster.now());
+    job.core.trace.since_s.get_or_insert(job.core.queued_for.as_secs_f64());
     if job.core.is_running() && now_s >= job.core.trace.next_look_s {
         let pause_s = job.view(cluster).running_s() * LOOK_PAUSE_PART;
         job.core.trace.next_look_s = now_s + pause_s.min(MAX_LOOK_PAUSE_S);
@@ -398,7 +399,11 @@ fn record_progress(job: &mut RunningJob, cluster: &Cluster, now_s: f64) {
         job.core.plan.is_some() && view.shares.is_current() && !job.stages.map.is_complete();
     if let Some(remaining_s) = sample.remaining_s.filter(|_| can_plan && !job.core.trace.has_plan())
     {
-        let (plan, shares) = first_plan(&view, now_s + remaining_s);
+        let (mut plan, shares) = first_plan(&view, now_s + remaining_s);
+        let before_this_step = sample.mapped_bytes.saturating_sub(view.input.mapped_bytes());
+        plan.mapped
+            .iter_mut()
+            .for_each(|(_, bytes)| *bytes = bytes.saturating_add(before_this_step));
         job.core.trace.set_plan(plan, shares);
     }
     job.core.trace.add_progress(sample);
@@ -407,14 +412,20 @@ fn record_progress(job: &mut RunningJob, cluster: &Cluster, now_s: f64) {
 fn progress_sample(job: &RunningJob, cluster: &Cluster) -> ProgressSample {
     let Progress { copied, remaining_s, .. } = progress(job, cluster, &job.core.trace.waves);
     let busy_slots = job.core.trace.busy_slots().unwrap_or(cluster.table().counts().busy as f64);
-    ProgressSample {
-        at_s: job.core.elapsed_s(cluster.now()),
-        mapped_bytes: job.view(cluster).input.mapped_bytes(),
-        delivered_bytes: job.stages.delivered_bytes(),
-        copied,
-        busy_slots,
+    let (view, goal) = (job.view(cluster), &job.core.goal);
+    let step = JobReport {
+        elapsed_s: job.core.elapsed_s(cluster.now()),
         remaining_s,
-    }
+        input_bytes: view.input.bytes(),
+        mapped_bytes: view.input.mapped_bytes(),
+        delivered_bytes: job.stages.delivered_bytes(),
+        ..JobReport::default()
+    };
+    // A night's steps add up as they do in its report. Only the last of them makes its output.
+    let JobReport { elapsed_s: at_s, mapped_bytes, delivered_bytes, remaining_s, .. } =
+        super::cohort::complete_report(job, step);
+    let copied = if goal.step().is_some() && goal.version().is_none() { 0 } else { copied };
+    ProgressSample { at_s, mapped_bytes, delivered_bytes, copied, busy_slots, remaining_s }
 }
 
 /// The present plan as a curve, and the bytes that it leaves to each worker.

@@ -26,6 +26,9 @@ const MAX_FAULT_CHARS: usize = 300;
 
 #[derive(Default)]
 pub(in crate::job) struct Trace {
+    /// When this leader began the job. A night has one trace for all its steps, so this is the first's start.
+    pub since_s: Option<f64>,
+    is_inherited: bool,
     /// By worker.
     tracks: Vec<Track>,
     /// By partition.
@@ -81,7 +84,7 @@ fn entry<T: Clone + Default>(all: &mut Vec<T>, index: u32) -> &mut T {
 impl Trace {
     pub fn new(is_inherited: bool) -> Trace {
         let ledger = Ledger::new(if is_inherited { Cause::LeaderChange } else { Cause::Queue });
-        Trace { ledger, ..Trace::default() }
+        Trace { ledger, is_inherited, ..Trace::default() }
     }
 
     fn track(&mut self, worker: NodeId) -> &mut Track {
@@ -250,8 +253,8 @@ impl Trace {
         let [shuffle, remote_reads, copies] =
             self.carried.clone().map(|series| series.means(now_s));
         JobTrace {
-            since_s: view.job.queued_for.as_secs_f64(),
-            inherited: view.job.is_inherited,
+            since_s: self.since_s.unwrap_or(view.job.queued_for.as_secs_f64()),
+            inherited: self.is_inherited,
             ended_s: None,
             delivered_s: None,
             slots: cluster.topology().slots(),

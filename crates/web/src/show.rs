@@ -1,12 +1,33 @@
-//! The cluster's answers as text for people.
+//! The cluster's answers as text for people. The command line and the page take their judgements from
+//! here, so that they cannot disagree.
 
-use crate::outcome::on_one_line;
+use crate::TimeRow;
 pub use sluice_protocol::units::show_seconds as seconds;
 use sluice_protocol::units::{show_bytes, show_rate};
 use sluice_protocol::*;
-use sluice_web::TimeRow;
 use std::collections::BTreeSet;
 use time::UtcDateTime;
+
+/// Escapes the control characters by which another user's text could command a terminal.
+pub fn printable(text: &str) -> String {
+    escaped(text, "\n\t")
+}
+
+/// Escapes all control characters, so that a user's text cannot begin a line of its own either.
+pub fn on_one_line(text: &str) -> String {
+    escaped(text, "")
+}
+
+fn escaped(text: &str, spared: &str) -> String {
+    let mut escaped = String::new();
+    for letter in text.chars() {
+        match letter.is_control() && !spared.contains(letter) {
+            true => escaped.extend(letter.escape_default()),
+            false => escaped.push(letter),
+        }
+    }
+    escaped
+}
 
 /// A job's state, and the reason for it.
 pub fn headline(status: &JobStatus) -> String {
@@ -71,6 +92,11 @@ pub fn doubts(report: &JobReport) -> Vec<String> {
     });
     let differing = report.differing_files.values().cloned();
     differing.chain(report.absent.warning()).chain(unproved).map(|it| on_one_line(&it)).collect()
+}
+
+/// The [`doubts`], and then the job's own warnings.
+pub fn all_warnings(report: &JobReport) -> Vec<String> {
+    doubts(report).into_iter().chain(report.warnings.iter().map(|what| on_one_line(what))).collect()
 }
 
 /// All that is known of a job.
@@ -209,12 +235,12 @@ pub fn time(rows: &[TimeRow]) -> String {
     format!("\n{}", headed(["STEP", "TIME", "", "WHY"], rows))
 }
 
-/// The job's own counters.
 /// Each of a job's warnings, after a line break.
 pub fn warnings(report: &JobReport) -> String {
     report.warnings.iter().map(|what| format!("\n  warning: {}", on_one_line(what))).collect()
 }
 
+/// The job's own counters.
 pub fn counters(report: &JobReport) -> String {
     table(2, report.counters.iter().map(|(name, sum)| [name.clone(), sum.to_string()]).collect())
 }
@@ -225,6 +251,7 @@ These speeds are only calibrated: they know nothing of the disks or of this kind
 the times may be off
 several times over. Run such a job once, on some megabytes a worker, and they will be measured.";
 
+/// What `sluice plan` prints.
 pub fn forecast(forecast: &Forecast) -> String {
     let rows = by_name(&forecast.shares, |share| &share.worker).map(|share| {
         let percent = 100.0 * share.bytes as f64 / forecast.input_bytes.max(1) as f64;
@@ -261,6 +288,7 @@ pub fn forecast(forecast: &Forecast) -> String {
     )
 }
 
+/// The list of jobs.
 pub fn jobs(jobs: &[JobStatus]) -> String {
     let rows =
         jobs.iter().map(|JobStatus { job, user, kind, state: now, message, report, .. }| {
@@ -281,39 +309,45 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
     headed(["JOB", "USER", "KIND", "STATE", "INPUT", "TIME", "NOTE"], rows)
 }
 
+/// The list of data sets, and the notes on them.
 pub fn datasets(datasets: &[DatasetSummary]) -> String {
-    let rows = datasets.iter().map(|dataset| {
-        let DatasetSummary { name, owner, files, bytes, copies, wanted_copies, .. } = dataset;
-        let copies = match *copies < u32::from(*wanted_copies) {
-            true => format!("{copies} of {wanted_copies}"),
-            false => copies.to_string(),
-        };
-        let shared = dataset.version.as_ref().map(|version| show_bytes(version.shared_bytes));
-        let size =
-            show_bytes(*bytes) + &shared.map_or(String::new(), |size| format!(" + {size} shared"));
-        [name.clone(), owner.clone(), files.to_string(), size, copies]
-    });
-    let notes = datasets.iter().flat_map(|dataset| {
-        let DatasetSummary { name, incomplete, unproved_copies, differing_files, .. } = dataset;
-        let differing = (*differing_files > 0).then(|| {
-            let files = count(*differing_files, "file");
-            format!("the copies of {files} differ; see `sluice data ls {name}`")
-        });
-        let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
-        let one_rack = dataset
-            .lacks_second_rack
-            .then(|| "some of it has all its copies in one rack, so they count as one".into());
-        let stand_ins = (dataset.stand_ins > 0)
-            .then(|| format!("files with a stand-in for a missing copy: {}", dataset.stand_ins));
-        let notes =
-            [incomplete.clone(), differing, unproved, stand_ins, one_rack].into_iter().flatten();
-        let notes = notes.chain(dataset.absent.warning());
-        let notes = notes.chain(dataset.stores.iter().map(crate::show_stores::note));
-        notes.map(move |note| format!("{name}: {}\n", on_one_line(&note)))
-    });
-    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], rows) + &String::from_iter(notes)
+    let notes = datasets.iter().flat_map(dataset_notes).map(|note| note + "\n");
+    headed(["NAME", "OWNER", "FILES", "SIZE", "COPIES"], datasets.iter().map(dataset_row))
+        + &String::from_iter(notes)
 }
 
+pub(crate) fn dataset_row(dataset: &DatasetSummary) -> [String; 5] {
+    let DatasetSummary { name, owner, files, bytes, copies, wanted_copies, .. } = dataset;
+    let copies = match *copies < u32::from(*wanted_copies) {
+        true => format!("{copies} of {wanted_copies}"),
+        false => copies.to_string(),
+    };
+    let shared = dataset.version.as_ref().map(|version| show_bytes(version.shared_bytes));
+    let size =
+        show_bytes(*bytes) + &shared.map_or(String::new(), |size| format!(" + {size} shared"));
+    [name.clone(), owner.clone(), files.to_string(), size, copies]
+}
+
+pub(crate) fn dataset_notes(dataset: &DatasetSummary) -> impl Iterator<Item = String> {
+    let DatasetSummary { name, incomplete, unproved_copies, differing_files, .. } = dataset;
+    let differing = (*differing_files > 0).then(|| {
+        let files = count(*differing_files, "file");
+        format!("the copies of {files} differ; see `sluice data ls {name}`")
+    });
+    let unproved = (*unproved_copies > 0).then(|| format!("copies to hash: {unproved_copies}"));
+    let one_rack = dataset
+        .lacks_second_rack
+        .then(|| "some of it has all its copies in one rack, so they count as one".into());
+    let stand_ins = (dataset.stand_ins > 0)
+        .then(|| format!("files with a stand-in for a missing copy: {}", dataset.stand_ins));
+    let notes =
+        [incomplete.clone(), differing, unproved, stand_ins, one_rack].into_iter().flatten();
+    let notes = notes.chain(dataset.absent.warning());
+    let notes = notes.chain(dataset.stores.iter().map(crate::show_stores::note));
+    notes.map(move |note| format!("{name}: {}", on_one_line(&note)))
+}
+
+/// A data set's files, and where they are.
 pub fn files(files: &[DataFile]) -> String {
     let rows = files.iter().map(|file @ DataFile { name, bytes, location, unproved, .. }| {
         let place = match location {
@@ -337,17 +371,22 @@ pub fn files(files: &[DataFile]) -> String {
     headed(["NAME", "SIZE", "WHERE"], rows) + &String::from_iter(differences)
 }
 
+pub(crate) fn worker_state(worker: &WorkerStatus) -> &'static str {
+    match worker {
+        WorkerStatus { drained: true, .. } => "drained",
+        WorkerStatus { up: false, .. } => "down",
+        WorkerStatus { draining: true, .. } => "draining",
+        WorkerStatus { symptom: Some(_), .. } => "sick",
+        _ => "up",
+    }
+}
+
+/// The schedulers, the workers and the slots, and what is amiss with them.
 pub fn nodes(cluster: &ClusterStatus) -> String {
     let has_racks = cluster.workers.iter().any(|worker| worker.rack.is_some());
     let has_rates = cluster.workers.iter().any(|worker| worker.port_rate.is_some());
     let rows = by_name(&cluster.workers, |worker| &worker.name).map(|worker| {
-        let state = match worker {
-            WorkerStatus { drained: true, .. } => "drained",
-            WorkerStatus { up: false, .. } => "down",
-            WorkerStatus { draining: true, .. } => "draining",
-            WorkerStatus { symptom: Some(_), .. } => "sick",
-            _ => "up",
-        };
+        let state = worker_state(worker);
         let (name, machine, address) =
             (worker.name.clone(), worker.machine.clone(), worker.address.clone());
         let (stored, free) = (show_bytes(worker.stored_bytes), show_bytes(worker.free_bytes));
@@ -377,34 +416,40 @@ pub fn nodes(cluster: &ClusterStatus) -> String {
         };
         [id.to_string(), address.clone(), state.into()]
     });
-    let sick = cluster.workers.iter().filter_map(|WorkerStatus { name, symptom, .. }| {
-        symptom.map(|symptom| format!("\n{name} is given less work, because {symptom}"))
-    });
-    let short = cluster.workers.iter().filter(|worker| worker.up && worker.failed_disks > 0);
-    let sick = sick.chain(short.map(|WorkerStatus { name, failed_disks, .. }| {
-        format!("\n{name} has lost {}; see its log", count(*failed_disks, "disk"))
-    }));
-    let set_aside = cluster.workers.iter().filter(|worker| worker.set_aside_blobs > 0);
-    let set_aside = set_aside.map(|WorkerStatus { name, set_aside_blobs, .. }| {
-        let blobs = count(*set_aside_blobs, "blob");
-        format!(
-            "\n{name} has set aside {blobs} unknown to the catalog; see `sluice admin purge --help`"
-        )
-    });
+    let warnings = worker_warnings(cluster).map(|what| format!("\n{what}"));
     format!(
-        "{}\n{}{}{}\n{} of {} in use, at {} each; {} waiting{}",
+        "{}\n{}{}\n{} of {} in use, at {} each; {} waiting{}",
         headed(["SCHEDULER", "ADDRESS", "STATE"], schedulers),
-        missing_schedulers(&cluster.schedulers).unwrap_or_default(),
-        cluster.slow_commit.as_ref().map_or(String::new(), |why| format!("{why}\n\n")),
+        String::from_iter(scheduler_warnings(cluster).map(|what| what + "\n\n")),
         workers,
         cluster.busy_slots,
         count(cluster.slots, "slot"),
         speed(cluster.port_rate as f64),
         count(cluster.waiting_transfers, "transfer"),
-        String::from_iter(
-            uplinks.chain(sick).chain(set_aside).chain(rack_warnings(&cluster.workers))
-        ),
+        String::from_iter(uplinks.chain(warnings)),
     )
+}
+
+pub(crate) fn scheduler_warnings(cluster: &ClusterStatus) -> impl Iterator<Item = String> {
+    missing_schedulers(&cluster.schedulers).into_iter().chain(cluster.slow_commit.clone())
+}
+
+pub(crate) fn worker_warnings(cluster: &ClusterStatus) -> impl Iterator<Item = String> {
+    let sick = cluster.workers.iter().filter_map(|WorkerStatus { name, symptom, .. }| {
+        symptom.map(|symptom| format!("{name} is given less work, because {symptom}"))
+    });
+    let short = cluster.workers.iter().filter(|worker| worker.up && worker.failed_disks > 0);
+    let sick = sick.chain(short.map(|WorkerStatus { name, failed_disks, .. }| {
+        format!("{name} has lost {}; see its log", count(*failed_disks, "disk"))
+    }));
+    let set_aside = cluster.workers.iter().filter(|worker| worker.set_aside_blobs > 0);
+    let set_aside = set_aside.map(|WorkerStatus { name, set_aside_blobs, .. }| {
+        let blobs = count(*set_aside_blobs, "blob");
+        format!(
+            "{name} has set aside {blobs} unknown to the catalog; see `sluice admin purge --help`"
+        )
+    });
+    sick.chain(set_aside).chain(rack_warnings(&cluster.workers))
 }
 
 /// What keeps copies from being in two racks.
@@ -418,14 +463,14 @@ fn rack_warnings(workers: &[WorkerStatus]) -> Vec<String> {
         && racks.len() > 1
     {
         warnings.push(format!(
-            "\nonly the rack {only} is up, so uploads and commits wait; start the workers of \
+            "only the rack {only} is up, so uploads and commits wait; start the workers of \
              another, or drain them if they are gone for good"
         ));
     }
     let untold =
         in_service().filter(|worker| worker.up && worker.rack.is_none() && !racks.is_empty());
     warnings.extend(untold.map(|WorkerStatus { name, .. }| {
-        format!("\n{name} has no --rack, so a copy there may be in the same rack as the others")
+        format!("{name} has no --rack, so a copy there may be in the same rack as the others")
     }));
     warnings
 }
@@ -440,9 +485,10 @@ fn missing_schedulers(schedulers: &[SchedulerStatus]) -> Option<String> {
     } else {
         "Jobs still run, and one other scheduler at a time can be restarted"
     };
-    missing.advice().map(|advice| format!("{advice}.\n{meanwhile}.\n\n"))
+    missing.advice().map(|advice| format!("{advice}.\n{meanwhile}."))
 }
 
+/// A number and its noun, as in "2 files".
 pub fn count(number: impl Into<u64>, noun: &str) -> String {
     let number = number.into();
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
@@ -478,6 +524,7 @@ pub fn utc(unix_s: u64) -> String {
     })
 }
 
+/// A [`table`] with titles.
 pub fn headed<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     table(0, std::iter::once(heads.map(String::from)).chain(rows).collect())
 }
