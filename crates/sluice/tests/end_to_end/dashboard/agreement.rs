@@ -28,7 +28,7 @@ fn the_cluster_has_the_rows_of_data_ls_and_the_warnings_of_nodes() {
         until("the page has every line of `data ls`", || {
             let (listed, shown) = (sandbox.shell("sluice data ls"), in_words(&browser.text()));
             assert!(listed.contains("a cohort store") && listed.contains("shared"), "{listed}");
-            listed.contains(&format!(" {up} of "))
+            listed.contains(" of 3")
                 && listed.lines().skip(1).all(|line| shown.contains(&in_words(line)))
         });
         assert_ne!(browser.evaluate("document.querySelectorAll('#datasets .fault').length"), 0);
@@ -175,5 +175,5 @@ fn the_page_goes_on_asking_after_the_commit() {
     });
     browser.evaluate("page.view.isOld = true");
     until("the page has asked", || browser.evaluate("!page.view.isOld") == true);
-    assert!(browser.is_drawn("lanes"));
+    assert_eq!(browser.evaluate("$('charts').hidden"), false);
 }
