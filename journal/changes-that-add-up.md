@@ -19,3 +19,13 @@ only to fill the store. So a delivery of changes is recorded before it begins. T
 
 A night that undoes nothing of a later job is right with or without it. One that undoes an unconfirmed delivery lists those samples too. For changes with other options,
 only the user knows whether they feed the same reader, so she is asked.
+
+## When the last job is a bad start
+
+Four further bugs had one cause: a job became the start of the next changes although it hid something from a reader of the earlier ones.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Refuse, and ask for `--since`. | It was the first fix for whole outputs. It also refused a cohort that had only grown, and to allow that would have left the new samples out of every `changes.tsv`. |
+| Let `--since OLDER` also list what it undoes. | Its answer would no longer be the difference between the two jobs, and it would need the outputs between them. |
+| Count from the earlier changes, and treat the later job like any other that the user may have. | Taken. It needs no new comparison, and one bit in a job's record. |

@@ -157,25 +157,17 @@ def changes_are_told_since_the_last_output_that_their_user_got(case: Case) -> It
         if not (delivery.of_changes and delivery.found):
             continue
         night, since = case.nights[delivery.job], named_baseline(delivery)
-        # A client that was killed after it had published may or may not have told the cluster.
-        published, confirmed = {(False, 0)}, {(False, 0)}
-        for got in case.deliveries:
-            earlier = case.nights[got.job]
-            is_alike = (earlier.cohort, earlier.user, earlier.options) == (night.cohort, night.user, night.options)
-            is_whole = got.found and not got.region and not got.samples and not earlier.subset
-            is_alike &= got.of_changes == earlier.tells_changes
-            if is_alike and is_whole and got.user == night.user and got.job < night.job and got.start < night.end:
-                published.add((got.of_changes, got.job))
-                if got.status == 0 and got.end < night.start:
-                    confirmed.add((got.of_changes, got.job))
-        allowed = {one[1] for one in published if one >= max(confirmed)} if night.since is None else {night.since}
+        allowed = starts(case, night) if night.since is None else {night.since}
         if since not in allowed:
             yield f"{describe(delivery)} tells the changes since job {since}, and not one of {sorted(allowed)}"
 
 
 @promise
 def whoever_applies_her_changes_in_order_has_the_cohort(case: Case) -> Iterator[str]:
-    """She applies every folder that appears, whatever its options. With `--since` she says herself what she has."""
+    """She applies every folder that appears, whatever its options. With `--since` she says herself what she has.
+
+    But if that goes back behind her last changes, the next night must make up for what it hides.
+    """
     for any_night in {(night.cohort, night.user): night for night in case.nights.values()}.values():
         has: set[str] | None = None
         folders = {one.job: one for one in case.own_deliveries(any_night) if one.of_changes and one.found}
@@ -185,13 +177,15 @@ def whoever_applies_her_changes_in_order_has_the_cohort(case: Case) -> Iterator[
             if has is None:
                 # Her first changes may follow a whole output.
                 first = named_baseline(delivery)
-                starts = [set(counted_by(case.nights[first], held)) for held in case.possible.get(first, [])]
-                has = min(starts, key=lambda start: applied(start, changes) not in cohorts, default=set())
+                wholes = [set(counted_by(case.nights[first], held)) for held in case.possible.get(first, [])]
+                has = min(wholes, key=lambda start: applied(start, changes) not in cohorts, default=set())
             has = applied(has, changes)
             if has not in cohorts:
                 if night.since is None:
                     yield f"after {describe(delivery)} she is wrong about {sorted(has ^ cohorts[-1])}"
-                has = cohorts[-1]
+                last = max((other for other in folders if other < job), default=0)
+                if not (night.since and night.since < last and last_outputs(case, night) == {(True, last)}):
+                    has = cohorts[-1]
 
 
 @promise
@@ -312,15 +306,52 @@ def a_withdrawn_sample_is_erased_once_no_output_has_her(case: Case) -> Iterator[
         yield from (f"{trace} is left" for trace in erasure.traces)
 
 
+def tries_before(case: Case, night: Night) -> list[Delivery]:
+    """Its user's tries to get what her earlier jobs over the whole cohort were run for."""
+    tries = [one for one in case.own_deliveries(night) if one.job < (night.job or math.inf) and one.start < night.end]
+    return [one for one in tries if one.of_changes == case.nights[one.job].tells_changes and not case.nights[one.job].subset]
+
+
+def settles(case: Case, got: Delivery, night: Night) -> bool:
+    """Whether the night must know of this delivery, which went back behind no changes with the same options."""
+    earlier = case.nights[got.job]
+    skipped = [one for one in tries_before(case, night) if one.of_changes and (earlier.since or got.job) < one.job < got.job]
+    is_aside = any(case.nights[one.job].options == earlier.options for one in skipped)
+    return got.status == 0 and got.end < night.start and not is_aside
+
+
+def last_outputs(case: Case, night: Night) -> set[tuple[bool, int]]:
+    """Each job that may be the last with its options that its user got, after whether that was changes."""
+    # A client that was killed after it had published may or may not have told the cluster.
+    alike = [one for one in tries_before(case, night) if one.found and case.nights[one.job].options == night.options]
+    sure = max(((one.of_changes, one.job) for one in alike if settles(case, one, night)), default=(False, 0))
+    return {sure} | {(one.of_changes, one.job) for one in alike if (one.of_changes, one.job) > sure}
+
+
+def starts(case: Case, night: Night) -> set[int]:
+    """The jobs that it may count from unasked, with 0 for none. Changes before a whole output may take its place."""
+    lasts, others = last_outputs(case, night), [one for one in tries_before(case, night) if one.of_changes]
+    whole = max((job for of_changes, job in lasts if not of_changes), default=0)
+    sure = max((one.job for one in others if settles(case, one, night)), default=0)
+    return {job for _, job in lasts} | {one.job for one in others if sure <= one.job < whole}
+
+
 def has_cause_to_ask(case: Case, night: Night) -> bool:
-    """Whether the job that its changes would count from may be gone, or its user may have had something after that."""
-    tried = [one for one in case.own_deliveries(night) if one.start < night.end and one.job != night.job]
-    alike = [one for one in tried if case.nights[one.job].options == night.options and not case.nights[one.job].subset]
-    confirmed = [(one.of_changes, one.job) for one in alike if one.status == 0 and one.end < night.start]
-    has_changes, last = max(confirmed, default=(False, 0))
-    if not has_changes and any(one.of_changes and one not in alike for one in tried):
-        return True
-    return case.is_removed(last, night.end) or any(one.job > last and (one.of_changes or one in alike) for one in tried)
+    """Whether it may start from nothing after changes, or from a job that is gone, or may undo a later one."""
+
+    def may_differ(job: int) -> bool:
+        other = case.nights[job]
+        is_edited = len(case.holdings(night.cohort, other.start, night.end)) > 1
+        return is_edited or bool(other.sheet or night.sheet)
+
+    for start in starts(case, night):
+        later = [one for one in tries_before(case, night) if one.job > start]
+        if start and case.nights[start].tells_changes:
+            later = [one for one in later if one.of_changes or case.nights[one.job].options == night.options]
+        is_gone = case.is_removed(start, night.end) and may_differ(start)
+        if is_gone or any(may_differ(one.job) or not start for one in later):
+            return True
+    return False
 
 
 def applied(samples: set[str], changes: dict[str, str]) -> set[str]:

@@ -113,6 +113,14 @@ FORGERIES = {
         # Nothing says that `bo` has left, after a night that starts from nothing or counts from a whole output.
         [WITHOUT_BO, night(8, 72, options="fraction"), delivery(8, 74, changes("none", "cy\tadded\n"))],
         [WITHOUT_BO, night(8, 72), delivery(8, 74, SECOND), night(9, 76), delivery(9, 78, changes("job-8", ""))],
+        # Or from changes that went back behind her last.
+        [
+            WITHOUT_BO,
+            night(8, 72, since=1),
+            delivery(8, 74, changes("job-1", "al\twithdrawn\n")),
+            night(9, 76),
+            delivery(9, 78, changes("job-8", "")),
+        ],
     ],
     judge.a_folder_and_status_0_come_together_and_nothing_else_stays: [
         [delivery(3, 50, None)],
@@ -126,6 +134,17 @@ FORGERIES = {
     judge.no_night_fails_without_a_cause: [
         [night(4, 50, error="a blob is missing")],
         [night(4, 50, error="give --since none")],
+        # Neither a whole output with new options, nor later changes of the same cohort, are a cause to ask.
+        [
+            night(8, 72, options="fraction", tells_changes=False),
+            delivery(8, 74, SECOND),
+            night(9, 76, options="fraction", error="give --since 3"),
+        ],
+        [
+            night(8, 72, options="fraction", since=3),
+            delivery(8, 74, changes("job-3", "")),
+            night(9, 76, error="give --since 8"),
+        ],
         [night(4, 50, subset=["bo"], error="the input lacks bo")],
         [night(None, 50, error="only its owner may")],
         [night(4, 50, error="the sample sheet lacks a file")],

@@ -9,14 +9,9 @@ use crate::cohort::{MemberKey, Version, cohort_of};
 use crate::{MetaState, Provenance, hash_of};
 use sluice_protocol::{
     Action, BasePart, Baseline, CohortUse, ContentHash, DataFile, FileKey, Input, JobId, JobSpec,
-    LEDGER, Labelling, Members, Refusal, Resource, Since,
+    LEDGER, Members, Refusal, Resource, Since,
 };
 use std::collections::BTreeMap;
-
-/// The [identity](sluice_protocol::Member::identity) of the file with this key, under these labels.
-pub fn identity(key: &[u8], labelling: &Labelling) -> u64 {
-    hash_of(&(key, &labelling.labels, &labelling.premises)).id().0
-}
 
 /// What is still known of a job's samples.
 enum Known<'a> {
@@ -127,7 +122,7 @@ impl MetaState {
                     // The copy that was sent has been hashed since, with the stamp that it had then.
                     let labelling = &labelling.without_premises_of_sent_copies();
                     let identity =
-                        identity(key.as_ref().map_or(&old_key.0[..], |key| &key.0), labelling);
+                        labelling.identity(key.as_ref().map_or(&old_key.0[..], |key| &key.0));
                     for label in &labelling.labels {
                         let digest = digests.entry(label.clone()).or_default();
                         *digest = digest.wrapping_add(identity);

@@ -1,11 +1,12 @@
 //! What a user has had delivered, and so which job her next changes count from.
 //!
 //! Whoever applies her delivered changes in the order of their jobs must end with the present cohort. So they count
-//! from the last changes that she has had with the same options, and from a whole output only at first.
+//! from the last changes that she has had with the same options. A job takes the place of earlier changes only if it
+//! hides nothing that has happened since: a whole output may, and so may changes `--since` an older job.
 //!
 //! She may also have something later: changes whose delivery began and was never confirmed, changes with other
 //! options, or a whole output. A night may *pass over* such a job only if it undoes nothing of it. Its changes are then
-//! right whether or not she has applied that one. If it does undo an unconfirmed delivery, it lists those labels too.
+//! right whether or not she has applied that one. If it does undo an unconfirmed delivery or an aside, it lists those labels too.
 //! Where it cannot, the night is refused, or the late delivery is.
 
 use crate::cohort::{MemberKey, Store, StoreId, cohort_of};
@@ -26,6 +27,8 @@ pub struct Handover {
     remarks: Option<ContentHash>,
     /// Whether its user has begun to have its changes delivered.
     pub has_begun: bool,
+    /// Whether it was told to count from before her last changes, and may undo some of those unseen.
+    is_aside: bool,
     /// Only the job that the next changes count from has this, and the later ones that its user may have.
     version: Option<Arc<DeliveredVersion>>,
 }
@@ -43,6 +46,15 @@ struct DeliveredVersion {
 impl JobRecord {
     fn tells_changes(&self) -> bool {
         self.spec.changes.is_some()
+    }
+
+    fn may_be_applied(&self) -> bool {
+        self.tells_changes() && (self.is_delivered || self.handover.has_begun)
+    }
+
+    /// Whether its user is known to have exactly its cohort, once she has taken it in.
+    fn is_settled(&self) -> bool {
+        self.is_delivered && !self.handover.is_aside
     }
 
     fn names(&self) -> NamedBy {
@@ -87,7 +99,7 @@ impl MetaState {
         })
     }
 
-    /// The job before this one from which a user's changes of some lineage count.
+    /// A user's last changes of some lineage before this job, or else her last whole output.
     fn last_delivered(
         &self,
         user: &str,
@@ -95,20 +107,49 @@ impl MetaState {
         before: JobId,
     ) -> Option<JobId> {
         let delivered = self.jobs.range(..before).filter(|(_, record)| {
-            record.is_delivered && record.lineage == lineage && record.spec.user == user
+            record.is_settled() && record.lineage == lineage && record.spec.user == user
         });
         delivered.max_by_key(|(_, record)| record.tells_changes()).map(|(job, _)| *job)
+    }
+
+    /// The job from which those changes count. If a whole output has another cohort than the changes with other
+    /// options before it, they count from those.
+    fn start_of(
+        &self,
+        (user, dataset): (&str, &str),
+        lineage: Option<ContentHash>,
+        night: JobId,
+    ) -> Option<JobId> {
+        let last = self.last_delivered(user, lineage, night)?;
+        let (mut start, own) = (last, &self.jobs[&last]);
+        let earlier = self.nights(user, dataset).rev().take_while(|_| !own.tells_changes());
+        for (job, record) in earlier.filter(|(job, record)| *job < night && record.may_be_applied())
+        {
+            if !record.has_cohort_of(own) {
+                start = start.min(job);
+            }
+            if record.is_settled() {
+                break;
+            }
+        }
+        Some(start)
     }
 
     /// The jobs that the next changes over a present data set go by. They must not be forgotten.
     pub(crate) fn last_deliveries(&self) -> impl Iterator<Item = JobId> {
         let mut last = BTreeMap::new();
-        for (job, record) in self.jobs.iter().filter(|(_, record)| record.tells_changes()) {
+        for (job, record) in self.jobs.iter().filter(|(_, record)| record.may_be_applied()) {
             let counted = record.counted.as_ref();
-            if (record.is_delivered || record.handover.has_begun)
-                && counted.is_some_and(|of| self.datasets.contains_key(&of.name))
-            {
-                last.insert((&record.spec.user, record.lineage, record.is_delivered), *job);
+            if counted.is_some_and(|of| self.datasets.contains_key(&of.name)) {
+                last.insert(
+                    (
+                        &record.spec.user,
+                        record.lineage,
+                        record.is_delivered,
+                        record.handover.is_aside,
+                    ),
+                    *job,
+                );
             }
         }
         last.into_values()
@@ -130,16 +171,12 @@ impl MetaState {
                  or a rollback; give --since a job whose samples you have, {START_AGAIN}"
             )));
         }
-        let since =
-            self.last_delivered(&spec.user, self.lineage(spec), job).map(|job| &self.jobs[&job]);
-        if since.is_some_and(JobRecord::tells_changes) {
+        if self.last_delivered(&spec.user, self.lineage(spec), job).is_some() {
             return Ok(());
         }
         let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
         match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
             None => Ok(()),
-            // A whole output will do if nothing has changed between it and those.
-            Some((_, last)) if since.is_some_and(|whole| whole.has_cohort_of(last)) => Ok(()),
             Some((last, _)) => Err(Refusal::invalid(format!(
                 "your last changes, those of job {last}, were for other options or an earlier \
                  data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
@@ -162,20 +199,26 @@ impl MetaState {
         self.check_start(spec, job)?;
         let [Input::Dataset(name)] = &spec.inputs[..] else { return Ok((None, None)) };
         let lineage = self.lineage(spec);
-        let since = self.last_delivered(&spec.user, lineage, job);
-        let may_have = |record: &JobRecord| match record.tells_changes() {
-            true => record.is_delivered || record.handover.has_begun,
-            false => record.is_delivered && record.lineage == lineage,
+        let since = self.start_of((&spec.user, name), lineage, job);
+        // Her first changes may follow the last whole output with any options.
+        let is_first = since.is_none_or(|since| !self.jobs[&since].tells_changes());
+        let mut lineages = BTreeSet::new();
+        let mut may_have = |record: &JobRecord| {
+            let program = &record.spec.program;
+            let is_alike = program.kind == spec.program.kind && !program.labels.is_subset;
+            record.may_be_applied()
+                || record.is_delivered
+                    && (record.lineage == lineage
+                        || is_first && is_alike && lineages.insert(record.lineage))
         };
         let between = self
             .nights(&spec.user, name)
+            .rev()
             .filter(|(other, record)| since < Some(*other) && *other < job && may_have(record));
         let mut amended = None;
-        let is_harmless = |other| {
-            self.may_pass_over(since, other, job)
-                || since.is_some_and(|since| self.undoes_nothing([since, other, job], members))
-        };
-        for (other, _) in between.rev().filter(|(other, _)| !is_harmless(*other)) {
+        for (other, _) in
+            between.filter(|(other, _)| !self.is_harmless(since, *other, job, members))
+        {
             amended = since.and_then(|since| self.amend([since, other, job], amended, members));
             if amended.is_none() {
                 return Err(Refusal::invalid(format!(
@@ -187,6 +230,33 @@ impl MetaState {
             }
         }
         Ok((since, amended))
+    }
+
+    /// As [`MetaState::may_pass_over`], for a night whose members are known.
+    fn is_harmless(
+        &self,
+        since: Option<JobId>,
+        between: JobId,
+        night: JobId,
+        now: &Members,
+    ) -> bool {
+        let (middle, last) = (&self.jobs[&between], &self.jobs[&night]);
+        self.may_pass_over(since, between, night)
+            || match since {
+                Some(since) => self.undoes_nothing([since, between, night], now),
+                None => middle.names_like(last) && self.has_only_grown([middle, middle, last]),
+            }
+    }
+
+    /// See [`Handover::is_aside`].
+    fn is_aside(&self, job: JobId) -> bool {
+        let record = &self.jobs[&job];
+        let Some(Since::Job(since)) = record.spec.changes else { return false };
+        let last = self.last_delivered(&record.spec.user, record.lineage, job);
+        last.filter(|last| since < *last && self.jobs[last].tells_changes()).is_some_and(|last| {
+            let members = self.members_of(job).filter(|_| self.jobs.contains_key(&since));
+            members.is_none_or(|(_, now)| !self.is_harmless(Some(since), last, job, now))
+        })
     }
 
     /// Whether a night with the members `now` keeps all that the second job has changed since the first. This needs
@@ -231,7 +301,7 @@ impl MetaState {
     }
 
     /// Members to count from in the place of the first job's, so that a night with the members `now` also lists the
-    /// labels in which it undoes an unconfirmed delivery. They may have been amended `so_far` for another.
+    /// labels in which it undoes an unconfirmed delivery or an aside. They may have been amended `so_far` for another.
     fn amend(&self, jobs: [JobId; 3], so_far: Option<Members>, now: &Members) -> Option<Members> {
         let [first, middle, last] = jobs.map(|job| &self.jobs[&job]);
         let ((store, old), (same, version)) =
@@ -243,7 +313,7 @@ impl MetaState {
             .is_disjoint(&files_of(store, &gained))
             && [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks);
         let members = so_far.as_ref().unwrap_or(&old.members).difference(&gained);
-        (is_plain && !middle.is_delivered && store.id == same.id && store.is_made_by(&last.spec))
+        (is_plain && !middle.is_settled() && store.id == same.id && store.is_made_by(&last.spec))
             .then(|| members.union(&version.members.difference(now)))
     }
 
@@ -255,7 +325,9 @@ impl MetaState {
         let user = &record.spec.user;
         for (later, night) in self.nights(user, &counted.name).filter(|(later, _)| *later > job) {
             let since = match night.spec.changes {
-                Some(Since::LastDelivered) => self.last_delivered(user, night.lineage, later),
+                Some(Since::LastDelivered) => {
+                    self.start_of((user, &counted.name), night.lineage, later)
+                }
                 Some(Since::Job(since)) => Some(since),
                 Some(Since::Start) | None => continue,
             };
@@ -263,7 +335,13 @@ impl MetaState {
                 || night.handover.has_begun
                 || night.is_delivered
                 || self.version_of(later).is_some();
-            if since < Some(job) && may_be_applied && !self.may_pass_over(since, job, later) {
+            // A night that has chosen a whole output does not tell what happened before that.
+            let is_skipped = since.filter(|since| *since >= job).is_none_or(|since| {
+                night.spec.changes == Some(Since::LastDelivered)
+                    && !self.jobs[&since].tells_changes()
+                    && !self.jobs[&since].has_cohort_of(record)
+            });
+            if is_skipped && may_be_applied && !self.may_pass_over(since, job, later) {
                 return Err(Refusal::conflict(format!(
                     "the changes of job {later} take the place of those of job {job}, and may not \
                      add up with them; have job {later} delivered instead"
@@ -324,8 +402,7 @@ impl MetaState {
     fn files_counted(&self, job: JobId) -> Option<FxHashSet<MemberKey>> {
         let record = self.jobs.get(&job)?;
         let Some((store, members)) = self.members_of(job) else {
-            let files =
-                self.input_of(job, &record.spec).ok().filter(|_| !self.remembers_version(job));
+            let files = self.input_of(job, &record.spec).ok().filter(|_| record.end.is_none());
             return files?.into_iter().map(MemberKey::of).collect();
         };
         members.difference(store.held()).is_empty().then(|| files_of(store, members))
@@ -345,19 +422,23 @@ impl MetaState {
             }
             let version = then.handover.version.as_ref()?;
             let store = self.store_for(&now.spec).filter(|store| store.id == version.store)?;
-            let members = version.members.difference(&version.former.keys().copied().collect());
+            // A night that was accepted before the withdrawal still has her member.
+            let erased =
+                Members::from_iter(version.former.keys().copied()).difference(store.held());
+            let members = version.members.difference(&erased);
             let remarks = match then.handover.remarks == now.handover.remarks {
                 true => None,
                 false => Some(version.remarks.clone()?),
             };
             let files = store.batches().iter().flat_map(|batch| batch.files());
             // Another sheet may give the same names to other read groups.
-            let may_be_back = !version.former.is_empty() && then.names_like(now);
+            let may_be_back = !erased.is_empty() && then.names_like(now);
             let present = files.filter(|(member, _)| may_be_back && now_members.contains(*member));
             let present = BTreeMap::from_iter(present.map(|(member, key)| (key, member)));
-            let former = version.former.values();
-            let former =
-                former.map(|(key, labels)| (labels.clone(), present.get(key).copied())).collect();
+            let former = version.former.iter().filter(|(member, _)| erased.contains(**member));
+            let former = former
+                .map(|(_, (key, labels))| (labels.clone(), present.get(key).copied()))
+                .collect();
             let is_whole = members.difference(store.held()).is_empty();
             is_whole.then_some(Baseline::Remembered { job: earlier, members, former, remarks })
         };
@@ -401,6 +482,8 @@ impl MetaState {
             return;
         }
         self.remember_version(job);
+        let is_aside = self.is_aside(job);
+        self.jobs.entry(job).and_modify(|record| record.handover.is_aside = is_aside);
         let last = self.last_delivered(&spec.user, lineage, JobId(u64::MAX));
         for (other, record) in &mut self.jobs {
             let is_replaced =

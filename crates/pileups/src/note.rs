@@ -1,7 +1,7 @@
 //! The note that each map leaves of its file's read groups. From it a later job works out the names of
 //! the samples again without opening the file, and so learns whether it can use that map's pileups.
 
-use crate::input::{Header, ReadGroup, Samples};
+use crate::input::{Group, Header, ReadGroup, Samples, pseudonym};
 use crate::options::MapOptions;
 use crate::selection::{SampleSheet, checksum, hash};
 use serde::{Deserialize, Serialize};
@@ -104,7 +104,7 @@ impl MapOptions<'_> {
         note: &[u8],
         had: &[&str],
         kept: &[&str],
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(Vec<u8>, Vec<u64>)> {
         let mut note = postcard::from_bytes::<Note<'_>>(note).ok()?;
         let (groups, saw_ungrouped) = (&note.read_groups, note.saw_ungrouped);
         let names_with = |labels| {
@@ -121,7 +121,35 @@ impl MapOptions<'_> {
             return None;
         }
         note.names = names;
-        Some(note.encode(self, file, &samples))
+        let counts_ungrouped = saw_ungrouped && !samples.left_out.has(Group::UNKNOWN);
+        let premises = self.premises(file, (&samples, groups), saw_ungrouped, counts_ungrouped);
+        Some((note.encode(self, file, &samples), premises))
+    }
+
+    /// The premises of a map that has met reads without a known group or has not, and has counted them or has not.
+    pub(crate) fn premises(
+        &self,
+        file: &str,
+        (samples, groups): (&Samples, &[ReadGroup]),
+        met_ungrouped: bool,
+        counts_ungrouped: bool,
+    ) -> Vec<u64> {
+        // A note has only the pseudonym, and must give the same.
+        let hide = |name: &String| match self.choice.rules.withholds(name) {
+            true => pseudonym(name),
+            false => name.clone(),
+        };
+        // A sample sheet grows every night, so each file says what the sheet has made of it.
+        let by_group = Vec::from_iter(samples.by_group(groups).into_iter().map(hide));
+        let mut premises = vec![checksum(&(by_group, samples.declared()))];
+        premises.extend(samples.omissions(met_ungrouped).map(|omissions| checksum(&omissions)));
+        // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
+        premises.push(checksum(&self.index_chunks.checksum(file)));
+        // A sample that the header declares must not seem to have changed because some regions lack her reads.
+        if counts_ungrouped || samples.declares_ungrouped() {
+            premises.push(checksum(&samples.names[Samples::UNGROUPED as usize]));
+        }
+        premises
     }
 
     /// See [`sluice_mapreduce::Reusable::named_by_group`].

@@ -180,8 +180,8 @@ pub enum CohortStep {
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
     /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on.
-    Carve(Members, MemberId),
+    /// numbered from this one on, and their files have these keys.
+    Carve(Members, MemberId, Vec<[u8; 16]>),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.

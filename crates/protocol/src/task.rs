@@ -117,7 +117,13 @@ impl Labelling {
         Labelling::SENT_COPY << 32 | u64::from(random)
     }
 
-    /// The same without those.
+    /// The [identity](crate::Member::identity) of the file that has this key and has given these.
+    pub fn identity(&self, key: &[u8]) -> u64 {
+        let bytes = postcard::to_stdvec(&(key, &self.labels, &self.premises));
+        ContentHash::of(&bytes.unwrap_or_default()).id().0
+    }
+
+    /// The same without the premises of sent copies.
     pub fn without_premises_of_sent_copies(&self) -> Labelling {
         let mut rest = self.clone();
         rest.premises.retain(|premise| premise >> 32 != Labelling::SENT_COPY);

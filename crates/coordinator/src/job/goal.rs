@@ -7,7 +7,7 @@
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
 use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
-use sluice_catalog::{MetaState, baseline, hash_of};
+use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
     BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport,
     LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, Subset,
@@ -152,7 +152,7 @@ impl Goal {
         {
             let member = |((id, key), labelling): ((MemberId, &MemberKey), Labelling)| Member {
                 id,
-                identity: baseline::identity(&key.0, &labelling),
+                identity: labelling.identity(&key.0),
                 labels: labelling.labels,
             };
             let files = (append.first..).zip(&append.files).zip(input.labellings());
@@ -178,8 +178,9 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve { members, first, .. } => {
-                (CohortStep::Carve(members.clone(), *first), members.clone())
+            Work::Carve { members, first, files } => {
+                let keys = files.iter().map(|key| key.0).collect();
+                (CohortStep::Carve(members.clone(), *first, keys), members.clone())
             }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())

@@ -1,6 +1,7 @@
 //! Makes the member of a file that a withdrawal has marked, out of the member that it had before.
 //!
-//! Each record has one label, so the others' records are just those that a map of the file would give. The file's
+//! Each record has one label, so the others' records are just those that a map of the file would give. So is
+//! the identity in the ledger, since nobody must seem to have changed when the file is read after all. The file's
 //! counters cannot be divided among its labels, and are left out. If the job cannot tell which records are hers, the copy has
 //! none, and no job accepts it, so the next night reads the file.
 
@@ -11,33 +12,40 @@ use super::trailer::decode;
 use super::{FileFacts, Members, Summarizes, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
-use sluice_protocol::MemberId;
+use sluice_protocol::{Labelling, MemberId};
 use std::collections::BTreeMap;
 use std::io::Write;
 
-/// Writes one range of a batch that has a copy of each of these members, numbered from `first` on.
+/// Writes one range of a batch that has a copy of each of these members, numbered from `first` on. Their files
+/// have these `keys` now.
 pub fn carve(
     job: &dyn Job,
     batches: PartBytes<'_>,
     members: &Members,
-    first: MemberId,
+    (first, keys): (MemberId, &[[u8; 16]]),
     out: &mut dyn Write,
 ) -> Result<()> {
     catching_panics(|| {
         let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
         let (schema, originals) = (job.schema(), batches.members(members)?);
         let copies = (first..).zip(&originals).map(|(id, original)| copy_of(job, original, id));
-        let copies = Vec::from_iter(copies);
-        let pairs = BTreeMap::from_iter(members.iter().zip(originals.iter().zip(&copies)));
+        let mut copies = Vec::from_iter(copies);
+        let places = BTreeMap::from_iter(members.iter().zip((0..copies.len()).zip(keys)));
         let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
         write_part(out, |out| {
             let (mut batch, mut key) = (BatchWriter::new(schema, out), Vec::new());
             while let Some((next, member)) = scan.peek() {
                 next.clone_into(&mut key);
-                let (original, copy) = pairs.get(&member).ok_or_else(malformed)?;
+                let (place, file_key) = *places.get(&member).ok_or_else(malformed)?;
+                let (original, copy) = (&originals[place], &mut copies[place]);
                 scan.take(|value| {
                     if key.is_empty() {
-                        return batch.push(&key, copy.id, &entry_of(job, value, original, copy)?);
+                        let facts = facts_of(job, value, original, copy)?;
+                        let labels = copy.labels.iter().map(|label| label.to_string()).collect();
+                        let premises = facts.accumulators.premises.clone();
+                        copy.identity = Labelling { labels, premises }.identity(file_key);
+                        // No job has this labelling key, so each judges the member by its notes.
+                        return batch.push(&key, copy.id, &facts.to_entry(ContentHash::default()));
                     }
                     let label = schema.label(&key)?;
                     let stays = copy.labels.iter().any(|kept| kept.as_bytes() == label);
@@ -49,7 +57,7 @@ pub fn carve(
     })
 }
 
-/// The others have the same records as before, so it keeps the identity. If no label is hers, any may have her records.
+/// Only the ledger can tell its identity, and only there is that read. If no label is hers, any may have her records.
 fn copy_of<'a>(
     job: &dyn Summarizes,
     original: &StoredMember<'a>,
@@ -60,21 +68,22 @@ fn copy_of<'a>(
     if labels.len() == original.labels.len() {
         labels.clear();
     }
-    StoredMember { id, identity: original.identity, labels }
+    StoredMember { id, identity: 0, labels }
 }
 
-fn entry_of(
+fn facts_of(
     job: &dyn Summarizes,
     entry: &[u8],
     original: &StoredMember<'_>,
     copy: &StoredMember<'_>,
-) -> Result<Vec<u8>> {
+) -> Result<FileFacts> {
     let entry: Entry<'_> = decode(entry)?;
     let mut facts = FileFacts { name: entry.name.into(), ..FileFacts::default() };
     let narrow = |note| job.narrow_note(entry.name, note, &original.labels, &copy.labels);
-    match entry.notes()?.into_iter().map(narrow).collect() {
+    match entry.notes()?.into_iter().map(narrow).collect::<Option<(_, Vec<_>)>>() {
         None => facts.notes = [Vec::new()].into(),
-        Some(notes) => {
+        Some((notes, premises)) => {
+            facts.accumulators.premises = premises.into_iter().flatten().collect();
             let FileReads { mut lanes, named_after_file, .. } = entry.reads()?;
             let stays = |label: &String| copy.labels.contains(&label.as_str());
             lanes.retain(|label, _| stays(label));
@@ -84,6 +93,5 @@ fn entry_of(
             (facts.notes, facts.accumulators.reads) = (notes, reads);
         }
     }
-    // No job has this labelling key, so each judges the member by its notes.
-    Ok(facts.to_entry(ContentHash::default()))
+    Ok(facts)
 }

@@ -78,14 +78,14 @@ pub trait Summarizes: Sync {
     }
 
     /// A map of this file has left this note, and given the labels `had`. Returns the note that a map by this job would
-    /// leave, if that would give exactly the same records of the labels `kept`, and no others.
+    /// leave, and its [premises](crate::Emit::premise), if that would give exactly the same records of the labels `kept`, and no others.
     fn narrow_note(
         &self,
         _file: &str,
         _note: &[u8],
         _had: &[&str],
         _kept: &[&str],
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(Vec<u8>, Vec<u64>)> {
         None
     }
 

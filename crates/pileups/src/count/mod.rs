@@ -26,7 +26,6 @@ use crate::input::{Group, Header, Samples};
 use crate::note::{Note, marks};
 use crate::options::MapOptions;
 use crate::reference::{PageCache, Reference};
-use crate::selection::checksum;
 use crate::window::Window;
 use backlog::Backlog;
 use builder::PileupBuilders;
@@ -368,22 +367,17 @@ impl<'a> Counter<'a> {
         self.kernel.builders.flush()?;
         let out = self.kernel.builders.out;
         COUNTERS.iter().zip(self.outcomes).for_each(|(counter, reads)| out.count(counter, reads));
-        // A sample sheet grows every night, so each file says what the sheet has made of it.
         let Header { samples, read_groups, .. } = self.header;
-        out.premise(checksum(&(samples.by_group(read_groups), samples.declared())));
         let met_ungrouped = self.saw_ungrouped || self.omitted_ungrouped;
-        if let Some(omissions) = samples.omissions(met_ungrouped) {
-            out.premise(checksum(&omissions));
-        }
-        // A wrong index loses reads. Having none is a premise too, since it may have been deleted.
-        out.premise(checksum(&self.options.index_chunks.checksum(self.file)));
-        let name = &samples.names[Samples::UNGROUPED as usize];
+        let premises = self.options.premises(
+            self.file,
+            (samples, read_groups),
+            met_ungrouped,
+            self.saw_ungrouped,
+        );
+        premises.into_iter().for_each(|premise| out.premise(premise));
         if self.saw_ungrouped {
-            out.label(name);
-        }
-        // A sample that the header declares must not seem to have changed because some regions lack her reads.
-        if self.saw_ungrouped || self.declares_ungrouped {
-            out.premise(checksum(name));
+            out.label(&samples.names[Samples::UNGROUPED as usize]);
         }
         out.reads(self.fingerprints.finish(self.saw_ungrouped, self.sampling.sampler.finish()));
         out.note(Note::write(

@@ -116,9 +116,13 @@ impl World {
     /// Whether a job fails only because its user may not write to the store.
     pub(crate) fn is_turned_away(&self, job: JobId, reason: &str) -> bool {
         let jobs = &self.quorum.meta.jobs;
-        // A night may ask where to count from, but only on account of a job that its user has had delivered.
+        // A night may ask where to count from, but only on account of a job that its user has had delivered. That
+        // must have other files or another sheet, unless the night would start from nothing.
+        let cohort =
+            |job: &JobId| (&self.checker.stores.expected[job], jobs[job].spec.program.labels.names);
         let is_its_cause = |earlier: &JobId| {
-            jobs[earlier].spec.user == jobs[&job].spec.user
+            (cohort(earlier) != cohort(&job) || reason.contains("were for other options"))
+                && jobs[earlier].spec.user == jobs[&job].spec.user
                 && reason.contains(&format!(" of job {earlier}, "))
         };
         jobs[&job].spec.user == READER && reason.contains("only its owner")
@@ -195,6 +199,21 @@ impl World {
         self.marks.note("a batch was appended");
     }
 
+    /// A night that has chosen to count from these labels must tell of each that has left since its user's last changes.
+    fn check_adding_up(&self, job: JobId, before: BTreeSet<&String>) {
+        let (stores, jobs) = (&self.checker.stores, &self.quorum.meta.jobs);
+        let spec = &jobs[&job].spec;
+        let own = stores.delivered.range(..job).filter(|other| jobs[other].spec.user == spec.user);
+        let last = own.max_by_key(|other| jobs[other].spec.changes.is_some());
+        if let Some(last) =
+            last.filter(|_| spec.changes == Some(sluice_protocol::Since::LastDelivered))
+        {
+            let [had, now] = [last, &job].map(|job| totals(stores.expected[job].iter()));
+            let is_told = |label| now.contains_key(label) || before.contains(label);
+            assert!(had.keys().all(is_told), "job {job} hides who has left since job {last}");
+        }
+    }
+
     /// Checks the summaries of a user's version, or of a head that the store has made for itself.
     fn check_version(&mut self, version: &Version, job: Option<JobId>) {
         self.check_confirmed(version.summaries.iter().map(|part| part.blob));
@@ -223,6 +242,7 @@ impl World {
                     totals(stores.expected[since].iter())
                 }
             };
+            job.inspect(|job| self.check_adding_up(*job, before.keys().collect()));
             BTreeSet::from_iter(
                 now.keys().filter(|label| before.get(*label) != now.get(*label)).cloned(),
             )

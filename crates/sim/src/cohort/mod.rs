@@ -17,8 +17,8 @@ use crate::world::{Node, OPERATOR, World};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_protocol::{
-    CohortSpec, CohortUse, ContentHash, Edit, Input, JobSpec, Principal, Request, Resource, Reuse,
-    Sharing, Since,
+    CohortSpec, CohortUse, ContentHash, Edit, Input, JobSpec, LabelRules, NamedBy, Principal,
+    Request, Resource, Reuse, Sharing, Since, name_hash,
 };
 
 pub(crate) const DATASET: &str = "cohort";
@@ -109,6 +109,11 @@ impl World {
         if rng.random_bool(0.2) {
             spec.program.options = format!("s{}", rng.random_range(0..LABELS));
         }
+        let names = match &spec.program.options[..] {
+            "" => NamedBy::Files,
+            renamed => NamedBy::Sheet(name_hash(renamed)),
+        };
+        spec.program.labels = LabelRules { names, ..LabelRules::default() }.into();
         Request::Submit(spec)
     }
 

@@ -20,6 +20,21 @@ fn changes(sandbox: &Sandbox, command: &str) -> String {
     sandbox.shell("grep -v '^sample' night/changes.tsv | xargs echo -n").replace("#since ", "")
 }
 
+/// The cluster cannot tell this from a client that has died just after it published.
+fn begin_a_delivery(sandbox: &Sandbox, job: u64) {
+    sandbox.signal("worker", sluice::local_cluster::Signal::STOP);
+    let delivery = sandbox.start(&format!("wait {job} -o unconfirmed"));
+    until("the delivery has begun", || {
+        sandbox.ok("audit")["entries"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|entry| entry["object"] == format!("job-{job}") && entry["action"] == "read")
+    });
+    drop(delivery);
+    sandbox.signal("worker", sluice::local_cluster::Signal::CONT);
+}
+
 pub fn until_erased(sandbox: &Sandbox) {
     until("the store has forgotten her", || {
         let store = &sandbox.ok("data ls cohort")["stores"][0];
@@ -112,18 +127,7 @@ fn a_sample_of_an_unconfirmed_delivery_is_withdrawn_too() {
     let (sandbox, night) = after_a_night();
     sandbox.ok("data add cohort cohort/S4.sam --remove one.sam");
     sandbox.ok(&format!("run {night}"));
-    // The cluster cannot tell this from a client that has died just after it published.
-    sandbox.signal("worker", sluice::local_cluster::Signal::STOP);
-    let delivery = sandbox.start("wait 2 -o second");
-    until("the delivery has begun", || {
-        sandbox.ok("audit")["entries"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .any(|entry| entry["object"] == "job-2" && entry["action"] == "read")
-    });
-    drop(delivery);
-    sandbox.signal("worker", sluice::local_cluster::Signal::CONT);
+    begin_a_delivery(&sandbox, 2);
     sandbox.ok("data withdraw cohort S4");
     sandbox.ok("data add cohort cohort/one.sam");
     assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S1 added S4 withdrawn");
@@ -156,4 +160,172 @@ fn a_night_can_count_from_the_removed_output_that_it_asks_about() {
     sandbox.ok("data withdraw cohort S4 --outputs");
     sandbox.fails(&format!("run {night}"), "give --since 2 if you have");
     assert_eq!(changes(&sandbox, &format!("run {night} --since 2")), "job-2 S4 withdrawn");
+}
+
+#[test]
+fn changes_since_an_older_job_swallow_no_withdrawal() {
+    for outputs in ["", "--outputs"] {
+        let (sandbox, night) = after_a_night();
+        let run = format!("run {night}");
+        sandbox.ok("data add cohort cohort/S4.sam");
+        assert_eq!(changes(&sandbox, &run), "job-1 S4 added");
+        sandbox.ok(&format!("data withdraw cohort S4 {outputs}"));
+        assert_eq!(changes(&sandbox, &format!("{run} --since 1")), "job-1");
+        assert_eq!(changes(&sandbox, &run), "job-2 S4 withdrawn");
+        assert_eq!(changes(&sandbox, &run), "job-4");
+    }
+}
+
+#[test]
+fn a_night_also_withdraws_whom_only_changes_since_an_older_job_have_added() {
+    let (sandbox, night) = after_a_night();
+    let run = format!("run {night}");
+    sandbox.ok("data add cohort cohort/S4.sam");
+    assert_eq!(changes(&sandbox, &run), "job-1 S4 added");
+    sandbox.ok("data add cohort cohort/S5.sam --remove S4.sam");
+    assert_eq!(changes(&sandbox, &format!("{run} --since 1")), "job-1 S5 added");
+    sandbox.ok("data withdraw cohort S5");
+    assert_eq!(changes(&sandbox, &run), "job-2 S4 withdrawn S5 withdrawn");
+}
+
+#[test]
+fn a_night_counts_from_changes_since_an_older_job_that_have_hidden_nothing() {
+    let (sandbox, night) = after_a_night();
+    let run = format!("run {night}");
+    sandbox.ok("data add cohort cohort/S4.sam");
+    assert_eq!(changes(&sandbox, &run), "job-1 S4 added");
+    sandbox.ok("data add cohort cohort/S5.sam");
+    assert_eq!(changes(&sandbox, &format!("{run} --since 1")), "job-1 S4 added S5 added");
+    assert_eq!(changes(&sandbox, &run), "job-3");
+}
+
+#[test]
+fn first_changes_hide_no_withdrawal_from_whoever_has_a_whole_output_with_other_options() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/*.sam");
+    sandbox.ok(&format!("run {VARIANTS} -o whole data:cohort"));
+    sandbox.ok("data withdraw cohort S1");
+    let run = format!("run {VARIANTS} --min-alt-reads 2 --deliver changes data:cohort");
+    sandbox.fails(&run, "give --since 1 if you have");
+    assert_eq!(changes(&sandbox, &format!("{run} --since 1")), "job-1 S1 withdrawn");
+}
+
+#[test]
+fn a_whole_output_with_other_options_swallows_no_changes() {
+    for (options, edit, told) in [
+        ("--min-alt-reads 2", "withdraw cohort S1", "job-1 S1 withdrawn"),
+        ("--min-alt-reads 2", "add cohort cohort/S4.sam", "job-1 S4 added"),
+        ("--min-mapq 20", "add cohort cohort/S4.sam", "job-1 S4 added"),
+        ("--min-mapq 20", "ls", "job-2"),
+    ] {
+        let (sandbox, night) = after_a_night();
+        sandbox.ok(&format!("data {edit}"));
+        sandbox.ok(&format!("run {VARIANTS} {options} -o whole data:cohort"));
+        sandbox.ok("data add cohort cohort/S5.sam");
+        assert_eq!(
+            changes(&sandbox, &format!("run {night} {options}")),
+            format!("{told} S5 added")
+        );
+    }
+}
+
+#[test]
+fn a_whole_output_with_other_options_hides_no_withdrawal_after_an_unconfirmed_or_late_delivery() {
+    for has_begun in [true, false] {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/*.sam");
+        let run = format!("run {VARIANTS} --deliver changes data:cohort");
+        sandbox.ok(&run);
+        if has_begun {
+            begin_a_delivery(&sandbox, 1);
+        }
+        sandbox.ok("data withdraw cohort S1");
+        sandbox.ok(&format!("run {VARIANTS} --min-alt-reads 2 -o whole data:cohort"));
+        let told = changes(&sandbox, &format!("{run} --min-alt-reads 2"));
+        assert_eq!(told, if has_begun { "job-1 S1 withdrawn" } else { "job-2" });
+        if !has_begun {
+            sandbox.fails("wait 1 -o late", "have job 3 delivered instead");
+        }
+    }
+}
+
+#[test]
+fn a_readmitted_person_has_changed_only_if_a_sheet_gives_her_other_reads() {
+    for (second_sheet, told) in
+        [(["S2", "S3"], "job-1"), (["S3", "S2"], "job-1 S2 changed S3 changed")]
+    {
+        let sandbox = three_files();
+        sandbox.ok("data put cohort cohort/one.sam cohort/mixed.sam");
+        let night = |[first, second]: [&str; 2]| {
+            let lines = format!("S1,one.sam,0\n{first},mixed.sam,0\n{second},mixed.sam,1\n");
+            sandbox.write("sheet", format!("sample,file,read_group\n{lines}"));
+            let flags = "--sample-sheet sheet --deliver changes";
+            changes(&sandbox, &format!("run {VARIANTS} {flags} data:cohort"))
+        };
+        night(["S2", "S3"]);
+        sandbox.ok("data withdraw cohort S2 --outputs");
+        until_erased(&sandbox);
+        sandbox.ok("data readmit cohort S2");
+        assert_eq!(night(second_sheet), told);
+    }
+}
+
+/// So a readmitted file gives the same counts, whatever lies beside it.
+#[test]
+fn a_night_goes_by_no_index() {
+    let sandbox = three_files();
+    sandbox.shell(
+        "mkdir bams && for name in one mixed; do
+             samtools sort -o bams/$name.bam cohort/$name.sam && samtools index bams/$name.bam
+         done",
+    );
+    sandbox.shell("sluice data adopt cohort $PWD/bams");
+    let run = format!("run {VARIANTS} --regions c:1-5000 --deliver changes data:cohort");
+    assert_eq!(changes(&sandbox, &run), "none S1 added S2 added S3 added");
+    sandbox.ok("fetch 1 -o before");
+    sandbox.ok("data withdraw cohort S1 --outputs");
+    until_erased(&sandbox);
+    sandbox.shell(
+        "samtools view -H -o bare.bam bams/one.bam && samtools index bare.bam bams/one.bam.bai",
+    );
+    sandbox
+        .shell("sluice data readmit cohort S1 && sluice data add cohort --adopt $PWD/bams one.bam");
+    assert_eq!(changes(&sandbox, &run), "job-1");
+    sandbox.ok("fetch 2 -o after");
+    assert!(sandbox.vcf("after") == sandbox.vcf("before"));
+}
+
+#[test]
+fn a_relative_is_listed_at_once_though_her_file_is_away_and_not_again_when_it_is_back() {
+    for leavers in [&["S4"][..], &["S4", "S5"]] {
+        let sandbox = three_files();
+        write_file(&sandbox, "family", &["S4", "S5", "S6"]);
+        sandbox.shell("sluice data adopt cohort $PWD/cohort");
+        let run = format!("run {VARIANTS} --deliver changes data:cohort");
+        changes(&sandbox, &run);
+        sandbox.shell("mv cohort/family.sam away");
+        for name in leavers {
+            sandbox.ok(&format!("data withdraw cohort {name}"));
+            let told = changes(&sandbox, &run);
+            assert!(
+                told.contains(&format!("{name} withdrawn")) && told.ends_with("S6 changed"),
+                "{told}"
+            );
+        }
+        sandbox.shell("mv away cohort/family.sam");
+        assert_eq!(changes(&sandbox, &run), format!("job-{}", 1 + leavers.len()));
+    }
+}
+
+#[test]
+fn nobody_has_changed_for_being_withdrawn_after_the_night_was_accepted() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data rm job-1");
+    sandbox.write("later/S4.sam", std::fs::read(sandbox.path("cohort/S4.sam")).unwrap());
+    sandbox.shell("sluice data add cohort --adopt $PWD/later && mv later away");
+    sandbox.ok(&format!("submit {night}"));
+    sandbox.start("data withdraw cohort S1").ends();
+    sandbox.shell("mv away later");
+    assert_eq!(changes(&sandbox, "wait 2"), "job-1 S4 added");
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-2 S1 withdrawn");
 }

@@ -111,7 +111,13 @@ impl Summarizes for Counting {
         self.options.choice.rules.withholds(label)
     }
 
-    fn narrow_note(&self, file: &str, note: &[u8], had: &[&str], kept: &[&str]) -> Option<Vec<u8>> {
+    fn narrow_note(
+        &self,
+        file: &str,
+        note: &[u8],
+        had: &[&str],
+        kept: &[&str],
+    ) -> Option<(Vec<u8>, Vec<u64>)> {
         self.options.of_map().narrow_note(file, note, had, kept)
     }
 

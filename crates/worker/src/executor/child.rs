@@ -254,8 +254,8 @@ impl OpenJob {
                             (input.partition, label),
                             out,
                         )?,
-                        CohortStep::Carve(members, first) => {
-                            cohort::carve(code, blobs, members, *first, out)?
+                        CohortStep::Carve(members, first, keys) => {
+                            cohort::carve(code, blobs, members, (*first, keys), out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

@@ -124,6 +124,8 @@ struct Night {
     table: (&'static str, String),
     /// The text of each of the [`CHANGE_FILES`], if it has delivered those.
     changes: Option<[String; 3]>,
+    /// The job that `--since` has named.
+    named: Option<u64>,
     sources: BTreeSet<Source>,
     /// Jobs that have the same share a store.
     filters: String,
@@ -142,6 +144,63 @@ impl Night {
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
     }
+}
+
+fn files_of(night: Option<&Night>) -> BTreeSet<(&String, ContentHash)> {
+    night.iter().flat_map(|night| &night.sources).map(|file| (&file.name, file.content)).collect()
+}
+
+/// Whether the changes from one job to a night leave a file wrong for whoever has another job.
+fn undoes(since: Option<&Night>, other: &Night, night: &Night) -> bool {
+    let [before, between, now] = [since, Some(other), Some(night)].map(files_of);
+    !(&before ^ &between).is_disjoint(&(&between ^ &now))
+}
+
+/// The jobs that a night may count from unasked. There are several where the cluster may be unable to show that
+/// one of them hides nothing.
+fn starts<'n>(night: &Night, earlier: &'n [Night]) -> Vec<Option<&'n Night>> {
+    let last_changes = |is_wanted: &dyn Fn(&Night) -> bool| {
+        let mut lasts: Vec<&Night> = Vec::new();
+        for next in earlier.iter().filter(|other| other.changes.is_some() && is_wanted(other)) {
+            let named = earlier.iter().find(|other| Some(other.job) == next.named);
+            let is_skipped = |last: &&Night| named.is_some_and(|named| named.job < last.job);
+            let hides = |last: &&Night| {
+                is_skipped(last) && last.has_the_options_of(night) && undoes(named, last, next)
+            };
+            let may_count = lasts.is_empty() || !lasts.iter().all(hides);
+            lasts.retain(|last| {
+                is_skipped(last) || named.is_some() && !last.has_the_options_of(night)
+            });
+            lasts.extend(may_count.then_some(next));
+        }
+        Vec::from_iter(lasts.into_iter().map(Some))
+    };
+    let own = last_changes(&|other| other.has_the_options_of(night));
+    let whole = earlier.iter().rfind(|other| other.is_delivered && other.has_the_options_of(night));
+    let Some(whole) = whole.filter(|_| own.is_empty()) else {
+        return if own.is_empty() { vec![None] } else { own };
+    };
+    let mut starts = last_changes(&|_| true);
+    let is_before = |other: &Option<&Night>| other.is_some_and(|other| other.job < whole.job);
+    let hides = |last: &Option<&Night>| is_before(last) && files_of(*last) != files_of(Some(whole));
+    let may_count = !starts.last().is_some_and(hides);
+    starts.retain(is_before);
+    starts.extend(may_count.then_some(Some(whole)));
+    starts
+}
+
+/// The jobs after its start that a night's user may have taken in.
+fn passed_over<'n>(since: Option<&Night>, night: &Night, earlier: &'n [Night]) -> Vec<&'n Night> {
+    let is_first = since.is_none_or(|since| since.changes.is_none());
+    let is_last = |whole: &Night| {
+        let mut later = earlier.iter().filter(|other| other.job > whole.job && other.is_delivered);
+        !later.any(|other| other.changes.is_none() && other.has_the_options_of(whole))
+    };
+    let may_have = |other: &&Night| {
+        other.changes.is_some() || other.has_the_options_of(night) || is_first && is_last(other)
+    };
+    let later = earlier.iter().filter(|other| since.is_none_or(|since| since.job < other.job));
+    later.filter(|other| other.is_delivered).filter(may_have).collect()
 }
 
 impl Study<'_> {
@@ -249,6 +308,7 @@ impl Study<'_> {
             vcf: expected.texts["vcf"].clone(),
             table: (format, expected.texts[format].clone()),
             changes: (delivery == "changes").then(|| self.read_changes("case/out")),
+            named: since.map(|night| night.job),
             sources: files.iter().map(|file| Source::of(file, contigs, &options)).collect(),
             filters,
             has_sheet: !options.sample_sheet.is_empty(),
@@ -262,8 +322,11 @@ impl Study<'_> {
         self.look_up(&night.kept(), &options, &Vec::from_iter(kept));
         if let Some(texts) = &night.changes {
             self.tally.add("named baselines", since.is_some());
-            let since = since.or_else(|| self.last_delivered(&night, earlier, question));
-            self.check_changes(texts, &night, since, &options);
+            let (since, before) = match since {
+                Some(since) => (Some(since), since.sources.clone()),
+                None => self.default_start(&night, earlier, question),
+            };
+            self.check_changes(texts, &night, (since, &before), &options);
         }
         night
     }
@@ -307,31 +370,43 @@ impl Study<'_> {
         }
     }
 
-    /// The job since which a night tells its changes, unless it names one.
-    fn last_delivered<'n>(
+    /// The job since which a night that names none tells its changes, and the files that it counts from. It must ask
+    /// if its changes would not add up, and must not if the kept versions show that they do.
+    fn default_start<'n>(
         &self,
         night: &Night,
         earlier: &'n [Night],
         question: Option<String>,
-    ) -> Option<&'n Night> {
-        let is_alike = |other: &&Night| other.is_delivered && other.has_the_options_of(night);
-        let last = earlier.iter().filter(is_alike).max_by_key(|other| other.changes.is_some());
-        let mut later = earlier.iter().filter(|other| last.is_none_or(|last| last.job < other.job));
-        let has_had_more = later.any(|other| other.changes.is_some() || is_alike(&other));
+    ) -> (Option<&'n Night>, BTreeSet<Source>) {
         self.tally.add("nights that had to ask", question.is_some());
-        let Some(question) = question else {
-            assert!(last.is_some() || !has_had_more, "{}: it has started from nothing", self.story);
-            return last;
-        };
-        // A whole output tells of no withdrawal, so it cannot follow changes of another cohort.
-        let skips_changes = last.is_some_and(|last| last.changes.is_none())
-            && earlier.iter().any(|other| other.changes.is_some());
-        assert!(
-            has_had_more || skips_changes || last.is_some_and(|last| !last.is_kept),
-            "{}: {question}",
-            self.story
-        );
-        None
+        let (mut starts, story) = (starts(night, earlier).into_iter(), &self.story);
+        let has_had_changes = earlier.iter().any(|other| other.changes.is_some());
+        if let Some(question) = question {
+            let is_known = |night: &Night| night.is_kept && night.is_version;
+            let has_cause = |since: Option<&Night>| {
+                let is_plain = |other: &Night| {
+                    since.into_iter().chain([other]).all(is_known)
+                        && !(other.has_sheet || night.has_sheet || undoes(since, other, night))
+                        && other.sources.is_subset(&night.sources)
+                };
+                since.map_or(has_had_changes, |since| !since.is_kept)
+                    || !passed_over(since, night, earlier).into_iter().all(is_plain)
+            };
+            assert!(starts.any(has_cause), "{story}: {question}");
+            return Default::default();
+        }
+        let list = &night.changes.as_ref().unwrap()[0];
+        let since = starts.find(|since| list.starts_with(&first_line(*since)));
+        let since = since.unwrap_or_else(|| panic!("{story}: the wrong start in {list}"));
+        assert!(since.is_some() || !has_had_changes, "{story}: it has started from nothing");
+        let mut before = since.map(|since| since.sources.clone()).unwrap_or_default();
+        let others = passed_over(since, night, earlier).into_iter().rev();
+        for other in others.filter(|other| undoes(since, other, night)) {
+            assert!(other.named.is_some(), "{story}: it has undone job {} unseen", other.job);
+            before = &(&before - &(&night.sources - &other.sources))
+                | &(&other.sources - &night.sources);
+        }
+        (since, before)
     }
 
     fn read_changes(&self, folder: &str) -> [String; 3] {
@@ -342,11 +417,11 @@ impl Study<'_> {
         &self,
         [list, sites, new_samples]: &[String; 3],
         night: &Night,
-        since: Option<&Night>,
+        (since, before): (Option<&Night>, &BTreeSet<Source>),
         options: &Options,
     ) {
-        let (story, contigs, none) = (&self.story, &self.genome.contigs, BTreeSet::new());
-        let changes = changes([since.map_or(&none, |since| &since.sources), &night.sources]);
+        let (story, contigs) = (&self.story, &self.genome.contigs);
+        let changes = changes([before, &night.sources]);
         let lines = changes.iter().map(|(sample, change)| format!("{sample}\t{change}\n"));
         let expected = first_line(since) + "sample\tchange\n" + &String::from_iter(lines);
         assert_eq!(*list, expected, "{story}");
