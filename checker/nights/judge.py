@@ -247,7 +247,10 @@ def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
         is_gone = case.is_removed(asked.job, asked.end) or case.is_removed(question.new_since, asked.end)
         is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
         has_pileups = asked.job in versions and asked.user != "guest" and not question.leaves(region)
-        if not is_gone and not is_invalid and (has_pileups or not any(case.needs_pileups(asked))):
+        # Only those show that no read has an indel elsewhere in its repeat.
+        has_indel = any(len({len(bases) for bases in allele.split(":")[2:]}) > 1 for allele in question.alleles or [])
+        is_in_repeat = has_indel and "another position that has no row" in (asked.error or "")
+        if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat or any(case.needs_pileups(asked)))):
             yield f"{asked} failed"
 
 

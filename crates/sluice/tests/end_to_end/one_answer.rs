@@ -53,7 +53,10 @@ fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
         let sandbox = counted_twice(&samples, options);
         for job in jobs {
             sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "for c:7:TT:T too");
-            let both = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T"));
+            let both = sandbox.shell(&format!(
+                "sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T {}",
+                ["--allow-partial", ""][job - 1]
+            ));
             assert_eq!(both.matches(":0,3:0,3:0,0").count(), 2, "{both}");
             sandbox.ok(&format!("fetch {job} --alleles c:4:GT:G --allow-partial -o part-{job}"));
         }
@@ -127,9 +130,7 @@ fn more_regions_than_one_request_holds_are_answered() {
     );
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "zeros are given for an indel that reads show"]
 fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
@@ -140,7 +141,32 @@ fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
         sandbox.write(&format!("cohort/{name}.sam"), format!("@SQ\tSN:c\tLN:24\n{reads}"));
     }
     let job = &sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"))["job"];
-    // A refusal would do, as from a store.
-    let answer = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G || true"));
-    assert!(!answer.contains("\t2:2,0:"), "zeros are given for an indel that reads show");
+    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "that has no row");
+    // A carrier would have earned a row.
+    assert_eq!(carriers(&sandbox, &format!("{job} --alleles c:4:GT:G")), "4\tleft\n");
+}
+
+#[test]
+fn no_plan_genotypes_a_site_that_reads_show_further_right_even_in_the_next_window() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{}{REFERENCE}\n", "C".repeat(3067)));
+    for (name, cigar, bases, site) in [
+        ("deletes", "7M1D3M", "GACGTTTGGA", "GT\tG"),
+        ("inserts", "8M1I3M", "GACGTTTTTGGA", "G\tGT"),
+    ] {
+        let read = |number| format!("r{number}\t0\tc\t3068\t60\t{cigar}\t*\t0\t0\t{bases}\t*\n");
+        let plain = "plain\t0\tc\t3068\t60\t10M\t*\t0\t0\tGACGTTTTGG\t*\n";
+        let reads = String::from_iter((0..3).map(read));
+        sandbox.write(&format!("{name}.sam"), format!("@SQ\tSN:c\tLN:3091\n{reads}{plain}"));
+        sandbox.write("sites.vcf", format!("c\t3071\t.\t{site}\n"));
+        sandbox.ok(&format!("data put {name} {name}.sam"));
+        let run = format!("run {VARIANTS} --genotypes --sites sites.vcf --only-sites data:{name}");
+        for plan in ["--stages 1", "--stages 2", "--deliver changes"] {
+            for flag in ["--min-alt-fraction 0.9", "--allow-unshifted-reads"] {
+                let job = &sandbox.ok(&format!("{run} {plan} {flag}"))["job"];
+                assert_eq!(sandbox.shell(&format!("sluice fetch {job} | grep -cv '^#'")), "1\n");
+            }
+            sandbox.fails(&format!("{run} {plan}"), "further right");
+        }
+    }
 }

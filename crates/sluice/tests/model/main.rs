@@ -148,6 +148,9 @@ fn explore_on(
     tally
 }
 
+/// The reads have their indels anywhere.
+const GENOTYPES: [&str; 2] = ["", "--genotypes --allow-unshifted-reads"];
+
 /// Whether the job is refused for files that give a sample the same reads.
 #[derive(Clone, Copy, PartialEq)]
 enum Repeats {
@@ -299,7 +302,7 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     };
     let files = Vec::from_iter(stems.iter().map(write));
     let options = options::random(&genome, &files, rng);
-    let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
+    let (genotypes, story) = (pick(rng, &GENOTYPES), format!("seed {seed}"));
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
 

@@ -124,7 +124,7 @@ impl<'a> Study<'a> {
             places: pick(&mut rng, places),
             dataset: format!("cohort-{seed}"),
             options,
-            genotypes: pick(&mut rng, &["", "--genotypes"]),
+            genotypes: pick(&mut rng, &crate::GENOTYPES),
             format: pick(&mut rng, &["vcf", "vcf", "parquet"]),
             story: format!("seed {seed}"),
             rng,
@@ -234,7 +234,7 @@ impl<'a> Study<'a> {
                 self.tell(&format!("changed to {:?}", self.options));
             }
             25 => {
-                self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
+                self.genotypes = pick(&mut self.rng, &crate::GENOTYPES);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
             26..30 => self.damage_what_is_kept(),

@@ -99,6 +99,13 @@ pub struct Variants {
     #[serde(skip)]
     skip_unusable_sites: bool,
 
+    /// Genotype the indels of --sites even if a sample's reads show one further right in a repeat
+    // Spares aligning the reads again. It is off since such a carrier is called 0/0. See
+    // journal/bugs/unshifted-reads-give-zeros.md.
+    #[arg(long, requires = "genotypes")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) allow_unshifted_reads: bool,
+
     /// Also call a genotype from each sample's counts: GT, GQ and PL
     // Lets plink2, sgkit and `bcftools call` use the output. On simulated reads of three bacterial
     // genomes (30×, 150 bases), 93.5 to 98.3% of indel genotypes were right, against bcftools' 96.7
@@ -242,7 +249,8 @@ impl Variants {
             allow_unknown_sexes: _,
             // This can only fail a map.
             proved: _,
-            // This only spares a refusal.
+            // These only spare a refusal.
+            allow_unshifted_reads: _,
             allow_duplicates: _,
             // This differs for each file, and so is in each map's note.
             choice: _,
@@ -264,7 +272,9 @@ impl Variants {
         let Prepared { reference, regions, former_sites: _, sheet: _, index_chunks: _ } =
             &prepared.0;
         let all = (pileup, thresholds, only_sites, reference, regions, self.sites_key());
-        let bytes = postcard::to_stdvec(&all).expect("a vector can grow");
+        let mut bytes = postcard::to_stdvec(&all).expect("a vector can grow");
+        // The samples of a base are not searched again.
+        bytes.extend(self.refuses_unshifted_reads().then_some(1));
         (thresholds.min_cohort_alt_reads.is_none() && !pileup.count_mates_once)
             .then(|| self.choice.qualify(ContentHash::of(&bytes)))
     }

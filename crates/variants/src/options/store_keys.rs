@@ -61,10 +61,11 @@ impl Variants {
             allow_unused_lines: _,
             allow_unknown_sexes: _,
             allow_duplicates: _,
+            allow_unshifted_reads: _,
             proved: _,
         } = self;
         let ploidy = genotypes.as_ref().map(Ploidy::checksum_of_rules);
-        choice.qualify(hash(&(
+        let key = hash(&(
             SUMS_REVISION,
             thresholds,
             only_sites,
@@ -72,7 +73,9 @@ impl Variants {
             &self.prepared.0.regions,
             ploidy,
             terse,
-        )))
+        ));
+        // The windows that a night leaves as they are, are not searched again.
+        choice.qualify(if self.refuses_unshifted_reads() { hash(&key) } else { key })
     }
 
     /// Stands for all by which a job [accepts](sluice_mapreduce::Reusable::accepts) a file's pileups,

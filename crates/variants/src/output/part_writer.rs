@@ -60,6 +60,13 @@ impl<'a> PartWriter<'a> {
         allele: &Allele,
         counts: &[Counts],
     ) -> Result<()> {
+        if let Some(objection) = self.options.objection_to(self.reference, letters, allele)? {
+            if counts.iter().any(|counts| self.options.thresholds.are_met_alone(counts)) {
+                return Err(objection);
+            } else if !self.options.finds_alleles_at(*window, allele.offset) {
+                return Ok(());
+            }
+        }
         if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts)? {
             return Ok(());
         }

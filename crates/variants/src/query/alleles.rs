@@ -36,7 +36,7 @@ pub struct NamedAllele {
     /// Counts from 1.
     pub position: u64,
     /// Its `REF`, which may go on beyond what is changed.
-    reference: Vec<u8>,
+    pub reference: Vec<u8>,
     pub change: Change,
 }
 

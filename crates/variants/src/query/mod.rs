@@ -36,7 +36,7 @@ pub use args::FetchOptions;
 pub use holder::answer;
 pub use plan::plan;
 
-use alleles::NamedAllele;
+pub use alleles::NamedAllele;
 use groups::Groups;
 use names::SampleNames;
 use serde::de::DeserializeOwned;

@@ -10,6 +10,7 @@ use sluice_mapreduce::{Failure, Holders, Reach, Result, disk};
 use sluice_pileups::pileup::Change;
 use sluice_pileups::reference::Reference;
 use sluice_pileups::selection::{Region, Regions};
+use sluice_pileups::window::{WIDTH, Window};
 
 /// Other spellings are asked for in lists of about so many bytes, which fit in a request to the workers.
 const LIST_BYTES: usize = 512 << 10;
@@ -63,7 +64,7 @@ impl IfPartial {
     }
 
     /// In a repeat, one indel can be anchored at several positions, and a read counts only where its aligner has
-    /// put it. So this looks for reads at each such position that the list lacks.
+    /// put it. So this looks for reads at each such position that the list lacks. Rows alone cannot show that there are none.
     pub(super) fn check_spellings(
         self,
         holders: &mut dyn Holders,
@@ -75,6 +76,8 @@ impl IfPartial {
         if listed.is_empty() {
             return Ok(());
         }
+        let plan = holders.last_plan().and_then(|plan| Plan::decode(plan).ok());
+        let wants_carriers = plan.is_some_and(|plan| plan.question == Question::Carriers);
         let options = options_of(holders)?;
         let reference = match Reference::of_user(&options.reference, options.prepared.0.reference) {
             Ok(reference) => reference,
@@ -96,7 +99,31 @@ impl IfPartial {
         let shown = with_reads(holders, reach, &all)?;
         let mut shown = Vec::from_iter(shown.iter().filter_map(|key| others.get(key)));
         shown.sort_by_key(|(other, _)| (&other.contig, other.position));
-        let Some((_, asked)) = shown.first() else { return Ok(()) };
+        let Some((_, asked)) = shown.first() else {
+            let thresholds = &options.thresholds;
+            let tells_all = thresholds.min_reads() == 1 && thresholds.min_alt_fraction == 0.0;
+            let would_have_row = |other: &NamedAllele| {
+                let position = other.position as u32 - 1;
+                let contig = reference.contig_id(other.contig.as_bytes());
+                (tells_all || wants_carriers)
+                    && contig.is_some_and(|contig| {
+                        options.finds_alleles_at(
+                            Window::of(contig, position),
+                            (position % WIDTH) as u16,
+                        )
+                    })
+            };
+            let unseen =
+                others.values().filter(|(other, _)| reach == Reach::Rows && !would_have_row(other));
+            let Some(asked) = unseen.map(|(_, asked)| asked.to_string()).min() else {
+                return Ok(());
+            };
+            let lack = format!(
+                "--alleles {asked}: reads may show this indel at another position that has no row; ask a job \
+                 whose pileups are in a cohort store"
+            );
+            return self.apply(holders, &lack);
+        };
         let names = Vec::from_iter(shown.iter().map(|(other, _)| other.to_string())).join(",");
         let lack = format!(
             "--alleles {asked}: reads show this indel at another position; ask for {names} too"

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use sluice_mapreduce::{PartitionContext, Result};
 use sluice_pileups::lookahead::Lookahead;
 use sluice_pileups::pileup::Allele;
+use sluice_pileups::reference::Reference;
 use sluice_pileups::window::{Key, LazyLetters, WIDTH, WindowLetters};
 
 /// Stands for the reads of an allele that one sample has passed alone.
@@ -17,14 +18,19 @@ const PASSED: u64 = u64::MAX;
 
 pub struct Candidates<'a> {
     options: &'a Variants,
+    reference: &'a Reference,
     partition: &'a PartitionContext<'a>,
     /// The reads of all samples for each short allele of the window, or [`PASSED`].
     sums: FxHashMap<Allele, u64>,
 }
 
 impl<'a> Candidates<'a> {
-    pub fn new(options: &'a Variants, partition: &'a PartitionContext<'a>) -> Candidates<'a> {
-        Candidates { options, partition, sums: FxHashMap::default() }
+    pub fn new(
+        options: &'a Variants,
+        reference: &'a Reference,
+        partition: &'a PartitionContext<'a>,
+    ) -> Candidates<'a> {
+        Candidates { options, reference, partition, sums: FxHashMap::default() }
     }
 
     /// Notes all of one sample's reads for a short allele, and its depth there if that is known.
@@ -48,9 +54,10 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> bool {
-        sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
-            && self.options.finds_alleles_at(letters.window, allele.offset)
+    fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> Result<bool> {
+        Ok(sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
+            && (self.options.finds_alleles_at(letters.window, allele.offset)
+                || self.options.objection_to(self.reference, letters.get()?, allele)?.is_some()))
     }
 
     /// Ends a window whose short alleles have all been offered. Takes the records of its long
@@ -75,7 +82,7 @@ impl<'a> Candidates<'a> {
             }
             let weights = carriers.reads().map(|reads| self.weigh(reads, None));
             let sum = weights.fold(0, u64::saturating_add);
-            if listed.next_if_eq(&row).is_some() || self.is_found(letters, &row.allele, sum) {
+            if listed.next_if_eq(&row).is_some() || self.is_found(letters, &row.allele, sum)? {
                 push(row, carriers)?;
             }
         }
@@ -90,9 +97,11 @@ impl<'a> Candidates<'a> {
         let has_all = keys.contains(&window.key()) && keys.contains(&window.place(WIDTH as u16));
         let sites = self.options.sites_near(window)?;
         let given = sites.iter().flat_map(|sites| sites.in_window(window)).cloned();
-        let sums = std::mem::take(&mut self.sums).into_iter();
-        let found = sums.filter(|(allele, sum)| self.is_found(letters, allele, *sum));
-        let alleles = found.map(|(allele, _)| allele).chain(given);
+        let mut found = Vec::new();
+        for (allele, sum) in std::mem::take(&mut self.sums) {
+            found.extend(self.is_found(letters, &allele, sum)?.then_some(allele));
+        }
+        let alleles = found.into_iter().chain(given);
         let rows = alleles.map(|allele| Ok(Row::new(allele, letters.get()?)));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
         if !has_all && !rows.is_empty() {

@@ -41,13 +41,13 @@ pub fn reduce(
         records
     };
     let mut part = PartWriter::new(options, reference, partition, out)?;
-    let mut candidates = Candidates::new(options, partition);
+    let mut candidates = Candidates::new(options, reference, partition);
     let (mut pileups, mut pileup) = (SpillBuffer::new(partition.workspace), Pileup::default());
     for_each_window(options, reference, partition, records, |letters, records| {
         pileups.clear();
         while let Some((sample, value)) = records.next_pileup(letters.window)? {
             pileups.push(sample, value)?;
-            if !options.only_sites {
+            if !options.only_sites || options.refuses_unshifted_reads() {
                 let min_reads = options.thresholds.min_relevant_reads();
                 for_each_allele(options, value, min_reads, &mut pileup, |allele, reads, depth| {
                     candidates.offer(allele, reads, depth)

@@ -9,9 +9,11 @@
 //! | `published` | reading the rows of a VCF or a BCF file |
 //! | `vetting` | which of their alleles can be counted, and what becomes of the others |
 //! | `packed` | the sorted form |
+//! | `unshifted` | the refusal of reads that show one of them elsewhere |
 
 mod packed;
 mod published;
+mod unshifted;
 mod vetting;
 
 pub use packed::{Block, Totals};

@@ -72,13 +72,12 @@ pub fn summarize(
 /// The runs of a range's windows that the job needs. With regions, the store may have many more.
 fn spans(options: &Variants, range: &KeyRange) -> Vec<KeyRange> {
     let Some(regions) = &options.prepared.0.regions else { return vec![KeyRange::ALL] };
-    let keys = Vec::from_iter(
-        regions
-            .windows()
-            .map(|window| window.key())
-            .filter(|key| range.contains(key))
-            .map(u64::from_be_bytes),
-    );
+    // Reads may show a site's indel in the next window.
+    let reach = u64::from(options.refuses_unshifted_reads());
+    let keys = regions.windows().map(|window| u64::from_be_bytes(window.key()));
+    let keys = keys.flat_map(|key| key..=key + reach);
+    let mut keys = Vec::from_iter(keys.filter(|key| range.contains(&key.to_be_bytes())));
+    keys.dedup();
     let bound = |key: u64| Some(key.to_be_bytes().into());
     let span = |run: &[u64]| KeyRange { start: bound(run[0]), end: bound(run[run.len() - 1] + 1) };
     keys.chunk_by(|key, next| *next <= key + 1).map(span).collect()
@@ -191,6 +190,9 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
                 if sums.chunk.is_full() {
                     sums.end_chunk(window)?;
                 }
+            }
+            if support.earners > 0 {
+                options.objection_to(reference, letters, allele)?.map_or(Ok(()), Err)?;
             }
             if gets_row(options, window, sum, site) {
                 let inside = letters.spell(allele, reference, |annex| rows.write_annex(annex))?;

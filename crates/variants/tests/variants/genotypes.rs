@@ -329,17 +329,21 @@ fn agreement_at_several_depths_and_read_lengths() {
     });
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a carrier is called 0/0"]
 fn a_listed_indel_is_not_denied_where_reads_show_it_further_right() {
-    let bench =
-        Bench::new().expect("without the tools, it is assumed that a carrier is called 0/0");
+    let Some(bench) = Bench::new() else { return };
     // Each read lacks one of the five C, and has its gap at the last.
     bench.write("s.sam", small_sam(&["0 two 1 9M1D5M GGGGGCCCCAAAAA IIIIIIIIIIIIII"; 9]));
     bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
-    // A refusal would do.
-    if let Ok(output) = bench.run("--genotypes --sites @sites.vcf --only-sites", &["s.sam"]) {
-        assert!(!output.rows()[0].starts_with("two 5 GC G 0/0"), "a carrier is called 0/0");
+    bench.write("others.vcf", "two\t5\t.\tGCC\tG\n");
+    let run = |flags: &str| bench.run(&format!("--genotypes --sites {flags}"), &["s.sam"]);
+    for flags in ["@sites.vcf", "@sites.vcf --only-sites", "@sites.vcf --regions two:1-6"] {
+        let refusal = run(flags).err().expect("a carrier is called 0/0").to_string();
+        assert!(refusal.contains("two:5:GC:G further right, at two:9"), "{refusal}");
+    }
+    for flags in
+        ["@others.vcf", "@sites.vcf --allow-unshifted-reads", "@sites.vcf --min-alt-reads 1000"]
+    {
+        assert_eq!(run(&format!("{flags} --only-sites")).unwrap().rows().len(), 1);
     }
 }

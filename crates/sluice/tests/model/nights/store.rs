@@ -230,7 +230,7 @@ impl Study<'_> {
                 self.tell(&format!("changed to {:?}", self.options));
             }
             34 | 35 => {
-                self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
+                self.genotypes = pick(&mut self.rng, &crate::GENOTYPES);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
             36 => self.damage_what_is_kept(),
