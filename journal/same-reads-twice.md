@@ -99,7 +99,13 @@ one has at most 4,096 runs, and one of over about 200 whole files no longer fits
 
 ## Left
 
-A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places or trimmed, and a part of a FASTA file. A copy with flat qualities under another sample's name
-cannot be told from a simulated twin. The refusal comes when the mapping ends, not when the job begins.
+A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places, and a part of a FASTA file.
+
+A copy that was trimmed by quality or for adapters is found by the reads that it has left whole. One in which every read is cropped is not. A program could tell, by choosing reads by their first bases alone. That was not built: equal content would then
+be far weaker evidence, every rule above would need new limits, and a crop of both ends would still pass.
+
+No program can tell a copy with flat qualities under another sample's name from a simulated twin. `lanes_and_twins_pass_at_any_depth` makes such a twin, whose reads equal the other's in every field.
+
+The refusal comes when the mapping ends, not when the job begins.
 
 With `--regions`, pileups that were kept of whole files are compared as wholes. The job may then be refused for reads outside its regions, or miss a copy that has another sample's name.

@@ -45,12 +45,12 @@ impl Details {
     }
 }
 
-/// A hash of a read's strand and end of its pair, and of its bases, which are `packed`.
+/// A hash of some of a read's `flags`, and of its bases, which are `packed`.
 #[inline(always)]
-pub fn hash_of_content(read: &Read<'_>, packed: &[u8], seed: u64) -> u64 {
+pub fn hash_of_content(read: &Read<'_>, flags: u16, packed: &[u8], seed: u64) -> u64 {
     // The half of a byte that follows an odd number of bases may hold anything.
     let odd_base = if read.length % 2 == 1 { 16 | packed[read.length / 2] >> 4 } else { 0 };
-    let flags = read.flags & (REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR);
+    let flags = read.flags & flags;
     let seed = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
         ^ (u64::from(flags) << 8 | u64::from(odd_base));
     xxh3_64_with_seed(&packed[..read.length / 2], seed)
@@ -105,7 +105,8 @@ impl<'a> Fingerprints<'a> {
             }
         };
         let place = u64::from(contig) << 32 | u64::from(position);
-        let checksum = hash_of_content(read, read.packed, place ^ of_sample);
+        let flags = REVERSE | FIRST_OF_PAIR | SECOND_OF_PAIR;
+        let checksum = hash_of_content(read, flags, read.packed, place ^ of_sample);
         let totals = RecordTotals { records: 1, checksum };
         let earliest = if counts { &lane.counted.first } else { &lane.mapped.first };
         if earliest.as_ref().is_none_or(|earliest| place <= earliest.place) {

@@ -149,7 +149,7 @@ impl<'a> Counter<'a> {
             last_sample: Samples::UNGROUPED,
             next_region: Cell::default(),
             fingerprints: Fingerprints::new(&header.samples, header.read_groups.len()),
-            sampling: Sampling::new(options, header, split.file_bytes, bits_per_base),
+            sampling: Sampling::new(options, reference, header, split.file_bytes, bits_per_base),
         }
     }
 

@@ -1,10 +1,12 @@
 //! Draws the [`ReadSample`] of a split from the reads that count.
 
 use super::fingerprints::{Details, hash_of_content};
-use super::read::{Operation, Read, pack};
+use super::read::{Operation, REVERSE, Read, pack};
 use crate::input::{Group, Header, ReadGroup};
 use crate::options::MapOptions;
+use crate::reference::Reference;
 use sluice_mapreduce::{ReadContent, ReadPlace, ReadSample, ReadSampler, Result};
+use std::sync::Arc;
 
 /// Appends the codes of so many bases of a read's contig, from a position on.
 pub trait ReferenceCodes: FnMut(u64, usize, &mut Vec<u8>) -> Result<()> {}
@@ -15,6 +17,8 @@ pub struct Sampling {
     pub sampler: ReadSampler,
     /// By the [number](Group::number) of the read group.
     owners: Vec<u64>,
+    /// See [`Reference::ranks`].
+    ranks: Arc<[u32]>,
     /// Buffers for a read that has `=` in place of bases.
     cigar: Vec<(Operation, u32)>,
     codes: Vec<u8>,
@@ -25,6 +29,7 @@ impl Sampling {
     /// For a file of this size, whose format seldom takes more than so many bits for a base.
     pub fn new(
         options: &MapOptions<'_>,
+        reference: &Reference,
         header: &Header,
         file_bytes: u64,
         bits_per_base: u64,
@@ -40,7 +45,14 @@ impl Sampling {
         // Nothing tells how much of the file lies in the regions.
         let counted_bytes = if options.regions.is_some() { 0 } else { file_bytes };
         let sampler = ReadSampler::new(counted_bytes, bits_per_base);
-        Sampling { sampler, owners, cigar: Vec::new(), codes: Vec::new(), packed: Vec::new() }
+        Sampling {
+            sampler,
+            owners,
+            ranks: reference.ranks(),
+            cigar: Vec::new(),
+            codes: Vec::new(),
+            packed: Vec::new(),
+        }
     }
 
     /// The content of a read on this contig of the reference.
@@ -59,8 +71,13 @@ impl Sampling {
         }
         Ok(ReadContent {
             owner: self.owners[group.number as usize],
-            place: ReadPlace { contig, position },
-            hash: hash_of_content(read, packed, u64::from(contig) << 32 | u64::from(position)),
+            place: ReadPlace { contig: self.ranks[contig as usize], position },
+            hash: hash_of_content(
+                read,
+                REVERSE,
+                packed,
+                u64::from(contig) << 32 | u64::from(position),
+            ),
             bases: read.length,
         })
     }

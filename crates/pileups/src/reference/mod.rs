@@ -27,7 +27,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 /// A plain FASTA file up to this size is packed in milliseconds, so it is not worth a file in the
 /// cache.
@@ -41,6 +41,7 @@ pub struct Reference {
     hash: ContentHash,
     packed: Packed,
     numbers: NameIndex,
+    ranks: OnceLock<Arc<[u32]>>,
     cache: Option<Cache>,
     /// Where the job has pinned it.
     pin: Option<PathBuf>,
@@ -81,6 +82,23 @@ impl Reference {
         // Without a pin, each executor only has to find the reference by itself.
         let _ = pin.as_ref().filter(|pin| !pin.exists()).map(|pin| reference.pin_at(pin));
         Ok(Reference { pin, ..reference })
+    }
+
+    /// Each contig's place in an order that has the chromosomes first, wherever they lie among the scaffolds. They are
+    /// the longest contigs, and of the rest, such as the mitochondrion, those with the shortest names.
+    pub(crate) fn ranks(&self) -> Arc<[u32]> {
+        const LONGEST: usize = 26;
+        let ranks = self.ranks.get_or_init(|| {
+            let contigs = self.contigs();
+            let mut order = Vec::from_iter(0..contigs.len());
+            order.sort_by_key(|number| std::cmp::Reverse(contigs[*number].length));
+            let name = |number: &usize| (contigs[*number].name.len(), &contigs[*number].name);
+            order[LONGEST.min(contigs.len())..].sort_by_key(name);
+            let mut ranks = vec![0; contigs.len()];
+            (0..).zip(order).for_each(|(rank, number)| ranks[number] = rank);
+            ranks.into()
+        });
+        ranks.clone()
     }
 
     /// Opens a job's reference at a client: the user's packed copy, or else the FASTA file at `path`.
@@ -173,6 +191,7 @@ impl Reference {
             path: path.to_owned(),
             hash,
             numbers: NameIndex::of(packed.contigs()),
+            ranks: OnceLock::new(),
             packed,
             cache: cache.cloned(),
             pin: None,

@@ -1,7 +1,7 @@
 //! A small sample of a file's reads, by which another file that has some of the same is found.
 //!
-//! Reads are chosen by their *content* alone: their place, strand, end of the pair and bases. A copy keeps
-//! those even if it loses the names or the qualities, so two files choose the same reads from what they
+//! Reads are chosen by their *content* alone: their place, strand and bases. A copy keeps
+//! those even if it loses the names, the qualities or the pairing, so two files choose the same reads from what they
 //! share. A sample has
 //!
 //! - the contents of the lowest *rank*, which is a hash, and
@@ -35,7 +35,7 @@ const DISTINCTIVE_CHANGES: usize = 12;
 /// Where a read lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReadPlace {
-    /// The contig's number in the reference.
+    /// A number for the contig. Those that are likeliest to have a file of their own get the lowest.
     pub contig: u32,
     /// From 0.
     pub position: u32,
@@ -53,7 +53,7 @@ pub struct ReadContent {
     pub owner: u64,
     /// Where it begins.
     pub place: ReadPlace,
-    /// A hash of its place, strand, end of the pair and bases.
+    /// A hash of its place, strand and bases.
     pub hash: u64,
     /// The number of its bases.
     pub bases: usize,

@@ -1,12 +1,12 @@
 //! Finds two files whose [samples](super) show that they have reads in common.
 //!
 //! Equal content proves nothing by itself: deep lanes, and different people, have much of it. Reads are
-//! taken for the same if their qualities agree too, or their names within one owner, or if nearly all of one
+//! taken for the same if their qualities agree too, if only in their course, or their names within one owner, or if nearly all of one
 //! file's contents are the other's. journal/same-reads-twice.md says why each rule is as it is.
 
 use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead};
 use crate::FileReads;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So many contents must agree in their names alone, or in their qualities alone.
@@ -18,6 +18,10 @@ const MIN_BY_CONTENT: usize = 16;
 const NEGLIGIBLE_SHARE: usize = 32;
 /// So many reads on each side of some shared ones tell whether one file ends there and the other begins.
 const NEIGHBOURS: usize = 4;
+/// Reads that begin at one position are an amplicon if they are so many, and one in so many of a file's sample.
+const AMPLICON_READS: u64 = 16;
+/// So many more steps of the qualities must be able to agree than do by chance.
+const MIN_TELLING_STEPS: u32 = 64;
 
 /// The numbers of two files that have the same reads.
 ///
@@ -35,7 +39,7 @@ pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
         neighbours(files, 1, |_| true, |_, read| given(read.qualities)),
         neighbours(files, 1, has_several, |owner, read| Some(given(read.name)? ^ owner)),
         neighbours(files, MIN_BY_CONTENT / 2, has_several, |owner, _| Some(owner)),
-        neighbours(files, MIN_BY_CONTENT / 2, |_| has_unnamed, |_, read| given(read.name)),
+        neighbours(files, MIN_BY_CONTENT / 2, |_| true, |_, read| given(read.name)),
         neighbours(files, MIN_BY_CONTENT / 2, |_| has_unnamed, |_, _| Some(0)),
     ]
     .concat();
@@ -144,6 +148,10 @@ impl Match {
         self.reads.iter().all(|(_, read)| read.count == 1)
     }
 
+    fn slopes(&self, side: usize) -> u16 {
+        u16::from_le_bytes(self.reads[side].1.slopes)
+    }
+
     fn start(&self) -> ReadPlace {
         self.reads[0].1.place
     }
@@ -182,7 +190,12 @@ impl<'a> Pair<'a> {
     }
 
     fn overlaps(&self) -> bool {
-        let rules = [Self::same_by_qualities, Self::same_by_names, Self::same_by_contents];
+        let rules = [
+            Self::same_by_qualities,
+            Self::same_by_slopes,
+            Self::same_by_names,
+            Self::same_by_contents,
+        ];
         rules.into_iter().filter_map(|rule| rule(self)).any(|same| !self.lie_on_borders(&same))
     }
 
@@ -216,6 +229,19 @@ impl<'a> Pair<'a> {
         let named = Vec::from_iter(same.iter().filter(|found| found.names() == Some(true)));
         let is_proved = named.len() > 1 || named.iter().any(|found| found.is_single());
         (is_proved || self.are_enough(&same) && same.len() > others.len()).then_some(same)
+    }
+
+    /// Binned qualities still rise and fall where the original ones do. A simulated twin's do so no more than
+    /// those of any other of its reads.
+    fn same_by_slopes(&self) -> Option<Vec<&Match>> {
+        let same = self.matching(|found| found.names() == Some(true) && found.is_single());
+        let [agreeing, by_chance] = [0, 1].map(|shift| agreeing_steps(&same, shift));
+        let telling = fewest_steps(&same) - by_chance;
+        // A simulator may give one course to all reads of a strand.
+        let courses =
+            HashSet::<_>::from_iter(same.iter().map(|found| found.slopes(0) & found.slopes(1)));
+        let are_many = courses.len() >= MIN_BY_CONTENT && telling >= MIN_TELLING_STEPS;
+        (are_many && agreeing >= by_chance + telling - telling / 4).then_some(same)
     }
 
     /// Names may be mere numbers. So they tell only within one owner, and only if most contents agree in them.
@@ -298,11 +324,23 @@ impl<'a> Pair<'a> {
             let before = &before[before.len().saturating_sub(NEIGHBOURS)..];
             let is_border = !after.is_empty()
                 && after.iter().take(NEIGHBOURS).all(|side| !before.contains(side));
-            if before.is_empty() || !(is_border || is_negligible) {
+            if before.is_empty() || !(is_border || is_negligible) || self.has_amplicon(stack) {
                 return false;
             }
         }
         true
+    }
+
+    /// Whether many of these begin at one position. To share those is to double all of an amplicon's depth.
+    fn has_amplicon(&self, same: &[&Match]) -> bool {
+        let count = |(_, read): &Owned| u64::from(read.count);
+        let [ours, theirs] =
+            self.sides.each_ref().map(|side| side.reads.iter().map(count).sum::<u64>());
+        same.chunk_by(|one, other| one.start() == other.start()).any(|all| {
+            let shared: u64 =
+                all.iter().map(|found| count(&found.reads[0]).min(count(&found.reads[1]))).sum();
+            shared >= AMPLICON_READS.max(ours.min(theirs) / AMPLICON_READS)
+        })
     }
 
     /// The side of each wanted read of a match's owners, in the order of their places.
@@ -320,12 +358,19 @@ impl<'a> Pair<'a> {
 /// Whether their qualities rise and fall independently, as in two readings of the same molecules. Binned ones
 /// change only where the original ones do.
 fn were_read_apart(matches: &[&Match]) -> bool {
-    let count = |steps: fn([u16; 2]) -> u16| -> u32 {
-        let slopes = |found: &&Match| found.reads.map(|(_, read)| u16::from_le_bytes(read.slopes));
-        matches.iter().map(|found| steps(slopes(found)).count_ones()).sum()
-    };
-    let fewest = count(|[ours, _]| ours).min(count(|[_, theirs]| theirs));
-    3 * count(|[ours, theirs]| ours & theirs) < 2 * fewest
+    3 * agreeing_steps(matches, 0) < 2 * fewest_steps(matches)
+}
+
+/// How often the qualities rise or fall, in the file where that is rarer.
+fn fewest_steps(matches: &[&Match]) -> u32 {
+    let steps = |side| matches.iter().map(|found| found.slopes(side).count_ones()).sum::<u32>();
+    steps(0).min(steps(1))
+}
+
+/// How often they do so alike, if each read of one file is paired with the other's that lies so many further on.
+fn agreeing_steps(matches: &[&Match], shift: usize) -> u32 {
+    let pairs = matches.iter().zip(matches.iter().cycle().skip(shift));
+    pairs.map(|(ours, theirs)| (ours.slopes(0) & theirs.slopes(1)).count_ones()).sum()
 }
 
 /// Whether their places look like chance. Simulated reads that tile a genome agree without being copies.

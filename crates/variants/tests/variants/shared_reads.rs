@@ -206,9 +206,45 @@ fn a_trimmed_copy_is_refused() {
     assert_both_refused(["cat", trim]);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
-fn a_copy_with_binned_qualities_is_refused_under_another_samples_name() {
-    assert_both_refused(["cat", &format!("{BIN} | sed s/SM:s/SM:other/")]);
+fn a_copy_is_refused_without_its_pairing_trimmed_by_quality_or_binned_under_another_name() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    let cut = r#"$6 = "90M"; $10 = substr($10, 1, 90); $11 = substr($11, 1, 90)"#;
+    for recipe in [
+        r"awk -v OFS='\t' '!/^@/ { $2 += NR % 2 ? 65 : 129 } 1'",
+        &format!(r"awk -v OFS='\t' '!/^@/ && $11 !~ /[F-I]$/ {{ {cut} }} 1'"),
+        &format!("{BIN} | sed s/SM:s/SM:other/"),
+    ] {
+        bench.shell(&format!("cat all.sam | {recipe} > copy"));
+        assert_verdict(&mut bench, &["all.sam", "copy"], false, recipe);
+    }
+}
+
+#[test]
+fn two_files_may_not_share_an_amplicon_between_their_own() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 1, [0, 0]);
+    bench.shell(
+        r"awk -v OFS='\t' '!/^@/ { $4 = 1 + NR % 5 * 1000 } $3 !~ /small/' all.sam | samtools sort -o panel.sam
+        take() { samtools view -h -e $1 -o $2 panel.sam; }
+        take 'pos<3000' left.sam; take 'pos>2000' right.sam; take 'pos>3000' rest.sam",
+    );
+    assert_verdict(&mut bench, &["left.sam", "right.sam"], false, "one is in both");
+    assert_verdict(&mut bench, &["left.sam", "rest.sam"], true, "none is in both");
+}
+
+#[test]
+fn a_small_chromosome_is_refused_beside_its_file_however_many_scaffolds_come_before_it() {
+    let mut bench = bench!();
+    simulate(&bench, "lane", &["s"], 19_900, [0, 0]);
+    bench.shell(
+        r#"genome=$(sed -n 2p ref.fa)
+        for name in $(seq -f scaffold_%g 0 59) small; do printf '>%s\n%s\n' $name $genome; done > ref.fa
+        samtools faidx ref.fa
+        awk -v OFS='\t' '$3 == "large" { $3 = "scaffold_" NR % 60 } !/^@SQ/ && ($3 != "small" || n++ < 3)' lane.sam |
+            samtools view -h -t ref.fa.fai | samtools sort -o all.sam
+        samtools view -h -e 'rname == "small"' -o small.sam all.sam"#,
+    );
+    assert_verdict(&mut bench, &["all.sam", "small.sam"], false, "the last contig");
 }
