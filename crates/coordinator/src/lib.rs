@@ -24,6 +24,7 @@ mod cluster;
 mod data;
 mod job;
 mod leader;
+mod lobby;
 mod settings;
 mod spare_time;
 mod strategy;
@@ -33,6 +34,7 @@ mod tuning;
 pub use cluster::{Command, Effort, LeaderInit, Policies, SessionId};
 pub use job::end_of_culprit;
 pub use leader::{Event, Leader};
+pub use lobby::Lobby;
 pub use settings::Settings;
 pub use sluice_catalog::{
     AdoptionStep, Asker, Change, DatasetEdit, Ending, LazyAdoption, MetaState, PendingUpload,

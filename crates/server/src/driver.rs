@@ -11,7 +11,7 @@ use crate::leadership::ReplicatedMeta;
 use crate::pacing::Pacing;
 use rustc_hash::FxHashMap;
 use sluice_consensus::Proposer;
-use sluice_coordinator::{Change, Command, Event, Leader, SessionId};
+use sluice_coordinator::{Change, Command, Event, Leader, Lobby, SessionId};
 use sluice_protocol::{FromLeader, HEARTBEAT_INTERVAL, Hello, Reply, Role, Time, ToLeader};
 use sluice_wire::{now, thread_time};
 use std::collections::VecDeque;
@@ -53,6 +53,8 @@ pub struct Driver {
     next_session: u64,
     /// What waits for a confirmation, and when it came. Each session limits its own share.
     held: VecDeque<(Time, SessionId, Event)>,
+    /// The workers' hellos that have had theirs.
+    lobby: Lobby<(SessionId, Event)>,
     /// The sessions that are [decoding](Arrival::Decoding), and when the leader last heard so.
     decoding: FxHashMap<SessionId, Time>,
     last_tick: Time,
@@ -91,6 +93,7 @@ impl Driver {
             sessions,
             next_session,
             held,
+            lobby: Lobby::default(),
             decoding: FxHashMap::default(),
             last_tick: now(),
             last_commands: now(),
@@ -170,7 +173,7 @@ impl Driver {
         }
         let (last, now) = (self.last_tick, now());
         self.last_tick = now;
-        if is_behind {
+        if is_behind || self.lobby.is_behind(now) {
             self.leader.note_backlog(now, now - last);
         } else if self.pacing.has_held_up_a_thread() {
             self.leader.excuse_silence(now, now - last);
@@ -208,6 +211,27 @@ impl Driver {
     }
 
     pub fn release(&mut self, id: SessionId, event: Event) {
+        match &event {
+            Event::Opened(_, hello, _) if hello.worker.is_some() => {
+                self.lobby.push(now(), (id, event))
+            }
+            _ => self.handle_confirmed(id, event),
+        }
+    }
+
+    /// Lets in as many of the waiting workers as the leader has time for.
+    pub fn admit_workers(&mut self) {
+        while let Some((id, _)) = self.lobby.pop_overdue(now()) {
+            self.forget(id);
+        }
+        while let Some((id, hello)) = self.lobby.pop(now()) {
+            let began = now();
+            self.handle_confirmed(id, hello);
+            self.lobby.note_join(now(), now() - began);
+        }
+    }
+
+    fn handle_confirmed(&mut self, id: SessionId, event: Event) {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.known = true;
             let began = now();

@@ -176,6 +176,7 @@ impl Leadership {
                     arrived.drain(..).for_each(|(id, arrival)| driver.arrived(id, arrival));
                 }
             }
+            driver.admit_workers();
             driver.run_commands();
         }
     }

@@ -598,3 +598,43 @@ async fn a_panic_in_one_job_fails_that_job_and_stops_no_scheduler() {
         (1..=size).for_each(|id| cluster.stop(id));
     }
 }
+
+/// A log that holds the leader up whenever a worker of the crowd joins.
+struct SlowJoins;
+
+impl std::io::Write for SlowJoins {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        let line = String::from_utf8_lossy(bytes);
+        if line.contains("worker joined") && line.contains("crowd-") {
+            thread::sleep(Duration::from_millis(300));
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_gets_in_though_its_joins_take_longer_than_a_worker_waits() {
+    tracing_subscriber::fmt().with_writer(|| SlowJoins).init();
+    let cluster = Cluster::started(1).await;
+    let mut crowd = tokio::task::JoinSet::new();
+    for number in 0..70 {
+        let credential = cluster.credential(Role::Worker, &format!("crowd-{number}"));
+        let mut dialer = Dialer::new(cluster.addresses.clone(), credential);
+        crowd.spawn(async move {
+            loop {
+                match dialer.open(|| Hello { worker: Some(Inventory::default()), ..hello() }).await
+                {
+                    Ok(session) => return session,
+                    Err(_) => sleep(Duration::from_millis(20)).await,
+                }
+            }
+        });
+    }
+    let sessions = timeout(2 * FOR_EVER, crowd.join_all()).await.unwrap();
+    let (status, _) = status(&mut cluster.operator().await).await;
+    assert_eq!(status.workers.len(), sessions.len());
+}

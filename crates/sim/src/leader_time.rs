@@ -6,7 +6,7 @@
 //! occupies that thread or, while it is busy, one of the sessions'. Such a run depends on the host as well as on its seed.
 
 use crate::world::{Step, World};
-use sluice_coordinator::SpareTime;
+use sluice_coordinator::{Event, Lobby, SpareTime};
 use sluice_protocol::Time;
 use sluice_wire::thread_time;
 use std::collections::VecDeque;
@@ -47,6 +47,7 @@ pub(crate) struct LeaderTime {
     spare_time: SpareTime,
     /// What waits for the leader's thread.
     waiting: VecDeque<Step>,
+    lobby: Lobby<(usize, Event)>,
     is_serving: bool,
 }
 
@@ -65,9 +66,9 @@ impl LeaderTime {
         self.waiting.len() >= MESSAGES_PER_ROUND
     }
 
-    /// Whether so many messages wait that the server would have stopped reading.
-    pub fn is_behind(&self) -> bool {
-        self.waiting.len() >= MAX_WAITING_MESSAGES
+    /// Whether so many messages wait that the server would have stopped reading, or hellos have waited long.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.waiting.len() >= MAX_WAITING_MESSAGES || self.lobby.is_behind(now)
     }
 
     /// Lets the state machine take a step that begins at `now`.
@@ -143,7 +144,39 @@ impl World {
         }
     }
 
+    /// Gives the leader a session's event, once it has come to that.
+    pub fn tell_in_turn(&mut self, session: usize, event: Event) {
+        let is_join = matches!(&event, Event::Opened(_, hello, _) if hello.worker.is_some());
+        if is_join && self.leader_time.cost.is_some() {
+            self.leader_time.lobby.push(self.now, (session, event));
+            // This wakes the thread.
+            return self.in_turn(Turn::Message, |_| {});
+        }
+        self.in_turn(Turn::Message, move |world| {
+            world.occupy_leader(session);
+            world.tell_leader(session, event);
+        });
+    }
+
+    /// Lets a waiting worker in, if it is time to. Returns whether one has left the lobby.
+    fn admit_worker(&mut self) -> bool {
+        while let Some((session, _)) = self.leader_time.lobby.pop_overdue(self.now) {
+            self.send_from_leader(session, None);
+        }
+        let Some((session, hello)) = self.leader_time.lobby.pop(self.now) else { return false };
+        if self.nodes[self.sessions[session].node].session == Some(session) {
+            self.occupy_leader(session);
+            self.tell_leader(session, hello);
+            let LeaderTime { lobby, free, .. } = &mut self.leader_time;
+            lobby.note_join(*free, *free - self.now);
+        }
+        true
+    }
+
     fn serve_next(&mut self) {
+        if self.admit_worker() {
+            return self.at(self.leader_time.free, World::serve_next);
+        }
         match self.leader_time.waiting.pop_front() {
             Some(step) => {
                 step(self);
