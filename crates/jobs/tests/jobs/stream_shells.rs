@@ -323,7 +323,7 @@ fn a_script_for_sh_never_gets_the_result_of_bash() {
     let same = r#"export LC_ALL=C.UTF-8; w=café; echo ${#w}; LC_ALL=C ls f; echo ${#w}; echo $w | wc -m
 unset LC_ALL; export LC_CTYPE=C.UTF-8; case é in ?) echo one ;; *) echo two ;; esac
 echo a | perl -ne 'print $_'; echo "$(echo b | perl -ne 'print $_')" "\$_" '${a/b/c}' '$((--x))'
-set -e; case $- in *e*) echo strict ;; esac; x=; echo ${x:-1} ${x:+2} ${x#*/} $((1 - -1)); [ == = == ]
+set -e; case $- in *e*) echo strict ;; esac; x=; echo ${x:-1} ${x:+2} ${x#*/} $((1 - -1)); [ ! -z == ]
 let() { echo mine; }; let; echo a b | { IFS=' ' read -r a b; echo $b; }"#;
     check(same, &IN_SH[..1], is_same);
     let doubtful = r#"x=3; echo $((--x))

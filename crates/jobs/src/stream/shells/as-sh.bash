@@ -100,8 +100,8 @@ if [[ -e /sluice/dash ]]; then
     # Only dash reads a number before a carriage return, and finds no file newer than a missing one.
     __sluice_test() {
         local IFS=' '
-        [[ ${3-} != == || ${2-} == -[nz] || $2 == ! ]] && [[ ${4-} != == || ${3-} == ?(!)= ]] || __sluice_refuse "$*"
-        if [[ $* == *' == '* || $* == *' -'[no]'t '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
+        [[ $* != *' == '* ]] || /sluice/dash -c '"$@" 2>/dev/null; [ $? != 2 ]' "$0" "$@" || __sluice_refuse "$*"
+        if [[ $* == *' -'[no]'t '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
     }
 
     # Each command costs a run of the DEBUG trap, so the usual cases take few.
