@@ -148,6 +148,8 @@ fn old_figures_are_marked_and_the_page_names_the_cause() {
     browser.until_it_shows("999");
     assert!(!browser.text().contains("Cancel job"));
 
+    sandbox.restart();
+    until("the workers are back", || sandbox.workers_up() == 3);
     sandbox.ok("credentials revoke cluster/credentials client-ada");
     browser.until_it_shows("revoked");
     browser.until_it_shows("The cluster cannot be used");
