@@ -309,22 +309,33 @@ impl MetaState {
         let (gained, lost) =
             (now.difference(&version.members), old.members.difference(&version.members));
         // A file that is back as another member may have its old labels again, or any others.
-        let is_plain = files_of(store, &lost.difference(now))
-            .is_disjoint(&files_of(store, &gained))
+        let gained_files = files_of(store, &gained);
+        // One that was only read again is not undone, and is still new to whoever lacks that delivery.
+        let undone = version.members.difference(now).difference(&old.members);
+        let files = store.batches_of(&undone).flat_map(|batch| batch.files());
+        let read_again =
+            files.filter(|(member, key)| undone.contains(*member) && gained_files.contains(key));
+        let read_again =
+            Members::from_iter(BTreeSet::from_iter(read_again.map(|(member, _)| member)));
+        let is_plain = files_of(store, &lost.difference(now)).is_disjoint(&gained_files)
+            && (read_again.is_empty() || middle.names_like(last))
             && [first, last].iter().any(|end| end.handover.remarks == middle.handover.remarks);
         let members = so_far.as_ref().unwrap_or(&old.members).difference(&gained);
         (is_plain && !middle.is_settled() && store.id == same.id && store.is_made_by(&last.spec))
-            .then(|| members.union(&version.members.difference(now)))
+            .then(|| members.union(&undone.difference(&read_again)))
     }
 
-    /// Refuses to begin the delivery of changes that a later night has passed over, and may undo.
+    /// Refuses to begin or to repeat the first delivery of changes that a later night has passed over, and may undo.
     pub(crate) fn check_handover(&self, job: JobId) -> Result<(), Refusal> {
         let record = self.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?;
-        let is_new = !record.handover.has_begun && !record.is_delivered;
-        let Some(counted) = record.counted.as_ref().filter(|_| is_new) else { return Ok(()) };
+        let Some(counted) = record.counted.as_ref().filter(|_| !record.is_delivered) else {
+            return Ok(());
+        };
         let user = &record.spec.user;
         for (later, night) in self.nights(user, &counted.name).filter(|(later, _)| *later > job) {
             let since = match night.spec.changes {
+                // Such a night allows for a delivery that has begun.
+                Some(Since::LastDelivered) if record.handover.has_begun => continue,
                 Some(Since::LastDelivered) => {
                     self.start_of((user, &counted.name), night.lineage, later)
                 }

@@ -329,3 +329,30 @@ fn nobody_has_changed_for_being_withdrawn_after_the_night_was_accepted() {
     assert_eq!(changes(&sandbox, "wait 2"), "job-1 S4 added");
     assert_eq!(changes(&sandbox, &format!("run {night}")), "job-2 S1 withdrawn");
 }
+
+#[test]
+fn a_recount_loses_no_sample_of_a_failed_delivery() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data add cohort cohort/S4.sam");
+    sandbox.ok(&format!("run {night}"));
+    begin_a_delivery(&sandbox, 2);
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.write(
+        "sheet",
+        "sample,file,read_group\nS2,two.sam,\nS2,mixed.sam,0\nS3,mixed.sam,1\nS4,S4.sam,\n",
+    );
+    let recount = format!("run {night} --reuse none");
+    sandbox.fails(&format!("{recount} --sample-sheet sheet"), "give --since 2 if you have");
+    assert_eq!(changes(&sandbox, &recount), "job-1 S1 withdrawn S4 added");
+}
+
+#[test]
+fn a_failed_delivery_is_not_repeated_after_a_night_was_told_to_pass_over_it() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data drop cohort one.sam");
+    sandbox.ok(&format!("run {night}"));
+    begin_a_delivery(&sandbox, 2);
+    sandbox.ok("data add cohort cohort/one.sam");
+    assert_eq!(changes(&sandbox, &format!("run {night} --since 1")), "job-1");
+    sandbox.fails("wait 2 -o late", "have job 3 delivered instead");
+}
