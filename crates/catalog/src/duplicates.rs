@@ -268,7 +268,9 @@ fn are_copies(one: &DataFile, other: &DataFile) -> bool {
 
 impl<'a> Place<'a> {
     fn paths(self) -> impl Iterator<Item = &'a str> {
-        std::iter::once(&*self.file.path).chain(self.id.and_then(|id| id.real_path.as_deref()))
+        // The link to an adopted copy may lead elsewhere by now.
+        let id = self.id.filter(|_| self.worker.is_none());
+        std::iter::once(&*self.file.path).chain(id.and_then(|id| id.real_path.as_deref()))
     }
 
     fn times(self) -> Option<(i64, i64)> {

@@ -201,7 +201,9 @@ impl Entry {
 /// Compares a copy with the others, now that it is hashed.
 fn prove(file: &mut DataFile, worker: String, copy: &HashedCopy, has_others: bool) {
     let HashedCopy { listed, found, bytes, hash, id, may_be_written } = copy;
-    let before = id.clone().and_then(|id| file.ids.insert(worker.clone(), id));
+    let real_path = file.ids.get(&worker).and_then(|id| id.real_path.clone());
+    let with_link = id.clone().map(|id| sluice_protocol::FileId { real_path, ..id });
+    let before = with_link.and_then(|id| file.ids.insert(worker.clone(), id));
     let is_replaced = before.zip(id.as_ref()).is_some_and(|(old, new)| old.inode != new.inode);
     // What a copy held before it was written is lost. That is harmless if no job has counted it, and
     // another copy can vouch for what it holds now.

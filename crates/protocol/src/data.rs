@@ -89,7 +89,8 @@ pub struct FileId {
     pub inode: u64,
     /// When the inode was made, if the file system says.
     pub born_ns: Option<i64>,
-    /// Its path without links, if it is listed under another.
+    /// Its path without links, if it is listed under another. An adopted copy is listed under that one, and
+    /// has here the path that its user knows, if that goes through a link.
     pub real_path: Option<String>,
 }
 
@@ -162,6 +163,11 @@ impl DataFile {
         !self.ids.is_empty()
             && !self.ids.contains_key(worker)
             && self.proved_copies().iter().any(has_hashed_it)
+    }
+
+    /// The path by which an adopted copy was found, if that goes through a link. A standby has that of the others.
+    pub fn link_to(&self, worker: &str) -> Option<String> {
+        self.ids.get(worker).or_else(|| self.ids.values().next())?.real_path.clone()
     }
 
     /// What stands for the content of one adopted copy, for as long as nothing touches it.

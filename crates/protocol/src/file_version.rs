@@ -136,7 +136,8 @@ pub enum Question {
     Undeclared(String, AdoptedCopy),
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
-    Rewritten(AdoptedCopy),
+    /// The same is asked of the link by which it was adopted, if any.
+    Rewritten(AdoptedCopy, Option<String>),
     /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
     Batch(crate::BlobId),
 }

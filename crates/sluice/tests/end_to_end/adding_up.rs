@@ -356,3 +356,28 @@ fn a_failed_delivery_is_not_repeated_after_a_night_was_told_to_pass_over_it() {
     assert_eq!(changes(&sandbox, &format!("run {night} --since 1")), "job-1");
     sandbox.fails("wait 2 -o late", "have job 3 delivered instead");
 }
+
+#[test]
+fn a_night_refuses_a_link_that_leads_to_other_content_now() {
+    for adoption in [
+        "data adopt cohort $PWD/links",
+        "data adopt cohort $PWD/links --shared",
+        &format!("run {VARIANTS} --adopt $PWD/links data:cohort"),
+    ] {
+        let sandbox = three_files();
+        sandbox
+            .shell(&format!("mkdir links && ln -s ../cohort/one.sam links && sluice {adoption}"));
+        let run = format!("run {VARIANTS} --deliver changes data:cohort");
+        assert_eq!(changes(&sandbox, &run), "none S1 added");
+        for harmless in
+            ["rm links/one.sam", "cp cohort/one.sam copy && ln -s ../copy links/one.sam"]
+        {
+            sandbox.shell(harmless);
+            sandbox.ok(&run);
+        }
+        sandbox.shell("ln -sf ../cohort/two.sam links/one.sam");
+        sandbox.fails(&run, "one.sam has changed");
+        sandbox.shell("sluice data add cohort --replace --adopt $PWD/links one.sam");
+        assert!(changes(&sandbox, &run).ends_with(" S1 withdrawn S2 added"));
+    }
+}

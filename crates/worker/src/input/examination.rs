@@ -11,6 +11,7 @@ use sluice_protocol::{
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -78,8 +79,13 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 Ok(Finding::Soundness(state))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
-            Question::Rewritten(copy) => {
-                is_rewritten(worker, &copy, &report_if_due).map(Finding::Rewritten)
+            Question::Rewritten(copy, link) => {
+                let differs =
+                    |path: &str| is_rewritten(worker, &copy, path.as_ref(), &report_if_due);
+                match link.as_deref().map(differs) {
+                    Some(Ok(true)) => Ok(Finding::Rewritten(true)),
+                    _ => differs(&copy.listed.path).map(Finding::Rewritten),
+                }
             }
             Question::Undeclared(name, copy) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
@@ -100,8 +106,7 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
     Ok(Sighting { bytes: metadata.len(), stamp, id, local_disk: local_disk(&file) })
 }
 
-fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, beat: &dyn Fn()) -> Result<bool> {
-    let path = std::path::Path::new(&copy.listed.path);
+fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn()) -> Result<bool> {
     // A link may have taken its place. Its length tells even if the worker may not read what is there now.
     if std::fs::metadata(path).is_ok_and(|now| now.is_file() && now.len() != copy.bytes) {
         return Ok(true);

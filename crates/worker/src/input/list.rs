@@ -254,7 +254,8 @@ impl Listing {
             failure => failure,
         })?;
         found.bytes = state.bytes;
-        found.id = Some(FileId::of(Some(self.worker.machine), &metadata));
+        let real_path = found.id.take().and_then(|id| id.real_path);
+        found.id = Some(FileId { real_path, ..FileId::of(Some(self.worker.machine), &metadata) });
         found.file.stamp = state.stamp;
         if !self.options.is_lazy {
             found.inspection = inspections::inspect(&self.worker.registry, found, &file);
@@ -420,7 +421,7 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
     if !File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
         return Err(Failure::Fatal(format!("{} is not a regular file", path.display())));
     }
-    let bytes = open_regular(host, path)?.1.len();
+    let (_, metadata) = open_regular(host, path)?;
     let text = |path: &Path| {
         let text = path.to_str().map(str::to_owned);
         text.ok_or_else(|| {
@@ -428,12 +429,13 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
         })
     };
     let file = PlainFile { path: text(&real)?, ..PlainFile::default() };
+    let link = (real != path).then(|| text(path)).transpose()?;
     Ok(FoundFile {
         name: text(name)?,
-        bytes,
+        bytes: metadata.len(),
         hash: ContentHash::default(),
         file,
-        id: None,
+        id: Some(FileId { real_path: link, ..FileId::of(None, &metadata) }),
         inspection: Default::default(),
     })
 }

@@ -28,8 +28,8 @@ pub(super) struct RewriteCheck {
 
 #[derive(Default)]
 struct Holder {
-    /// Each copy, with its file's name.
-    unasked: Vec<(String, AdoptedCopy)>,
+    /// Each copy, with its file's name and the link by which it was adopted.
+    unasked: Vec<(String, AdoptedCopy, Option<String>)>,
     /// The examination that it is at, and the names of the files in it.
     asked: Option<(u64, Vec<String>)>,
 }
@@ -108,10 +108,15 @@ impl RewriteCheck {
                 if let Some(holder) = carved.and_then(|_| cluster.workers().find(worker)) {
                     self.awaited.entry(holder).or_insert(cluster.now() + MAX_PATIENCE);
                 }
+                let link = file.link_to(worker);
                 let Some(worker) = new.get(worker) else { continue };
                 let (listed, bytes, hash) = (listed.clone(), file.bytes, file.hash);
                 let copy = AdoptedCopy { listed, bytes, hash, drain: None };
-                self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), copy));
+                self.holders.entry(*worker).or_default().unasked.push((
+                    file.name.clone(),
+                    copy,
+                    link,
+                ));
             }
         }
     }
@@ -122,11 +127,11 @@ impl Holder {
     fn ask(&mut self, cluster: &mut Cluster, worker: NodeId) {
         let (mut names, mut questions, mut size) = (Vec::new(), Vec::new(), 0);
         while size < MAX_LOOK_BYTES
-            && let Some((name, copy)) = self.unasked.pop()
+            && let Some((name, copy, link)) = self.unasked.pop()
         {
-            size += copy.listed.path.len() + 64;
+            size += copy.listed.path.len() + link.as_ref().map_or(0, String::len) + 64;
             names.push(name);
-            questions.push(Question::Rewritten(copy));
+            questions.push(Question::Rewritten(copy, link));
         }
         self.asked = (size > 0).then(|| (cluster.examine(worker, None, questions), names));
     }
