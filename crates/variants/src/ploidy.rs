@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::cohort::Remarks;
 use sluice_mapreduce::{Failure, Result};
-use sluice_pileups::reference::Reference;
+use sluice_pileups::reference::{Contig, Reference};
 use sluice_pileups::selection::{
     CONTIG, TableColumn, TableRow, TableShape, at_line, beyond_contig, checksum, is_in_order,
     read_table, unknown_contig,
@@ -30,8 +30,18 @@ const SEXES: TableShape<'static> = TableShape {
 };
 const SEX: TableColumn = &["sex", "gender"];
 /// These titles mark a pedigree, in which 1 is male and 2 is female.
-const PLINK: TableColumn =
-    &["iid", "pat", "father", "fatherid", "paternal", "paternalid", "dad", "dadid", "matid"];
+const PLINK: TableColumn = &[
+    "iid",
+    "familyid",
+    "pat",
+    "father",
+    "fatherid",
+    "paternal",
+    "paternalid",
+    "dad",
+    "dadid",
+    "matid",
+];
 
 /// The length of X in some human assemblies, whose pseudoautosomal regions differ.
 const HUMAN_X: [(u64, &str); 4] = [
@@ -107,6 +117,20 @@ impl Ploidy {
             }
         }
         let name = format!("{preset:?}");
+        let has = |plain: &str| reference.contigs().iter().any(|it| plain_name(&it.name) == plain);
+        let is_unknown_x = |contig: &&Contig| {
+            contig.name.trim_start_matches("chr") == "23"
+                || HUMAN_X.iter().any(|(length, _)| *length == contig.length)
+        };
+        if table.rules.contains_key("X")
+            && !has("X")
+            && let Some(contig) = reference.contigs().iter().find(is_unknown_x)
+        {
+            return Err(Failure::Input(format!(
+                "--ploidy {name}: the reference seems to call X {}; give a table with --ploidy-file",
+                contig.name
+            )));
+        }
         let xs = table.rules.keys().filter(|contig| plain_name(contig) == "X");
         for x in xs.filter_map(|x| reference.contig_id(x.as_bytes())) {
             let length = reference.contigs()[x as usize].length;
@@ -349,12 +373,18 @@ fn of_plink(code: &str) -> String {
     })
 }
 
-/// One name for all spellings of a contig: in capitals, without "chr", and `MT` for the mitochondrion.
-fn plain_name(contig: &str) -> String {
+/// One name for all spellings of a contig: in capitals, without "chr", and `X`, `Y` and `MT` for
+/// their human accessions.
+pub(crate) fn plain_name(contig: &str) -> String {
     let name = contig.to_ascii_uppercase();
     match name.strip_prefix("CHR").unwrap_or(&name) {
-        "M" | "NC_012920" | "NC_012920.1" => "MT".into(),
-        other => other.into(),
+        "M" => "MT".into(),
+        other => match other.split('.').next() {
+            Some("NC_012920" | "J01415") => "MT".into(),
+            Some("NC_000023" | "CM000685") => "X".into(),
+            Some("NC_000024" | "CM000686") => "Y".into(),
+            _ => other.into(),
+        },
     }
 }
 

@@ -43,6 +43,11 @@ impl SampleSheet {
                 "{mark} is the mark of a missing value or of a formula's error; give the sample a name"
             );
             return Err(at(path, *line, &why));
+        } else if let Some((line, (number, ..))) = rows.iter().find(|(_, row)| is_rounded(&row.0)) {
+            let why = format!(
+                "{number} is a number that a spreadsheet has rounded; save that column as text"
+            );
+            return Err(at(path, *line, &why));
         } else if let Some((line, (sample, ..))) = doubtful.first() {
             let why = format!(
                 "this may be a comment, or the sample {sample}; put a space after the # of a \
@@ -193,6 +198,11 @@ impl SampleSheet {
 fn names_nobody(cell: &str) -> bool {
     let is_sign = |sign: char| sign.is_ascii_punctuation() || matches!(sign, '–' | '—');
     marks_a_missing_value(cell) || cell == "None" || cell.chars().all(is_sign)
+}
+
+/// Whether it is like `2.04512E+11`, which many barcodes become.
+fn is_rounded(cell: &str) -> bool {
+    cell.to_ascii_uppercase().contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
 /// A path without `.` and doubled slashes.

@@ -64,6 +64,7 @@ struct Titles {
     cells: Vec<String>,
     /// Where each column is.
     places: Vec<Option<usize>>,
+    separator: char,
 }
 
 /// Reads the table at `path`. `parse` returns `None` for a row that says nothing.
@@ -97,6 +98,8 @@ pub fn read_table<T>(
                 "a quotation mark in line {number} makes the next line part of a cell, so remove it"
             ));
         }
+        let is_sentence =
+            line.is_prose() || line.separator == ' ' && line.is_comment() && rows.is_empty();
         match &titles {
             Some(titles) if cells == titles.cells => {}
             _ if !shape.has_samples && matches!(cells[0], "@HD" | "@SQ") => {
@@ -114,7 +117,7 @@ pub fn read_table<T>(
                     ));
                 }
             }
-            _ if !line.is_prose() && shape.are_other_titles(&cells, titles.as_ref()) => {
+            _ if !is_sentence && shape.are_other_titles(&cells, titles.as_ref()) => {
                 return refuse("these titles do not fit the lines above; give all lines one order");
             }
             _ if line.is_remark() => {}
@@ -256,7 +259,7 @@ impl Shape<'_> {
         let mut comments = Vec::from_iter(lines(text, separator).take_while(|line| {
             line.is_comment() || !self.has_samples && is_for_a_browser(line.cells()[0])
         }));
-        comments.retain(|line| line.is_comment() && (!line.is_prose() || is_as_wide(line)));
+        comments.retain(|line| line.is_comment() && (separator != ' ' || is_as_wide(line)));
         let telling =
             comments.iter().rev().filter(|line| !self.tell_the_plain_order(&line.cells()));
         let mut candidates = top.iter().chain(telling);
@@ -271,7 +274,7 @@ impl Shape<'_> {
                 return Err((line.number, why));
             }
             let cells = cells.into_iter().map(String::from).collect();
-            return Ok(Some(Titles { line: line.number, cells, places }));
+            return Ok(Some(Titles { line: line.number, cells, places, separator }));
         }
         let last = comments.last().filter(|line| is_as_wide(line) && !line.is_prose());
         match last.and_then(|line| Some((line.number, self.misplaced(&line.cells())?))) {
@@ -285,14 +288,19 @@ impl Shape<'_> {
         }
     }
 
-    /// Where each column is, if these cells are titles. A column's first name wins over its others.
+    /// Where each column is, if these cells are titles. A column's first name wins over its others, but a
+    /// table of places that begins in the plain order is read so.
     fn places(&self, cells: &[&str]) -> Option<Vec<Option<usize>>> {
         let titles = Vec::from_iter(cells.iter().map(|cell| letters(cell)));
         let place = |column: &&[&str]| {
             column.iter().find_map(|name| titles.iter().position(|title| title == name))
         };
         place(&self.columns[0])?;
-        let places = Vec::from_iter(self.columns.iter().map(place));
+        let is_at_home = |(column, title): (&&[&str], &String)| column.contains(&title.as_str());
+        let at_home = self.columns.iter().zip(&titles).take_while(|pair| is_at_home(*pair)).count();
+        let places = Vec::from_iter(self.columns.iter().enumerate().map(|(own, column)| {
+            if own < at_home && !self.has_samples { Some(own) } else { place(column) }
+        }));
         Some(places).filter(|places| places.iter().flatten().count() > 1)
     }
 
@@ -340,6 +348,19 @@ impl Titles {
         };
         if cells.len() > self.cells.len() && !may_have_more() {
             return Err("it has more cells than there are titles; give each column one".into());
+        }
+        // Spaces cannot show an empty cell, nor a title of two words. Only a first cell is surely in its column.
+        let is_in_doubt = |place: &usize| (1..cells.len()).contains(place);
+        if self.separator == ' '
+            && cells.len() < self.cells.len()
+            && shape.has_samples
+            && self.places.iter().flatten().any(is_in_doubt)
+        {
+            return Err(
+                "it has fewer cells than there are titles, and spaces do not tell which is \
+                        missing; use tabs or commas"
+                    .into(),
+            );
         }
         let cell = |place: &Option<usize>| place.and_then(|at| cells.get(at).copied());
         Ok(self.places.iter().map(|place| cell(place).unwrap_or_default()).collect())

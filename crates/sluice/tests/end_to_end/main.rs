@@ -51,6 +51,7 @@ mod same_answer;
 mod samples;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
+mod saved_tables;
 mod sites;
 mod stand_ins;
 mod store_homes;

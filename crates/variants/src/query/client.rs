@@ -67,10 +67,9 @@ impl LookUp for Asked {
             }
             Question::SampleStats(_) => {
                 let file = self.table_file("sample-stats.tsv", "sample-stats.parquet")?;
-                file.of_frames(
-                    &quality::ask(holders, &self.query, self.sexes.as_ref())?,
-                    holders.scratch(),
-                )
+                let frames = quality::ask(holders, &self.query, self.sexes.as_ref())?;
+                self.if_partial.check_regions(holders, &self.query)?;
+                file.of_frames(&frames, holders.scratch())
             }
             Question::Carriers => {
                 let file = self.table_file("carriers.tsv", "carriers.parquet")?;

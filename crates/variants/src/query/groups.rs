@@ -54,6 +54,13 @@ impl Groups {
         let groups = table.rows.iter().flat_map(|(_, (_, cells))| named(cells));
         let groups = Vec::from_iter(BTreeSet::from_iter(groups));
         for (line, (sample, cells)) in table.rows {
+            if let Some(cell) = cells.iter().find(|cell| may_be_a_decimal(cell)) {
+                let why = format!(
+                    "{cell} may be one number or two groups; write a decimal point, or give the \
+                     groups names that begin with a letter"
+                );
+                return Err(at_line(path, line, &why));
+            }
             for (column, label) in named(&cells) {
                 let is_group = |name: &str| groups.binary_search(&(column, name.into())).is_ok();
                 check_label(&label, is_group).map_err(|why| at_line(path, line, &why))?;
@@ -139,6 +146,11 @@ fn labels(cell: &str) -> impl Iterator<Item = &str> {
     let is_list = !cell.contains(", ");
     let all = cell.split(move |sign| is_list && sign == ',').map(str::trim);
     all.filter(|label| !matches!(*label, "" | "."))
+}
+
+/// Whether a comma has a digit on either side, as in `1,5` or `dose 2,5 mg`.
+fn may_be_a_decimal(cell: &str) -> bool {
+    cell.as_bytes().windows(3).any(|signs| matches!(signs, [b'0'..=b'9', b',', b'0'..=b'9']))
 }
 
 fn check_label(label: &str, is_group: impl Fn(&str) -> bool) -> std::result::Result<(), String> {

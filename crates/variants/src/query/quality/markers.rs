@@ -34,10 +34,10 @@ pub enum Chromosome {
 
 impl Chromosome {
     pub fn of(contig: &str) -> Chromosome {
-        match contig.strip_prefix("chr").unwrap_or(contig) {
+        match &*crate::ploidy::plain_name(contig) {
             "X" => Chromosome::X,
             "Y" => Chromosome::Y,
-            "M" | "MT" => Chromosome::Mitochondrion,
+            "MT" => Chromosome::Mitochondrion,
             _ => Chromosome::Autosome,
         }
     }
