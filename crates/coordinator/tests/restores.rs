@@ -320,3 +320,34 @@ fn a_revocation_outlasts_a_rollback_that_also_loses_most_of_the_roster() {
     let is_undone = is_served(leader, now, Role::Client, Request::Datasets);
     assert!(!(is_confirmed && is_undone), "a confirmed revocation is undone");
 }
+
+#[test]
+fn a_worker_that_joins_again_is_asked_about_its_adopted_copies_at_once() {
+    let copies = vec![("w".into(), PlainFile::default())];
+    let hash = Some(ContentHash::default());
+    let files = vec![DataFile::new("a".into(), 9, hash, Location::Adopted(copies))];
+    let dataset = Dataset { name: "reads".into(), files, copies: Copies::Default }.into();
+    let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
+    meta.apply(&Change::Found(1));
+    meta.apply(&Change::Add { dataset, owner, token, absences });
+    let (settings, policies, seed, mut now) = Default::default();
+    let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
+    let leader = &mut Leader::new(init);
+    for worker in [0, 1].map(SessionId) {
+        let joins =
+            Event::Opened(worker, hello("w", "w", Some(Inventory::default())), Role::Worker);
+        let mut commands = happen(leader, now, joins);
+        for _ in 0..4 {
+            now = now + Duration::from_millis(250);
+            commands.extend(happen(leader, now, Event::Tick));
+        }
+        let asked = commands.into_iter().find_map(|command| match command {
+            Command::Send(_, FromLeader::Examine(asked)) => Some(asked.number),
+            _ => None,
+        });
+        let findings = vec![Finding::Soundness(CopyState::Unchanged)];
+        let answer = ToLeader::Examined(asked.expect("an old answer counts on"), findings);
+        happen(leader, now, Event::Received(worker, answer));
+        happen(leader, now, Event::Closed(worker));
+    }
+}

@@ -56,8 +56,11 @@ impl Host {
     ) -> Result<(PathBuf, OwnedFd)> {
         let (shown, mut real) = (path.display(), PathBuf::new());
         let found = self.resolve(path, &mut real);
-        // A fault on the way to a shared folder tells nothing of what lies in any other.
-        let is_cut_off = found.as_ref().is_err_and(is_fault) && self.leads_to_shared(&real);
+        // A fault or a missing disk on the way to a shared folder tells nothing of what lies in any other.
+        let is_away = |error: &io::Error| {
+            is_fault(error) || error.kind() == io::ErrorKind::NotFound && self.is_shared(path)
+        };
+        let is_cut_off = found.as_ref().is_err_and(is_away) && self.leads_to_shared(&real);
         if !self.is_shared(&real) && !is_cut_off {
             return Err(Failure::NotShared(shown.to_string()));
         }

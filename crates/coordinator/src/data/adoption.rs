@@ -616,8 +616,10 @@ impl Adoption {
 
     fn join(&self, cluster: &Cluster, by_operator: bool) -> Result<Vec<DataFile>, Refusal> {
         self.check_complete(cluster)?;
-        let is_truncated = |(_, copy): &(_, FoundFile)| copy.inspection == Inspection::Truncated;
-        let truncated = self.found.iter().filter(|(_, copies)| copies.iter().all(is_truncated));
+        let truncated = self
+            .found
+            .iter()
+            .filter(|(_, copies)| is_truncated(copies.iter().map(|(_, copy)| &copy.inspection)));
         refuse_truncated(truncated.map(|(name, _)| name.as_str()))
             .map_err(|reason| Refusal { is_list: true, ..Refusal::failed(reason) })?;
         let entry = cluster.meta().datasets.get(&self.dataset.name);
@@ -718,4 +720,17 @@ pub(super) fn not_found(files: &str, folder: &str) -> String {
         false => "; a relative folder counts from the workers' roots, so try its absolute path",
     };
     format!("no worker has {files} in {folder}{advice}")
+}
+
+/// Whether the copies of a file show that. One whose worker has left before it was read says nothing.
+fn is_truncated<'a>(copies: impl Iterator<Item = &'a Inspection>) -> bool {
+    let mut known = copies.filter(|copy| **copy != Inspection::Unknown).peekable();
+    known.peek().is_some() && known.all(|copy| *copy == Inspection::Truncated)
+}
+
+#[cfg(test)]
+#[test]
+fn a_copy_that_was_not_read_does_not_vouch_for_a_truncated_file() {
+    assert!(is_truncated([Inspection::Unknown, Inspection::Truncated].iter()));
+    assert!(!is_truncated([Inspection::Unknown].iter()));
 }
