@@ -1,11 +1,12 @@
 # A cold start left a withdrawn name in the trash
 
-**Found by** `checker.nights --mornings`, in one of twelve runs.
+**Found by** `checker.nights --mornings`, in one of twelve runs, and again by CI after a first fix.
 
 **How it showed.** A night that listed her as withdrawn lost its leader, and then committed. All schedulers were restarted, and all her outputs were removed. Two workers still had her name in their trash.
 
-**Cause.** This is inferred from the run's history, and the blob itself was not identified. A cold start kept every uncommitted version from going with its baseline, also the abandoned first try of a job that had ended.
+**Cause.** This is inferred from the runs' histories, and the blob itself was not identified. An uncommitted version went with its *baseline*. That could destroy a lost history's output, so a cold start cut the tie, and nothing then erased the try.
+The first fix cut it only on stores that an unfinished job read. That was left as a known issue, in the wrong belief that the check would seldom meet it.
 
-**Fix.** Only a store that an unfinished job reads is treated so. The earlier tries on such a store are still spared, which is a known issue.
+**Fix.** A try is tied to its *own night*. It goes when that night ends. If it dates from before the latest cold start and the night commits, it goes when a user removes that night's output, as it would in any history. Only a restore, which fails the night by itself, cuts the tie.
 
-**Test.** `a_version_from_before_a_cold_start_does_not_go_with_its_baseline`, whose new case fails without the fix.
+**Test.** `a_try_that_names_the_withdrawn_goes_with_its_night_or_after_a_cold_start_with_its_output` and `a_version_that_a_backup_has_only_begun_does_not_go_with_its_baseline`. They replace `a_version_from_before_a_cold_start_does_not_go_with_its_baseline`, which asserted the leak.

@@ -6,6 +6,7 @@
 
 #![allow(missing_docs, reason = "only the coordinator reads these tables, by their plain names")]
 
+mod abandoned;
 pub mod access;
 pub mod attachments;
 mod audit;
@@ -117,6 +118,11 @@ pub struct MetaState {
     pub stand_in_blobs: StandInBlobs,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     fills: cohort::Fills,
+    /// Those of the removed blobs that were removed since the latest [`Change::ColdStart`].
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    lately_removed_blobs: BlobRanges,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    abandoned_blobs: BlobRanges,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -593,7 +599,8 @@ impl MetaState {
                 self.skipped_to = JobId(self.last_job);
                 // Their parts may have been committed in the history that is lost.
                 self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
-                self.spare_unfinished_versions();
+                self.spare_unfinished_work();
+                self.lately_removed_blobs = BlobRanges::default();
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);
@@ -601,7 +608,7 @@ impl MetaState {
                 self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
-            Change::EndUpload(first) => self.uploads.retain(|pending| pending.first != *first),
+            Change::EndUpload(first) => self.end_upload(*first),
             Change::RegisterWorker(worker) => self.workers.register(worker),
             Change::Roster(change) => {
                 self.workers.apply(change);
@@ -988,6 +995,7 @@ impl MetaState {
             }
             self.review_readers(name);
             self.forget_old_versions(name);
+            self.end_in_stores(name, job, state);
         }
     }
 
@@ -1025,6 +1033,12 @@ impl MetaState {
 
     fn note_removed(&mut self, files: &[DataFile]) {
         self.removed_blobs.note(files);
+        self.lately_removed_blobs.note(files);
+    }
+
+    fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
+        self.removed_blobs.note_runs(runs.clone());
+        self.lately_removed_blobs.note_runs(runs);
     }
 
     /// Whether a user is known to have removed the blob.
@@ -1032,7 +1046,12 @@ impl MetaState {
         self.removed_blobs.contains(blob)
     }
 
-    /// The ids of such blobs, the latest to be removed first.
+    /// Whether that was after every history that may be lost, so that none has confirmed it again.
+    pub fn was_removed_lately(&self, blob: BlobId) -> bool {
+        self.lately_removed_blobs.contains(blob)
+    }
+
+    /// The ids of removed blobs, the latest to be removed first.
     pub fn removed_runs(&self) -> impl Iterator<Item = std::ops::Range<BlobId>> {
         self.removed_blobs.latest()
     }

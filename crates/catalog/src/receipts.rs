@@ -332,6 +332,9 @@ impl MetaState {
                     let name = &edit.added.name;
                     let before = self.entry(name).map(|entry| entry.withdrawals.clone());
                     self.edit_with_receipt(edit);
+                    if edit.consent.is_some() {
+                        self.end_reprieves(name);
+                    }
                     self.remember_consents(name, &before.unwrap_or_default());
                 }
                 Change::Remove(name) => self.remove_with_attachments(name),
@@ -369,6 +372,7 @@ impl MetaState {
             self.edit(&sparing);
             self.remember_former_labels(edit);
             self.discard_withdrawn_uploads(edit);
+            self.erase_abandoned_uploads(edit);
             self.receipts.note_edit(edit);
         }
     }

@@ -457,6 +457,7 @@ impl MetaState {
         };
         if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
             self.edit_with_receipt(&edit);
+            self.reprieve_recalled(name);
         } else if let Some(entry) = self.datasets.get_mut(name) {
             // Its files cannot be edited, but every job still leaves her out.
             entry.withdrawals = entry.withdrawals_after(&edit, self.last_job);

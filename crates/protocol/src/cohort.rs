@@ -180,15 +180,15 @@ pub enum CohortStep {
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
     /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on, and their files have these keys.
-    Carve(Members, MemberId, Vec<[u8; 16]>),
+    /// numbered from this one on, and the label has their files' keys.
+    Carve(Members, MemberId, BatchLabel),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.
     Summarize(SummaryOrder),
 }
 
-/// What each blob of a merged batch says of itself, so that a catalog which has never had it can take it in.
+/// What each blob of a merged or carved batch says of itself, so that a catalog which has never had it can take it in.
 /// This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchLabel {
@@ -196,6 +196,8 @@ pub struct BatchLabel {
     pub store: u64,
     /// For each member, what tells her from one that another history has given the same number.
     pub marks: Vec<u64>,
+    /// The members that were [carved](CohortStep::Carve), each with the key of her file.
+    pub carved: Vec<(MemberId, [u8; 16])>,
 }
 
 /// A blob that has a [`BatchLabel`].
@@ -209,7 +211,7 @@ pub struct LabelledBlob {
     pub members: Members,
     /// A hash of those and of the label, which all blobs of the batch share.
     pub batch: ContentHash,
-    /// The label. Its marks are told only for the [`LEDGER`].
+    /// The label. Its lists are told only for the [`LEDGER`].
     pub label: BatchLabel,
 }
 

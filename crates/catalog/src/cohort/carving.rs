@@ -38,6 +38,13 @@ impl Store {
         self.carvings.originals.values().filter_map(|original| original.next.as_ref())
     }
 
+    /// The key that a file has in the data set, given that or the one for which it is to be carved.
+    pub(super) fn listed_key(&self, key: MemberKey) -> MemberKey {
+        let mut all = self.carvings.originals.iter();
+        let found = all.find(|(_, it)| it.next.as_ref().is_some_and(|(next, _)| *next == key));
+        found.map_or(key, |(listed, _)| *listed)
+    }
+
     /// The members that were carved. They lack their files' counters.
     pub fn carved(&self) -> &Members {
         &self.carvings.carved

@@ -3,15 +3,16 @@
 
 use super::lifetime::Release;
 use super::{
-    Batch, BatchId, Fate, MAX_STORES, MemberKey, Placement, Source, Store, StoreId, Version,
+    Batch, BatchId, Fate, MAX_STORES, MemberKey, Names, Placement, Source, Store, StoreId, Version,
     cohort_of, dataset_of,
 };
 use crate::{Change, Ending, MetaState, output_name};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use sluice_protocol::encoding::since;
 use sluice_protocol::{
-    BasePart, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members, Partition,
-    Refusal,
+    BasePart, BatchLabel, Block, DataFile, JobId, JobSpec, Legend, Location, MemberId, Members,
+    Partition, Refusal,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +25,14 @@ pub enum StoreChange {
     /// Reserves ids for the blobs of a job, which will have these members. They may be new ones.
     Begin { ids: Range<u64>, members: Members, sources: Vec<Source> },
     /// Adds a batch. Its members supersede any that their files had.
-    Append { first: MemberId, files: Vec<MemberKey>, blank: Members, blobs: Vec<BasePart> },
+    Append {
+        first: MemberId,
+        files: Vec<MemberKey>,
+        blank: Members,
+        blobs: Vec<BasePart>,
+        #[serde(with = "since::Field::<7>")]
+        names: Vec<Names>,
+    },
     /// Replaces some batches by one, or by none if no member is left. Their other members leave the store.
     Merge { replaced: Vec<BatchId>, members: Members, blobs: Vec<BasePart> },
     /// Makes a new version the head.
@@ -32,13 +40,14 @@ pub enum StoreChange {
     /// Does without a head.
     DropHead,
     /// Has the files of these members lack one again. The versions that have them keep them.
+    /// [Forgotten](Store::forgotten) ones are let go.
     Retire(Members),
     /// Records where some ranges are.
     Placed(Vec<(Partition, Placement)>),
     /// Removes a store that no version and no job uses.
     Remove,
-    /// Has these members read from a batch that a lost history has made, in which they have these [marks](Store::marks).
-    Found { members: Members, marks: Vec<u64>, blobs: Vec<BasePart> },
+    /// Has these members read from a batch that a lost history has made, and that has this label.
+    Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
     /// Adds a batch of members that were [carved](Store::to_carve) for these files.
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
 }
@@ -127,16 +136,11 @@ impl Store {
         self.next_member = new.iter().last().map_or(self.next_member, |last| last + 1);
     }
 
-    /// Returns the runs of a batch that it no longer has, and what becomes of them. One with members of a lost
-    /// history is set aside again, for a newer backup.
+    /// Returns the runs of a batch that it no longer has, and what becomes of them.
     pub(super) fn give_up(&mut self, batch: &Batch) -> (Vec<Range<u64>>, Fate) {
         let fate =
             if self.has_erased_records(&batch.blobs) { Fate::Removed } else { Fate::Expired };
-        let mut runs = self.traces.give_up(&batch.blobs, fate);
-        if fate == Fate::Expired && batch.files.contains(&MemberKey::FORGOTTEN) {
-            runs.clear();
-        }
-        (runs, fate)
+        (self.traces.give_up(&batch.blobs, fate), fate)
     }
 
     /// Returns the runs of blobs that leave the catalog, and what becomes of them.
@@ -207,8 +211,8 @@ impl MetaState {
             {
                 Err(Refusal::conflict("a file has been taken in or marked anew meanwhile"))
             }
-            StoreChange::Found { members, marks, blobs } => {
-                require(store.recognizes(members, marks), "that batch has other members")?;
+            StoreChange::Found { members, label, blobs } => {
+                require(store.recognizes(members, label), "that batch has other members")?;
                 self.check_new_blobs(store, blobs)
             }
             StoreChange::Append { first, files, blobs, .. }
@@ -298,14 +302,25 @@ impl MetaState {
         match change {
             StoreChange::Open(spec) => store.spec = template(spec),
             StoreChange::Begin { ids, members, sources } => {
-                store.traces.begin(ids, members, sources);
+                let as_listed = |source: &Source| match source {
+                    Source::File(key) => Source::File(store.listed_key(*key)),
+                    other => *other,
+                };
+                let sources = Vec::from_iter(sources.iter().map(as_listed));
+                store.traces.begin(ids, members, &sources);
                 let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
                 let retired = entry.into_iter().flat_map(|entry| entry.retired_files());
                 let retired = FxHashSet::from_iter(retired.filter_map(MemberKey::of));
                 store.traces.withdraw(|source| match source {
                     Source::File(key) => entry.is_none() || retired.contains(key),
                     Source::Output(job) => !self.datasets.contains_key(&output_name(*job)),
+                    Source::Night(_) => false,
                 });
+                if let [Source::Night(job)] = sources[..]
+                    && self.jobs.get(&job).is_none_or(|record| record.end.is_some())
+                {
+                    store.traces.end_night(job);
+                }
                 store.reserve(members);
             }
             StoreChange::Append { first, files, blobs, .. }
@@ -315,7 +330,8 @@ impl MetaState {
                 store.appends.extend((!is_of_an_old_log).then_some((*first, batch.id().0)));
                 store.add_batch(batch);
                 match change {
-                    StoreChange::Append { blank, .. } => {
+                    StoreChange::Append { blank, names, .. } => {
+                        store.note_names(&members, names);
                         store.blank = store.blank.union(&blank.intersection(&members))
                     }
                     _ => store.note_carved(&members, files),
@@ -334,8 +350,8 @@ impl MetaState {
                     self.dispose(runs, fate);
                 }
             }
-            StoreChange::Found { members, blobs, .. } => {
-                for (runs, fate) in store.take_found(members, blobs) {
+            StoreChange::Found { members, label, blobs } => {
+                for (runs, fate) in store.take_found(members, label, blobs) {
                     self.dispose(runs, fate);
                 }
             }
@@ -353,6 +369,7 @@ impl MetaState {
             }
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {
+                store.purge(members);
                 if let Some(entry) = self.datasets.get(&store.dataset).filter(|_| store.is_attached)
                 {
                     let left = store.files.retire(members, &entry.dataset.files);
@@ -395,6 +412,7 @@ impl MetaState {
             erasures: Default::default(),
             appends: Default::default(),
             carvings: Default::default(),
+            finds: Default::default(),
         };
         self.stores.insert(id, store);
         self.survey_stores(name);

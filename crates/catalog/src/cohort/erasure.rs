@@ -5,30 +5,51 @@
 //!
 //! | her file | she is |
 //! |---|---|
-//! | was out of the data set at a withdrawal of consent, and so may be that person's | erased |
+//! | was out of the data set at a withdrawal of consent, and is not [known](Names) to be others' | erased |
 //! | is still in the data set, as after a recount | spared |
 //! | has been taken out, and she is in an output that no user has removed | spared |
 //! | has been taken out, and so have all her outputs | erased |
 //!
-//! A spared member is remembered, and is erased as soon as that table says so.
+//! A spared member is remembered, and is erased as soon as that table says so. One who was being added at a cold start
+//! is spared too, since she may be in an output of a history that is lost.
 
-use super::{Fate, MemberKey, Store, Version};
+use super::{Fate, MemberKey, Source, Store, Version};
 use crate::{Entry, MetaState};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, MemberId, Members};
-use std::collections::BTreeMap;
+use sluice_protocol::{BasePart, DataFile, JobId, JobState, MemberId, Members, name_hash};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A restored store leaves so many numbers to the members that it has forgotten.
 const MEMBERS_SKIPPED: MemberId = 1 << 20;
 
+/// The hashes of a member's labels, of those that her file declares, and of its name. It is empty if she may be anybody's.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Names(Box<[u64]>);
+
+impl Names {
+    pub fn of(file: &DataFile, labels: &BTreeSet<String>) -> Names {
+        let all = file.labels.declared.iter().chain(labels).chain([&file.name]);
+        let all = all.map(|name| name_hash(name)).filter(|_| !file.labels.declared.is_empty());
+        let counted = BTreeSet::from_iter(all.filter(|name| !file.labels.withdrawn.contains(name)));
+        Names(counted.into_iter().collect())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Erasures {
+    /// Those of the members that are held or spared.
+    names: BTreeMap<MemberId, Names>,
     spared: BTreeMap<MemberId, MemberKey>,
     /// The members of outputs that have expired, or that a restore may have forgotten.
     in_backups: Members,
-    /// Those whose files were out of the data set at a withdrawal.
+    /// Those who may be a withdrawn person's, or were purged.
     doomed: Members,
+    /// The doomed whom a lost history may have kept in an output. They are spared until a user next withdraws somebody.
+    reprieved: Members,
+    /// Those who were being added at a cold start, until the jobs that were accepted up to this one have ended.
+    awaited: Option<(JobId, Members)>,
     /// A count that differs after each withdrawal.
     withdrawals: usize,
     /// The first summary of the head, if that was an output which has expired.
@@ -41,9 +62,26 @@ impl Store {
         self.head_is_stale() || !self.unneeded().is_empty() || self.to_carve().next().is_some()
     }
 
+    pub(super) fn note_names(&mut self, members: &Members, names: &[Names]) {
+        let all = members.iter().zip(names.iter().cloned());
+        self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));
+    }
+
+    /// Has those of these members erased who are forgotten.
+    pub(super) fn purge(&mut self, members: &Members) {
+        let purged = self.forgotten().intersection(members);
+        self.erasures.doomed = self.erasures.doomed.union(&purged);
+        self.finds.forgotten = self.forgotten().difference(members);
+    }
+
     /// Notes that a member is no longer held.
     pub(super) fn spare(&mut self, member: MemberId, key: MemberKey) {
         self.erasures.spared.insert(member, key);
+    }
+
+    /// The spared members who have been in no batch of this history.
+    fn never_added(&self) -> Members {
+        Members::from_iter(self.erasures.spared.keys().copied()).difference(&self.used)
     }
 
     /// Notes that a member whom it does not hold is in a batch that was found, and returns her key.
@@ -52,24 +90,34 @@ impl Store {
         if key.is_none() && self.used.contains(member) {
             self.erasures.doomed = self.erasures.doomed.union(&Members::from_iter([member]));
         }
-        key.unwrap_or(MemberKey::FORGOTTEN)
+        key.filter(|_| self.used.contains(member)).unwrap_or(MemberKey::FORGOTTEN)
     }
 
     /// Erases the spared members for whom that is due, and returns the runs of all their blobs.
     pub(super) fn erase_spared(&mut self) -> Vec<Range<u64>> {
-        let Erasures { spared, in_backups, doomed, .. } = &mut self.erasures;
+        let Erasures { spared, in_backups, doomed, reprieved, awaited, names, .. } =
+            &mut self.erasures;
         if spared.is_empty() {
             return Vec::new();
         }
         let is_listed = self.files.lister();
+        let backed_up = spared.iter().filter(|(member, _)| in_backups.contains(**member));
+        let backed_up = FxHashSet::from_iter(backed_up.map(|(_, key)| *key));
         let is_due = |member: &MemberId, key: &mut MemberKey| {
-            let is_wanted = is_listed(key) || self.files.has_member_for(key);
-            doomed.contains(*member)
+            let is_wanted = is_listed(key)
+                || self.files.has_member_for(key)
+                || !self.used.contains(*member) && backed_up.contains(key)
+                || awaited.as_ref().is_some_and(|(_, members)| members.contains(*member));
+            doomed.contains(*member) && !reprieved.contains(*member)
                 || !(is_wanted || in_backups.contains(*member) || *key == MemberKey::FORGOTTEN)
         };
         let erased = Members::from_iter(spared.extract_if(.., is_due).map(|(member, _)| member));
         let (runs, traced) = (self.traces.erase(&erased), self.traces.members());
-        spared.retain(|member, _| traced.contains(*member));
+        let untraced = spared.extract_if(.., |member, _| !traced.contains(*member));
+        erased
+            .iter()
+            .chain(untraced.map(|(member, _)| member))
+            .for_each(|it| _ = names.remove(&it));
         runs
     }
 
@@ -86,12 +134,21 @@ impl Store {
         if count <= std::mem::replace(&mut self.erasures.withdrawals, count) {
             return;
         }
-        let (is_listed, Erasures { spared, doomed, .. }) =
+        let (is_listed, Erasures { spared, doomed, names, .. }) =
             (self.files.lister(), &mut self.erasures);
         let held = self.batches.iter().flat_map(|batch| batch.files());
         let all = held.chain(spared.iter().map(|(member, key)| (*member, key)));
         let out = all.filter(|(_, key)| !is_listed(key) && **key != MemberKey::FORGOTTEN);
-        *doomed = doomed.union(&out.map(|(member, _)| member).collect());
+        let (out, withdrawn) = (Vec::from_iter(out), &entry.withdrawals.current);
+        let files = withdrawn.values().flat_map(|hers| &hers.files).map(|file| &file.name);
+        let theirs = FxHashSet::from_iter(withdrawn.keys().chain(files));
+        let may_be_theirs = out.iter().filter(|(member, _)| {
+            names.get(member).is_none_or(|names| names.0.iter().any(|name| theirs.contains(name)))
+        });
+        // Another sheet may have given the same file other labels.
+        let keys = FxHashSet::from_iter(may_be_theirs.map(|(_, key)| key));
+        let theirs = out.iter().filter(|(_, key)| keys.contains(key));
+        *doomed = doomed.union(&theirs.map(|(member, _)| *member).collect());
     }
 
     pub(super) fn note_expiry(&mut self, version: &Version) {
@@ -113,22 +170,53 @@ impl Store {
 }
 
 impl MetaState {
-    /// Follows a cold start. A version that was being made may be an output in the history that is lost, and to
-    /// remove its baseline is not to remove that. What was left by jobs that have ended is an output in no history.
-    pub(crate) fn spare_unfinished_versions(&mut self) {
+    /// Follows a cold start. What an unfinished job was making may be committed in the history that is lost.
+    pub(crate) fn spare_unfinished_work(&mut self) {
         let is_read =
             |store: &&Store| !self.replays(6) && self.first_reader(&store.dataset).is_some();
         for id in Vec::from_iter(self.stores.values().filter(is_read).map(|store| store.id)) {
             if let Some(store) = self.stores.get_mut(&id) {
-                store.traces.outlive_outputs();
+                store.erasures.spared.extend(store.traces.doubt());
+                store.erasures.awaited = Some((JobId(self.last_job), store.never_added()));
             }
         }
+    }
+
+    /// Follows a withdrawal that is made again because the log has lost it. Those who are in no output here would be
+    /// erased at once, though they may be in one of the lost history that nobody has removed.
+    pub(crate) fn reprieve_recalled(&mut self, name: &str) {
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
+            let leaving = store.without_kept(&store.held);
+            let Erasures { reprieved, in_backups, .. } = &mut store.erasures;
+            (*reprieved, *in_backups) = (reprieved.union(&leaving), in_backups.union(&leaving));
+        }
+    }
+
+    /// Follows a user's own withdrawal.
+    pub(crate) fn end_reprieves(&mut self, name: &str) {
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
+            store.erasures.reprieved = Members::default();
+        }
+        self.erase_for(name);
+    }
+
+    /// Follows the end of a job over a data set.
+    pub(crate) fn end_in_stores(&mut self, name: &str, job: JobId, state: JobState) {
+        let reader = self.first_reader(name);
+        for store in self.stores.values_mut().filter(|store| store.dataset == name) {
+            match state {
+                JobState::Committed => store.traces.end_night(job),
+                _ => store.traces.withdraw(|source| *source == Source::Night(job)),
+            }
+            store.erasures.awaited.take_if(|(last, _)| reader.is_none_or(|job| job > *last));
+        }
+        self.erase_for(name);
     }
 
     /// Prepares a backup's stores to carry on, before its unfinished jobs are ended. Those may have committed in
     /// the history that is lost, with members and batches that this one is about to let go of.
     pub(crate) fn restore_stores(&mut self) {
-        self.spare_unfinished_versions();
+        self.spare_unfinished_work();
         for id in Vec::from_iter(self.stores.keys().copied()) {
             let reader = self.first_reader(&self.stores[&id].dataset);
             let Some(store) = self.stores.get_mut(&id) else { continue };
@@ -136,8 +224,9 @@ impl MetaState {
             else {
                 continue;
             };
+            store.traces.outlive_nights();
             store.follow_withdrawals(entry);
-            let leaving = store.without_kept(&store.held);
+            let leaving = store.without_kept(&store.held).union(&store.never_added());
             store.erasures.in_backups = store.erasures.in_backups.union(&leaving);
             store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
             let mut withdrawals = entry.withdrawals.current.values();

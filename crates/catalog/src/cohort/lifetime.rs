@@ -78,7 +78,7 @@ impl MetaState {
     }
 
     /// Erases what a change to a data set's files has made due.
-    fn erase_for(&mut self, name: &str) {
+    pub(super) fn erase_for(&mut self, name: &str) {
         let (mut runs, is_of_an_old_log) = (Vec::new(), self.replays(6));
         for store in
             self.stores.values_mut().filter(|store| store.dataset == name && !is_of_an_old_log)
@@ -118,7 +118,11 @@ impl MetaState {
         let (mut was_version, is_expiry) = (false, fate == Fate::Expired && !self.replays(6));
         for store in self.stores.values_mut() {
             let Resource::Job(job) = Resource::in_catalog(name) else { break };
-            store.traces.withdraw(|source| *source == Source::Output(job));
+            store.traces.withdraw(|source| match source {
+                Source::Output(of) => *of == job,
+                Source::Night(of) => *of == job && fate == Fate::Removed,
+                Source::File(_) => false,
+            });
             if let Some(version) = store.versions.remove(&job) {
                 if is_expiry {
                     store.note_expiry(&version);
@@ -174,7 +178,7 @@ impl MetaState {
 
     pub(super) fn dispose(&mut self, runs: Vec<Range<u64>>, fate: Fate) {
         match fate {
-            Fate::Removed => self.removed_blobs.note_runs(runs),
+            Fate::Removed => self.note_removed_runs(runs),
             Fate::Expired => self.expired_blobs.note_runs(runs),
         }
     }

@@ -15,11 +15,13 @@ mod files;
 mod fills;
 mod found;
 mod lifetime;
+mod remade;
 #[cfg(test)]
 mod tests;
 mod traces;
 
 pub use changes::{NewVersion, StoreChange};
+pub use erasure::Names;
 pub use files::{Coverage, MemberKey};
 pub(crate) use fills::Fills;
 pub(crate) use traces::Fate;
@@ -140,6 +142,8 @@ pub struct Store {
     appends: BTreeMap<MemberId, BlobId>,
     #[serde(with = "since::Field::<7>")]
     carvings: carving::Carvings,
+    #[serde(with = "since::Field::<7>")]
+    finds: found::Finds,
 }
 
 impl Store {
@@ -223,7 +227,8 @@ impl Store {
     /// The members that a merge may leave out.
     pub fn unneeded(&self) -> Members {
         let released = self.released.iter().map(|released| released.members());
-        let needed = released.chain(self.head.iter().map(|head| &head.members));
+        let heads = self.head.iter().map(|head| &head.members);
+        let needed = released.chain(heads).chain([self.forgotten()]);
         needed.fold(self.without_kept(&self.held).difference(&self.originals()), |left, needed| {
             left.difference(needed)
         })

@@ -1,6 +1,6 @@
 //! Random edits and jobs, whose changes are made long before they are applied, and often twice.
 
-use super::{MemberKey, NewVersion, Store, StoreChange, StoreId, Version};
+use super::{MemberKey, NewVersion, Source, Store, StoreChange, StoreId, Version};
 use crate::limits::{check_job, needs_store};
 use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -119,7 +119,8 @@ impl World {
                 let lacking = meta.coverage(store?, job).lacking.into_iter().take(3);
                 let files = lacking.filter_map(MemberKey::of).collect();
                 let (blank, blobs) = (Members::default(), self.blobs());
-                StoreChange::Append { first: number, files, blank, blobs }.of(store?.id)
+                StoreChange::Append { first: number, files, blank, blobs, names: Vec::new() }
+                    .of(store?.id)
             }
             22..27 => {
                 let (version, moves_head) = (version(self, Some(job?))?, self.random.random());
@@ -340,7 +341,14 @@ fn a_job_over_a_million_files_learns_which_are_new() {
             |id: u32| BasePart { blob: BlobId(id.into()), bytes: 1, hash: ContentHash::default() };
         let (files, blobs) = (files.to_vec(), vec![part(first), part(first + 1)]);
         meta.apply(
-            &StoreChange::Append { first, files, blank: Members::default(), blobs }.of(store),
+            &StoreChange::Append {
+                first,
+                files,
+                blank: Members::default(),
+                blobs,
+                names: Vec::new(),
+            }
+            .of(store),
         );
     }
     let filled = began.elapsed();
@@ -353,23 +361,80 @@ fn a_job_over_a_million_files_learns_which_are_new() {
     assert_eq!((coverage.members.len(), coverage.lacking.len()), (1_000_000, 500));
 }
 
+/// Job 1 has an output. Job 2 has begun blob 10, of this source.
+fn in_mid_night(source: impl Fn(&MetaState) -> Source) -> MetaState {
+    let mut meta = with_files(2, 1);
+    meta.apply(&StoreChange::Open(spec(0)).of(StoreId(1)));
+    meta.apply(&Change::Submit { spec: spec(1), unix_ms: 0 });
+    meta.apply(&end(JobId(1), Ending::Committed(Vec::new())));
+    meta.apply(&Change::Submit { spec: spec(2), unix_ms: 0 });
+    let (members, sources) = (Members::from(0..1), vec![source(&meta)]);
+    meta.apply(&StoreChange::Begin { ids: 10..20, members, sources }.of(StoreId(1)));
+    meta
+}
+
+const COLD_START: Change = Change::ColdStart { term: 2, job_gap: 10, id_offset: 1 << 60, mark: 1 };
+
+fn restored(backup: MetaState) -> MetaState {
+    let mut meta = MetaState::default();
+    meta.apply(&Change::Restore(backup.into()));
+    meta.apply(&COLD_START);
+    meta
+}
+
+fn is_unlinked(meta: &MetaState) -> bool {
+    meta.is_withdrawn_scratch(BlobId(10)) || meta.was_removed(BlobId(10))
+}
+
 #[test]
-fn a_version_from_before_a_cold_start_does_not_go_with_its_baseline() {
-    for (is_cold, has_ended) in [(false, false), (true, false), (true, true)] {
-        let (mut meta, store) = (with_files(1, 1), StoreId(1));
-        meta.apply(&StoreChange::Open(spec(0)).of(store));
-        meta.apply(&Change::Submit { spec: spec(1), unix_ms: 0 });
-        meta.apply(&end(JobId(1), Ending::Committed(Vec::new())));
-        let (members, sources) = (Members::default(), vec![super::Source::Output(JobId(1))]);
-        meta.apply(&Change::Submit { spec: spec(2), unix_ms: 0 });
-        meta.apply(&StoreChange::Begin { ids: 10..20, members, sources }.of(store));
-        if has_ended {
-            meta.apply(&end(JobId(2), Ending::Failed("its workers were lost".into())));
-        }
+fn a_try_that_names_the_withdrawn_goes_with_its_night_or_after_a_cold_start_with_its_output() {
+    for is_cold in [false, true] {
+        let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
         if is_cold {
-            meta.apply(&Change::ColdStart { term: 2, job_gap: 10, id_offset: 1 << 60, mark: 1 });
+            meta.apply(&COLD_START);
         }
         meta.apply(&Change::Remove(output_name(JobId(1))));
-        assert_eq!(meta.is_withdrawn_scratch(BlobId(10)), !is_cold || has_ended);
+        assert!(!is_unlinked(&meta));
+        for ending in [Ending::Cancelled, Ending::Failed("it is refused".into())] {
+            let mut meta = meta.clone();
+            meta.apply(&end(JobId(2), ending));
+            assert!(is_unlinked(&meta));
+        }
+        meta.apply(&end(JobId(2), Ending::Committed(Vec::new())));
+        assert_eq!(is_unlinked(&meta), !is_cold);
+        meta.apply(&Change::Remove(output_name(JobId(2))));
+        assert!(is_unlinked(&meta));
     }
+}
+
+#[test]
+fn a_version_that_a_backup_has_only_begun_does_not_go_with_its_baseline() {
+    for source in [Source::Night(JobId(2)), Source::Output(JobId(1))] {
+        let mut meta = restored(in_mid_night(|_| source));
+        meta.apply(&Change::Remove(output_name(JobId(1))));
+        assert!(!is_unlinked(&meta));
+    }
+}
+
+#[test]
+fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_file() {
+    let first = |meta: &MetaState| meta.datasets[NAME].dataset.files[0].clone();
+    let begun = in_mid_night(|meta| Source::File(MemberKey::of(&first(meta)).unwrap()));
+    let without_it = |mut meta: MetaState| {
+        let (owner, token, request, absences, consent) = Default::default();
+        let added = Dataset { name: NAME.into(), files: Vec::new(), copies: Copies::Default };
+        let edit = Edit { remove: vec![first(&meta).name], replace: false };
+        let edit = DatasetEdit { added, owner, edit, token, request, absences, consent };
+        meta.apply(&Change::Edit(edit.into()));
+        meta
+    };
+    assert!(is_unlinked(&without_it(begun.clone())));
+    assert!(!is_unlinked(&without_it(restored(begun.clone()))));
+
+    let mut rolled_back = begun;
+    rolled_back.apply(&COLD_START);
+    let mut meta = without_it(rolled_back);
+    assert!(!is_unlinked(&meta));
+    meta.apply(&end(JobId(2), Ending::Cancelled));
+    assert!(is_unlinked(&meta));
 }

@@ -5,11 +5,12 @@
 //! also if they were never committed.
 //!
 //! A log that was lost may have committed those. So they are given up only for a withdrawal that concerns
-//! them: the erasure of one of their members, or the removal of one of their other [`Source`]s.
+//! them: the erasure of one of their members, or the end of one of their other [`Source`]s.
 
 use super::MemberKey;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, BlobId, JobId, Members};
+use sluice_protocol::encoding::since;
+use sluice_protocol::{BasePart, BlobId, JobId, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -31,8 +32,10 @@ pub(crate) enum Fate {
 pub enum Source {
     /// A file that is to become a member.
     File(MemberKey),
-    /// An output, of which a version may name a withdrawn label.
+    /// An output, of which a version may name a withdrawn label. Only version 6 has noted these.
     Output(JobId),
+    /// The job whose output they are to be, if that may name a withdrawn label.
+    Night(JobId),
 }
 
 /// The runs, by their first ids.
@@ -40,6 +43,9 @@ pub enum Source {
 pub(super) struct Traces {
     runs: BTreeMap<u64, Trace>,
     begun: u64,
+    /// So many were begun before the latest cold start. Only those can be committed in a history that is lost.
+    #[serde(with = "since::Field::<7>")]
+    in_doubt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,11 +105,37 @@ impl Traces {
         }
     }
 
-    /// Lets no removal of an output withdraw the runs that have been begun so far.
-    pub fn outlive_outputs(&mut self) {
+    /// Withdraws the other tries of a night that has ended, unless one may be its output in a history that is lost.
+    pub fn end_night(&mut self, job: JobId) {
+        for trace in self.runs.values_mut().filter(|trace| trace.number >= self.in_doubt) {
+            if matches!(&trace.state, State::Uncommitted(all) if all == &[Source::Night(job)]) {
+                trace.state = State::Withdrawn;
+            }
+        }
+    }
+
+    /// Takes the runs that have been begun so far to be committed in a history that is lost. They then go as they would
+    /// there: with their own output, or with one of their members. Returns the members that they were to add.
+    pub fn doubt(&mut self) -> Vec<(MemberId, MemberKey)> {
+        self.in_doubt = self.begun;
+        let mut added = Vec::new();
+        for Trace { state, members, .. } in self.runs.values_mut() {
+            let State::Uncommitted(sources) = state else { continue };
+            let others = sources.extract_if(.., |source| !matches!(source, Source::Night(_)));
+            let files = others.filter_map(|source| match source {
+                Source::File(key) => Some(key),
+                Source::Output(_) | Source::Night(_) => None,
+            });
+            added.extend(members.iter().zip(Vec::from_iter(files)));
+        }
+        added
+    }
+
+    /// Lets the runs that are in doubt stay though their nights fail.
+    pub fn outlive_nights(&mut self) {
         for Trace { state, .. } in self.runs.values_mut() {
             if let State::Uncommitted(sources) = state {
-                sources.retain(|source| !matches!(source, Source::Output(_)));
+                sources.retain(|source| !matches!(source, Source::Night(_)));
             }
         }
     }

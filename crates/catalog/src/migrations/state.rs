@@ -60,6 +60,8 @@ impl Migrate for MetaState {
         datasets.values_mut().for_each(|entry| mark_operators_files(entry, &self.audit));
         Self::Live {
             fills: Default::default(),
+            lately_removed_blobs: Default::default(),
+            abandoned_blobs: Default::default(),
             cluster: self.cluster,
             last_job: self.last_job,
             cold_start_term: self.cold_start_term,

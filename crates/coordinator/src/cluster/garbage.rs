@@ -23,6 +23,7 @@ use super::Cluster;
 use super::replicas::{Forgotten, Owner};
 use crate::tuning::DISK_TIMEOUT;
 use rustc_hash::FxHashMap;
+use sluice_catalog::cohort::StoreChange;
 use sluice_protocol::{BlobId, FromLeader, Inventory, Item, KEEP_TRASH, Time};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -199,7 +200,7 @@ impl Cluster {
         }
     }
 
-    /// Deletes the blobs that are set aside, and those in the trash that nothing owns.
+    /// Deletes the blobs that are set aside, those in the trash that nothing owns, and stores' forgotten members.
     pub fn purge(&mut self) {
         let all_on = |worker| self.set_aside(worker).chain(self.damaged_set_aside(worker));
         let is_garbage =
@@ -209,6 +210,10 @@ impl Cluster {
             true
         });
         self.purge_unknown_workers();
+        let stores = self.meta.stores.values().filter(|store| !store.forgotten().is_empty());
+        let retire =
+            stores.map(|store| StoreChange::Retire(store.forgotten().clone()).of(store.id));
+        Vec::from_iter(retire).into_iter().for_each(|change| self.propose(change, None));
     }
 
     /// The blobs that are set aside on this worker.
@@ -248,7 +253,7 @@ impl Cluster {
             _ if SELECTIONS.contains(&id.0) || self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
-                    && (self.was_issued_since_cold_start(id)
+                    && (self.meta.was_removed_lately(id)
                         || self.trash.strayed.get(&worker).is_none_or(|sent| sent.contains(&id)))
             }
         }

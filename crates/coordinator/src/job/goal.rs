@@ -6,12 +6,12 @@
 
 use super::commit::VerifiedOutput;
 use super::input::MapStage;
-use sluice_catalog::cohort::{BatchId, MemberKey, StoreChange, StoreId, Version};
+use sluice_catalog::cohort::{BatchId, MemberKey, Names, StoreChange, StoreId, Version};
 use sluice_catalog::{MetaState, hash_of};
 use sluice_protocol::{
-    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, Findings, JobId, JobReport,
-    LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder, Subset,
-    SummaryOrder,
+    BasePart, Baseline, BatchLabel, CohortSpec, CohortStep, CohortTask, DataFile, Findings, JobId,
+    JobReport, LEDGER, Labelling, Member, MemberId, Members, Partition, Review, ReviewOrder,
+    Subset, SummaryOrder,
 };
 use std::sync::Arc;
 
@@ -50,12 +50,14 @@ pub(super) enum Work {
         members: Members,
         first: MemberId,
         files: Vec<MemberKey>,
+        label: BatchLabel,
     },
 }
 
 pub(super) struct Append {
     first: MemberId,
     files: Vec<MemberKey>,
+    inputs: Vec<DataFile>,
     /// What the files were to become when the input was last complete, and a hash of that.
     members: Arc<Vec<Member>>,
     digest: u64,
@@ -178,9 +180,8 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve { members, first, files } => {
-                let keys = files.iter().map(|key| key.0).collect();
-                (CohortStep::Carve(members.clone(), *first, keys), members.clone())
+            Work::Carve { members, first, label, .. } => {
+                (CohortStep::Carve(members.clone(), *first, label.clone()), members.clone())
             }
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
@@ -216,10 +217,12 @@ impl Step {
     pub fn commit(&self, output: VerifiedOutput, input: &MapStage) -> StoreChange {
         let blobs = output.into_blobs();
         match &self.work {
-            Work::Append(Append { first, files, .. }) => {
+            Work::Append(Append { first, files, inputs, members, .. }) => {
+                let names = inputs.iter().zip(members.iter());
+                let names = names.map(|(file, member)| Names::of(file, &member.labels)).collect();
                 let blank = (0..files.len() as u32).filter(|file| !input.has_records(*file));
                 let blank = blank.map(|file| first + file).collect();
-                StoreChange::Append { first: *first, files: files.clone(), blank, blobs }
+                StoreChange::Append { first: *first, files: files.clone(), blank, blobs, names }
             }
             Work::Carve { first, files, .. } => {
                 StoreChange::Carve { first: *first, files: files.clone(), blobs }
@@ -244,7 +247,7 @@ impl Step {
                     fresh: fresh
                         .map(|fresh| fresh.members.intersection(members))
                         .unwrap_or_default(),
-                    names_withdrawn: version.names_withdrawn_of().is_some(),
+                    names_withdrawn: version.names_withdrawn(),
                 }))
             }
         }
@@ -252,8 +255,8 @@ impl Step {
 }
 
 impl Append {
-    pub fn new(first: MemberId, files: Vec<MemberKey>) -> Append {
-        Append { first, files, members: Arc::default(), digest: 0 }
+    pub fn new(first: MemberId, files: Vec<MemberKey>, inputs: Vec<DataFile>) -> Append {
+        Append { first, files, inputs, members: Arc::default(), digest: 0 }
     }
 }
 
@@ -262,15 +265,12 @@ impl NewSummaries {
         if let Some(Review::Sound(findings)) = &self.review { Some(findings) } else { None }
     }
 
-    /// The job of which its changes may name a label that has been withdrawn since.
-    pub fn names_withdrawn_of(&self) -> Option<JobId> {
-        match self.order.baseline.as_ref()? {
-            Baseline::Version(_, had, _) if had.difference(&self.order.members).is_empty() => None,
-            Baseline::Version(job, ..) | Baseline::Output(job, ..) | Baseline::Wider(job, _) => {
-                Some(*job)
-            }
-            Baseline::Remembered { job, .. } => Some(*job),
-            Baseline::Empty => None,
+    /// Whether its changes may name a label that has been withdrawn since their baseline.
+    pub fn names_withdrawn(&self) -> bool {
+        match &self.order.baseline {
+            Some(Baseline::Version(_, had, _)) => !had.difference(&self.order.members).is_empty(),
+            Some(Baseline::Empty) | None => false,
+            Some(_) => true,
         }
     }
 

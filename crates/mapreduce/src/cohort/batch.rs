@@ -120,7 +120,7 @@ impl<'a> BatchWriter<'a> {
     }
 }
 
-/// What a blob says of itself, if it is one of a merged batch.
+/// What a blob says of itself, if it is one of a merged or carved batch.
 pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBlob>> {
     let blob = Section::from(PartBytes { file, bytes: part.bytes }).pop_blob(KIND)?;
     let Some([.., stored]) = blob else { return Ok(None) };
@@ -132,7 +132,9 @@ pub fn read_label(file: &dyn ReadAt, part: BasePart) -> Result<Option<LabelledBl
     }
     let (range, mut label): (Partition, BatchLabel) = decode(rest)?;
     let batch = ContentHash::of(&encode(&(&members, &label)));
-    label.marks.retain(|_| range == LEDGER);
+    if range != LEDGER {
+        (label.marks, label.carved) = Default::default();
+    }
     Ok(Some(LabelledBlob { part, range, members, batch, label }))
 }
 

@@ -12,7 +12,7 @@ use super::trailer::decode;
 use super::{FileFacts, Members, Summarizes, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
-use sluice_protocol::{Labelling, MemberId};
+use sluice_protocol::{BatchLabel, Labelling, MemberId, Partition};
 use std::collections::BTreeMap;
 use std::io::Write;
 
@@ -22,9 +22,11 @@ pub fn carve(
     job: &dyn Job,
     batches: PartBytes<'_>,
     members: &Members,
-    (first, keys): (MemberId, &[[u8; 16]]),
+    first: MemberId,
+    label: (Partition, &BatchLabel),
     out: &mut dyn Write,
 ) -> Result<()> {
+    let keys = &Vec::from_iter(label.1.carved.iter().map(|(_, key)| *key));
     catching_panics(|| {
         let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
         let (schema, originals) = (job.schema(), batches.members(members)?);
@@ -52,7 +54,7 @@ pub fn carve(
                     if stays { batch.push(&key, copy.id, value) } else { Ok(()) }
                 })?;
             }
-            batch.finish(&copies, None)
+            batch.finish(&copies, Some(label))
         })
     })
 }

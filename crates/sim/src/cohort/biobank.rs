@@ -277,7 +277,13 @@ impl World {
                 lay(Held::Batch(records.into()), count * LEDGER_BYTES, count * PILEUP_BYTES);
             let files = batch.iter().filter_map(MemberKey::of).collect();
             changes.push(begin(&blobs));
-            changes.push(StoreChange::Append { first, files, blank: Members::default(), blobs });
+            changes.push(StoreChange::Append {
+                first,
+                files,
+                blank: Members::default(),
+                blobs,
+                names: Vec::new(),
+            });
         }
         let members = Members::from(0..files.len() as u32);
         let summary =

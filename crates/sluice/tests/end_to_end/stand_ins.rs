@@ -50,6 +50,33 @@ fn count(sandbox: &Sandbox, options: &str) -> JobReport {
 }
 
 #[test]
+fn a_stand_in_is_not_counted_for_a_file_that_has_been_rewritten() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    sandbox.ok("data adopt reads reads");
+    sandbox.shell("sed -i '$d' root-1/reads/a.sam");
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    sandbox.shell("sed -i '$d' root-2/reads/a.sam");
+    sandbox.fails(&format!("run {VARIANTS} --reuse none -o check data:reads"), "a.sam has changed");
+}
+
+#[test]
+fn a_reader_waits_for_a_holder_whose_disk_is_not_mounted() {
+    let sandbox = cluster(&["x", "y"]);
+    sandbox.shell("sluice data adopt reads reads && sluice share data:reads ada");
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    sandbox.signal("worker-2", Signal::KILL);
+    sandbox.shell("mv root-1/reads away");
+    sandbox.ok(&format!("submit {VARIANTS} {ADA} data:reads"));
+    until("it waits for the other copy", || {
+        let status = sandbox.ok("status 1");
+        assert_ne!(status["state"], "failed", "{status}");
+        status["message"].to_string().contains("a.sam")
+    });
+    sandbox.restart();
+    sandbox.ok(&format!("wait 1 {ADA}"));
+}
+
+#[test]
 fn a_file_outlives_both_of_its_holders_and_stays_the_same_file() {
     let sandbox = cluster(&["x", "y", "y", "z"]);
     sandbox.ok("data adopt reads reads");

@@ -212,9 +212,13 @@ fn a_night_that_finds_every_copy_gone_takes_its_files_in_again() {
             fs::remove_file(blob).unwrap();
         }
     }
-    sandbox
-        .fails(&format!("run {VARIANTS} --deliver changes -o lost data:cohort"), "data rm job-1");
+    // Under a sheet, nothing tells what job 1 has called the files.
+    sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\n");
+    let run = format!("run {VARIANTS} --deliver changes -o lost data:cohort");
+    sandbox.fails(&format!("{run} --sample-sheet sheet"), "data rm job-1");
     assert_eq!((store(&sandbox).files, store(&sandbox).former_files), (2, 2));
+    sandbox.ok(&run);
+    assert_eq!(sandbox.shell("cat lost/changes.tsv"), "#since\tjob-1\nsample\tchange\n");
     first.remove(&sandbox);
     night(&sandbox).reads_back(&sandbox);
     until_at_rest(&sandbox, 3);

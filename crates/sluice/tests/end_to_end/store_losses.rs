@@ -197,7 +197,7 @@ fn restoring_a_backup_from_the_middle_of_a_night_destroys_nothing_of_its_output(
 }
 
 fn with_an_archived_family() -> Sandbox {
-    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let sandbox = Sandbox::with_cluster("--threads 1");
     let groups = format!("@RG\tID:0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n@RG\tID:2\tSM:Clementine\n");
     let reads = [(100, "C", "\tRG:Z:0"), (200, "G", "\tRG:Z:1"), (300, "G", "\tRG:Z:2")];
     write_reads(&sandbox, "cohort/family.sam", &groups, &reads);
@@ -267,4 +267,138 @@ fn a_night_is_compared_with_a_version_whose_store_has_other_homes() {
         sandbox.ok(&format!("run {VARIANTS} {sites} --overwrite -o sites data:cohort"));
         assert!(!sandbox.shell("cat sites/changes.tsv").contains("Ada"));
     }
+}
+
+#[test]
+fn a_restored_store_takes_back_what_was_carved_after_its_backup() {
+    for later in [&[][..], &["Cleo", "Dora", "Edna", "Faye"]] {
+        let sandbox = with_an_archived_family();
+        sandbox.ok("admin backup backup");
+        sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+        until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+        let before = stored_night(&sandbox);
+        for name in later {
+            add(&sandbox, name);
+            stored_night(&sandbox);
+        }
+        until("batches are merged", || store(&sandbox).batches <= 3);
+        sandbox.ok("admin purge");
+        wipe_and_restore(&sandbox, "backup");
+        sandbox.ok("data rm job-1");
+        until("the relatives are back", || {
+            let store = store(&sandbox);
+            store.copies > 0 && store.lacking_files == 0
+        });
+        sandbox.ok(&format!("run {VARIANTS} -o after data:cohort"));
+        assert!(sandbox.vcf("after") == before);
+    }
+}
+
+#[test]
+fn changes_are_told_though_the_last_nights_batches_are_on_workers_that_stay_down() {
+    let sandbox = Sandbox::with_cluster("--workers 4 --threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada", "Bea"]);
+    sandbox.shell("for n in 3 4; do sluice admin drain worker-$n; done");
+    stored_night(&sandbox);
+    ["worker-1", "worker-2"].into_iter().for_each(|home| sandbox.signal(home, Signal::KILL));
+    sandbox.shell("for n in 3 4; do sluice admin undrain worker-$n; done");
+    add(&sandbox, "Cleo");
+    stored_night(&sandbox);
+    assert_eq!(sandbox.shell("tail -n +3 changes/changes.tsv").trim(), "Cleo\tadded");
+}
+
+#[test]
+fn a_newer_backups_night_outlives_an_erasure_under_an_older_one() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea", HER]);
+    let first = night(&sandbox);
+    withdraw(&sandbox, HER);
+    sandbox.ok(&format!("run {VARIANTS} -o second data:cohort"));
+    sandbox.ok("admin backup older");
+    for name in ["Cleo", "Dora", "Edna", "Faye"] {
+        add(&sandbox, name);
+        sandbox.ok(&format!("run {VARIANTS} --overwrite -o last data:cohort"));
+    }
+    until("batches are merged", || store(&sandbox).batches <= 2);
+    until_at_rest(&sandbox, 3);
+    sandbox.shell("sluice admin purge && sluice admin backup newer");
+
+    wipe_and_restore(&sandbox, "older");
+    until_at_rest(&sandbox, 3);
+    first.remove(&sandbox);
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+    wipe_and_restore(&sandbox, "newer");
+    sandbox.ok("data rm job-1");
+    until_at_rest(&sandbox, 3);
+    sandbox.ok("fetch 6 -o again");
+    assert!(sandbox.vcf("again") == sandbox.vcf("last"));
+}
+
+#[test]
+fn an_expired_version_with_a_dropped_file_outlives_another_persons_withdrawal() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let first = night(&sandbox);
+    withdraw(&sandbox, "Bea");
+    add(&sandbox, HER);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    sandbox.ok("admin backup backup");
+    expire_all_outputs(&sandbox);
+    wipe_and_restore(&sandbox, "backup");
+    until_at_rest(&sandbox, 3);
+    first.reads_back(&sandbox);
+}
+
+#[test]
+fn a_withdrawal_reaches_the_trash_of_workers_that_have_served_a_lost_history() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", HER]);
+    for name in ["Bea", "Cleo", "Dora", "Edna", "Faye"] {
+        add(&sandbox, name);
+        stored_night(&sandbox);
+    }
+    until("she is in the trash", || files_with(&sandbox, "?", HER).contains("trash"));
+    sandbox.ok("admin backup backup");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.restart();
+    until_at_rest(&sandbox, 3);
+    wipe_and_restore(&sandbox, "backup");
+    until_at_rest(&sandbox, 3);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+}
+
+#[test]
+fn a_night_with_mostly_new_files_counts_an_archived_one() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada"]);
+    stored_night(&sandbox);
+    ["Bea", "Cleo", "Dora"].into_iter().for_each(|name| add(&sandbox, name));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here cohort/*.sam"));
+    sandbox.shell("rm cohort/Ada.sam");
+    sandbox.ok(&format!("run {VARIANTS} -o night data:cohort"));
+    assert!(sandbox.vcf("night") == sandbox.vcf("here"));
+}
+
+#[test]
+fn a_withdrawal_that_a_restore_repeats_destroys_no_newer_output() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", HER]);
+    night(&sandbox).remove(&sandbox);
+    sandbox.ok("admin backup older");
+    let kept = night(&sandbox);
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
+    sandbox.ok("admin backup newer");
+    let restore_older = || {
+        wipe_and_restore(&sandbox, "older");
+        until("she is withdrawn again", || store(&sandbox).files == 1);
+        until_only_current_files_are_held(&sandbox);
+    };
+    restore_older();
+    wipe_and_restore(&sandbox, "newer");
+    until_at_rest(&sandbox, 3);
+    kept.reads_back(&sandbox);
+    restore_older();
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("her batch is erased", || !files_with(&sandbox, "?", HER).contains("trash"));
 }

@@ -254,8 +254,9 @@ impl OpenJob {
                             (input.partition, label),
                             out,
                         )?,
-                        CohortStep::Carve(members, first, keys) => {
-                            cohort::carve(code, blobs, members, (*first, keys), out)?
+                        CohortStep::Carve(members, first, label) => {
+                            let label = (input.partition, label);
+                            cohort::carve(code, blobs, members, *first, label, out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

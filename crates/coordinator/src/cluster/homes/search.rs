@@ -2,7 +2,7 @@
 //!
 //! After a restore or a rollback, the catalog may name batches that were merged or rewritten since. The workers
 //! are then asked for the labels of the blobs that it does not know. A batch that is whole, and has a member who is
-//! missed, is [taken in](StoreChange::Found).
+//! missed or was carved out of one, is [taken in](StoreChange::Found).
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
@@ -86,17 +86,15 @@ impl Cluster {
         let missed = self.missed_members(store);
         let whole = |blobs: &BTreeMap<BlobId, LabelledBlob>| {
             let is_there = |blob: &&LabelledBlob| {
-                blob.label.store == store.id.0
-                    && blob.members.intersects(&missed)
-                    && !self.holders_of_all([blob.part.blob]).is_empty()
+                blob.label.store == store.id.0 && !self.holders_of_all([blob.part.blob]).is_empty()
             };
             let ranges = blobs.values().filter(is_there).map(|blob| (blob.range, blob));
             let ranges = BTreeMap::from_iter(ranges);
             let LabelledBlob { members, label, .. } = (*ranges.get(&LEDGER)?).clone();
-            let gain = members.intersection(&missed).len();
+            let gain = members.intersection(&missed).len() + store.wanted_carved(&label).len();
             let blobs = ranges.values().map(|blob| blob.part).collect();
-            let change = StoreChange::Found { members, marks: label.marks, blobs }.of(store.id);
-            self.meta.check(&change).ok().map(|()| (gain, change))
+            let change = StoreChange::Found { members, label, blobs }.of(store.id);
+            (gain > 0 && self.meta.check(&change).is_ok()).then_some((gain, change))
         };
         found.values().filter_map(whole).max_by_key(|(gain, _)| *gain).map(|(_, change)| change)
     }

@@ -57,7 +57,9 @@ impl StoreSurvey {
             kind: store.spec.program.kind.clone(),
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
-            former_files: (store.held().len() - files - files_to_erase) as u64,
+            former_files: (store.held().difference(store.forgotten()).len()
+                - files
+                - files_to_erase) as u64,
             files_to_erase: (files_to_erase + store.to_carve().count()) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.

@@ -85,19 +85,17 @@ pub(in crate::job) fn coverage<'a>(
             entry.owner
         )));
     }
-    // No fill would take the file of a carved member in.
-    let is_carved = |file: &&DataFile| {
-        store.is_some_and(|store| {
-            store.member_of(file).is_some_and(|id| store.carved().contains(id))
-        })
-    };
-    let new = Vec::from_iter(coverage.lacking.iter().copied().filter(|file| !is_carved(file)));
-    if !needs_store(meta, spec) && bytes_of(&new) > coverage.input_bytes / 2 {
-        return Err(Refusal::conflict(format!(
-            "the cohort store of {name} lacks most of the input"
-        )));
-    }
     check_appending(cluster, spec, store, &coverage).map(|()| coverage)
+}
+
+/// Why a job had better do without its store, provided that it can read all of its files.
+pub(super) fn lacks_most(cluster: &Cluster, spec: &JobSpec, coverage: &Coverage) -> Option<String> {
+    let store = cluster.meta().store_for(spec).filter(|_| !needs_store(cluster.meta(), spec))?;
+    // No fill would take the file of a carved member in.
+    let is_carved = |file| store.member_of(file).is_some_and(|id| store.carved().contains(id));
+    let new = Vec::from_iter(coverage.lacking.iter().copied().filter(|file| !is_carved(file)));
+    (bytes_of(&new) > coverage.input_bytes / 2)
+        .then(|| format!("the cohort store of {} lacks most of the input", store.dataset))
 }
 
 /// What a store that has yet to be made has of a data set.
@@ -161,7 +159,7 @@ pub(in crate::job) fn files_to_read<'a>(
 ) -> Result<Option<Coverage<'a>>, Refusal> {
     let coverage = coverage(cluster, None, spec, &Members::default());
     if !needs_store(cluster.meta(), spec) {
-        return Ok(coverage.ok());
+        return Ok(coverage.ok().filter(|coverage| lacks_most(cluster, spec, coverage).is_none()));
     }
     let (meta, coverage) = (cluster.meta(), coverage.map_err(|refusal| explain(spec, refusal))?);
     if meta.store_for(spec).is_none() {

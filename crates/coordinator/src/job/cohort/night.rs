@@ -47,6 +47,8 @@ pub(super) struct Night {
     /// Whether that has failed, so that it waits for their holders after all.
     awaits_holders: bool,
     rewritten: RewriteCheck,
+    /// Whether some file is only in the store, which it then uses however little else that has.
+    has_archived_files: bool,
     /// How many of its steps were in vain.
     setbacks: u32,
     /// What its steps have reported, and how many files they have read.
@@ -64,6 +66,8 @@ enum State {
     Ready,
     /// It waits for this append, which is another job's.
     Behind(JobId),
+    /// It is to do without the store for this reason, unless a file that has a stand-in has been rewritten.
+    Leaving(String),
     /// Its end is proposed.
     Ending,
 }
@@ -95,6 +99,7 @@ impl Night {
             remade: Members::default(),
             awaits_holders: false,
             rewritten: RewriteCheck::default(),
+            has_archived_files: false,
             setbacks: 0,
             so_far: JobReport::default(),
             read_files: 0,
@@ -110,9 +115,20 @@ impl Night {
 
     /// What to do, now that it has no step.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &Running) -> Next {
+        if let State::Leaving(why) = &self.state {
+            match self.rewritten.advance(cluster, self.job, None) {
+                Ok(true) => return Next::DoWithout(why.clone()),
+                Ok(false) => {}
+                Err(refusal) => self.fail(cluster, None, refusal.reason),
+            }
+            return Next::Wait;
+        }
         match self.next_step(cluster, running) {
             Ok(next) => next,
-            Err(refusal) if self.is_optional() => Next::DoWithout(refusal.reason),
+            Err(refusal) if self.is_optional() => {
+                (self.state, self.rewritten) = (State::Leaving(refusal.reason), Default::default());
+                self.advance(cluster, running)
+            }
             Err(refusal) => {
                 self.fail(cluster, None, choice::explain(&self.spec, refusal).reason);
                 Next::Wait
@@ -142,6 +158,22 @@ impl Night {
             }
             coverage => coverage?,
         };
+        if let Some((why, store)) =
+            choice::lacks_most(cluster, spec, &coverage).zip(meta.store_for(spec))
+            && !self.has_archived_files
+        {
+            let stored = (store.id, &coverage.members.clone());
+            match self.rewritten.advance(cluster, job, Some(stored)) {
+                Ok(true) if self.rewritten.has_found_all() => return Ok(Next::DoWithout(why)),
+                Ok(true) => {
+                    (self.has_archived_files, self.rewritten) = (true, Default::default());
+                    return self.next_step(cluster, running);
+                }
+                Ok(false) => {}
+                Err(refusal) => self.fail(cluster, None, refusal.reason),
+            }
+            return Ok(Next::Wait);
+        }
         self.count(&coverage);
         self.so_far.absent = entry.absent_for(Some(job));
         let Some(store) = meta.store_for(spec) else {
@@ -161,6 +193,8 @@ impl Night {
                 meta.baseline(job, spec, &coverage.members, || file_keys(cluster, job, spec))?;
             self.so_far.warnings = Vec::from_iter(warning);
             let members = coverage.members;
+            let missed = cluster.missed_members(store);
+            let baseline = baseline.map(|it| meta.with_remade_members(it, job, &members, &missed));
             if let Some(earlier) = steps::lost_baseline(cluster, store, &baseline) {
                 if meta.version_of(earlier).is_none() && store.head().is_some() {
                     cluster.propose(StoreChange::DropHead.of(id), None);
@@ -172,7 +206,7 @@ impl Night {
                      and submit the job again"
                 )));
             }
-            match self.rewritten.advance(cluster, job, id, &members) {
+            match self.rewritten.advance(cluster, job, Some((id, &members))) {
                 Ok(true) => {}
                 Ok(false) => return Ok(Next::Wait),
                 // Without the store it would count another copy of the old content.

@@ -1,4 +1,4 @@
-//! Whether an adopted file that a night takes from the store has been rewritten under its name.
+//! Whether an adopted file that a night takes from the store, or may read from a stand-in, has been rewritten under its name.
 //!
 //! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
 //! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
@@ -9,7 +9,9 @@ use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
 use sluice_catalog::cohort::StoreId;
-use sluice_protocol::{AdoptedCopy, Finding, JobId, MemberId, Members, Question, Refusal, Time};
+use sluice_protocol::{
+    AdoptedCopy, Finding, Input, JobId, MemberId, Members, Question, Refusal, Time,
+};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +21,8 @@ pub(super) struct RewriteCheck {
     met: BTreeSet<NodeId>,
     /// Those of them that have more to say.
     holders: BTreeMap<NodeId, Holder>,
+    /// The names of the adopted files that no holder has said to have.
+    unfound: BTreeSet<String>,
     /// The carved members that it asks about, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
@@ -35,15 +39,14 @@ struct Holder {
 }
 
 impl RewriteCheck {
-    /// Goes on asking about the files of these members. Says whether all answers are in.
+    /// Goes on asking about the files of these members, or without a store about those that have stand-ins. Says whether all answers are in.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         job: JobId,
-        store: StoreId,
-        members: &Members,
+        stored: Option<(StoreId, &Members)>,
     ) -> Result<bool, Refusal> {
-        self.meet_holders(cluster, job, store, members);
+        self.meet_holders(cluster, job, stored);
         for (worker, mut holder) in std::mem::take(&mut self.holders) {
             let examined = holder.asked.as_ref().map(|(number, _)| cluster.take_examined(*number));
             match examined {
@@ -54,9 +57,10 @@ impl RewriteCheck {
                     for (file, finding) in names.zip(findings) {
                         match finding {
                             Finding::Rewritten(true) => {
-                                return Err(refusal(cluster, store, worker, &file));
+                                return Err(refusal(cluster, job, worker, &file));
                             }
                             Finding::Rewritten(false) => {
+                                self.unfound.remove(&file);
                                 self.carved_with_files.extend(self.carved.remove(&file))
                             }
                             _ => {}
@@ -79,6 +83,11 @@ impl RewriteCheck {
         Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait)
     }
 
+    /// Whether some holder that is up has each of the files.
+    pub fn has_found_all(&self) -> bool {
+        self.unfound.is_empty() && !self.met.is_empty()
+    }
+
     /// The carved members whose files a holder still has. Each is told once.
     pub fn take_carved_with_files(&mut self) -> Members {
         self.carved_with_files.drain(..).collect()
@@ -90,15 +99,27 @@ impl RewriteCheck {
         unmet.map(|(id, worker)| (&worker.name, id))
     }
 
-    fn meet_holders(&mut self, cluster: &Cluster, job: JobId, store: StoreId, members: &Members) {
+    fn meet_holders(&mut self, cluster: &Cluster, job: JobId, stored: Option<(StoreId, &Members)>) {
         let (meta, new) = (cluster.meta(), BTreeMap::from_iter(self.unmet(cluster)));
+        let is_first = self.met.is_empty();
         self.met.extend(new.values());
-        let store = &meta.stores[&store];
         if new.is_empty() {
             return;
         }
-        for file in meta.files_of_members(store, Some(job), members) {
-            let carved = store.member_of(file).filter(|member| store.carved().contains(*member));
+        let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
+        let files = match stored {
+            Some((store, members)) => meta.files_of_members(store, Some(job), members),
+            None => {
+                let all = meta.input_of(job, &meta.jobs[&job].spec).into_iter().flatten();
+                all.filter(|file| meta.stand_ins.of(file).is_some()).collect()
+            }
+        };
+        for file in files {
+            let is_sought = is_first && file.adopted_copies().next().is_some();
+            self.unfound.extend(is_sought.then(|| file.name.clone()));
+            let carved = stored.and_then(|(store, _)| {
+                store.member_of(file).filter(|member| store.carved().contains(*member))
+            });
             if cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up) {
                 self.carved_with_files.extend(carved);
             } else {
@@ -137,9 +158,12 @@ impl Holder {
     }
 }
 
-fn refusal(cluster: &Cluster, store: StoreId, worker: NodeId, file: &str) -> Refusal {
-    let (dataset, worker) =
-        (&cluster.meta().stores[&store].dataset, &cluster.workers()[worker].name);
+fn refusal(cluster: &Cluster, job: JobId, worker: NodeId, file: &str) -> Refusal {
+    let worker = &cluster.workers()[worker].name;
+    let dataset = match &cluster.meta().jobs[&job].spec.inputs[..] {
+        [Input::Dataset(name)] => name,
+        _ => "NAME",
+    };
     Refusal::conflict(format!(
         "{file} has changed on {worker} since it was adopted; to count what it has now, run `sluice data \
          add {dataset} --replace --adopt FOLDER {file}`, or else put the old content back or delete that copy"

@@ -9,8 +9,8 @@ use crate::job::policy::sites;
 use crate::tuning::{MAX_BATCH_MEMBERS, MAX_ROUND_BYTES};
 use sluice_catalog::cohort::{BatchId, MemberKey, Source, Store, StoreId, Version};
 use sluice_protocol::{
-    Baseline, BatchLabel, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, MemberId, Members,
-    Refusal, Reuse, ReviewOrder,
+    Baseline, CohortUse, DataFile, JobId, JobPlan, JobSpec, LEDGER, MemberId, Members, Refusal,
+    Reuse, ReviewOrder,
 };
 use sluice_slots::{Flow, IDLE_PRIORITY};
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,8 +49,8 @@ impl Order<'_> {
     /// Makes a batch of these files, each of which has a hash.
     pub fn append(self, cluster: &mut Cluster, files: Vec<DataFile>) -> RunningJob {
         let keys = Vec::from_iter(files.iter().filter_map(MemberKey::of));
-        self.build(cluster, files, |cluster, flow, store| {
-            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys))
+        self.build(cluster, files.clone(), |cluster, flow, store| {
+            Work::Append(Append::new(cluster.begin_append(flow, store, &keys).start, keys, files))
         })
     }
 
@@ -89,9 +89,11 @@ impl Order<'_> {
             members,
             baseline,
         };
+        let night = if let Sponsor::Night { job, .. } = self.sponsor { Some(job) } else { None };
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             let version = NewSummaries { order, cohort, earlier, review: None };
-            let sources = Vec::from_iter(version.names_withdrawn_of().map(Source::Output));
+            let sources =
+                Vec::from_iter(night.filter(|_| version.names_withdrawn()).map(Source::Night));
             cluster.begin_store_job(flow, store, &version.order.members, sources);
             Work::Version(Box::new(version))
         })
@@ -106,8 +108,7 @@ impl Order<'_> {
     ) -> RunningJob {
         self.build(cluster, Vec::new(), |cluster, flow, store| {
             cluster.begin_merge(flow, store, &members, &replaced);
-            let marks = cluster.meta().stores[&store].marks(&members).into_values().collect();
-            Work::Merge { replaced, members, label: BatchLabel { store: store.0, marks } }
+            Work::Merge { replaced, label: cluster.meta().stores[&store].label(&members), members }
         })
     }
 
@@ -128,10 +129,10 @@ impl Order<'_> {
         files.retain(|_, key| readmitted.get(key) == withheld);
         let (members, files) =
             (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
-        self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| Work::Carve {
-            first: cluster.begin_carve(flow, store, &files, &members),
-            members,
-            files,
+        self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| {
+            let first = cluster.begin_carve(flow, store, &files, &members);
+            let label = cluster.meta().stores[&store].label_to_carve(first, &files);
+            Work::Carve { first, members, files, label }
         })
     }
 
