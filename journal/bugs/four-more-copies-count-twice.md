@@ -11,6 +11,6 @@
 | A binned copy under another sample's name | Across samples, only equal qualities were evidence. | So are equal names with qualities that rise and fall alike, far more than those of two different reads do. |
 | One amplicon in two files, between their others | It lay where touching regions have their border. | Reads that begin at one position are no border if they are at least 16, and a sixteenth of a file's sample. |
 
-**Test.** The last three of `shared_reads.rs`.
+**Test.** Those of `shared_reads.rs` whose names have `pairing`, `an_amplicon` and `scaffolds`.
 
 **Cost.** The comparison of files sorts their sampled reads once more, which was not timed. Amplicons that were cut by a region which ends inside one may be refused.

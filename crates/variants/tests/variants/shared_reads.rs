@@ -206,6 +206,15 @@ fn a_trimmed_copy_is_refused() {
     assert_both_refused(["cat", trim]);
 }
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn files_that_share_one_of_many_amplicons_are_refused() {
+    let panel = r"awk -v OFS='\t' '!/^@/ { $4 = 1 + NR % 99 * 200 } $3 !~ /small/'";
+    let halves = ["<=", ">="].map(|side| format!("{panel} | awk '/^@/ || $4 {side} 9801'"));
+    assert_both_refused([&halves[0], &halves[1]]);
+}
+
 #[test]
 fn a_copy_is_refused_without_its_pairing_trimmed_by_quality_or_binned_under_another_name() {
     let mut bench = bench!();
