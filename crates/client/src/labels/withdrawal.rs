@@ -14,7 +14,9 @@ use crate::error::{Error, Result};
 use crate::{Client, own_token};
 use serde::Serialize;
 use sluice_mapreduce::Registry;
-use sluice_protocol::{Consent, Descendant, Descendants, JobId, Refusal, Request, name_hash};
+use sluice_protocol::{
+    Consent, Descendant, Descendants, JobId, NamedBy, Refusal, Request, name_hash,
+};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// What a withdrawal has done, and has found.
@@ -144,10 +146,16 @@ impl Leaving<'_> {
     }
 
     /// Whether it takes the last of a file's known labels.
-    fn empties(&self, NamedFile { declared, labels, .. }: &NamedFile) -> bool {
+    fn empties(
+        &self,
+        NamedFile { declared, labels, is_counted, .. }: &NamedFile,
+        naming: &Naming,
+    ) -> bool {
         let are_out = |labels: &[String]| labels.iter().all(|label| self.is_out(label));
-        // The output lacks whoever was withdrawn at its time.
-        let hides_nobody = declared.len() <= labels.len() || are_out(declared);
+        // The output lacks whoever was withdrawn at its time. One with a sheet leads only while they all still are.
+        let is_by_sheet =
+            *is_counted && naming.has_read_all && matches!(naming.names, NamedBy::Sheet(_));
+        let hides_nobody = is_by_sheet || declared.len() <= labels.len() || are_out(declared);
         labels.iter().any(|label| self.labels.contains(label)) && are_out(labels) && hides_nobody
     }
 
@@ -160,7 +168,7 @@ impl Leaving<'_> {
             let is_settled = file.is_counted && naming.has_read_all;
             !is_settled && !file.is_renamed
         } else {
-            self.empties(file) && !self.is_out(&stem)
+            self.empties(file, naming) && !self.is_out(&stem)
         }
     }
 }
@@ -183,12 +191,12 @@ impl Naming {
             }
             hers.into_iter()
                 .for_each(|label| files.entry(label.clone()).or_default().push(name.clone()));
-            if file.is_counted || leaving.empties(file) {
+            if file.is_counted || leaving.empties(file, self) {
                 let present =
                     own.iter().filter(|label| !leaving.earlier.contains(&name_hash(label)));
                 taken.insert(name.clone(), present.cloned().collect());
             }
-            match leaving.empties(file) {
+            match leaving.empties(file, self) {
                 true => done.dropped_files.insert(name.clone()),
                 false => done.kept_files.insert(name.clone()),
             };

@@ -194,6 +194,24 @@ fn a_sheet_outlasts_a_restore() {
     assert_eq!(dropped(&sandbox, "S1"), json!(["S2.sam"]));
 }
 
+#[test]
+fn a_file_is_dropped_if_the_sheet_gives_her_all_of_its_read_groups() {
+    for delivery in ["", "--deliver changes -o night"] {
+        let sandbox = three_files();
+        write_file(&sandbox, "hers", &["Anna", "Anan"]);
+        let reads = [(100, "G", "\tRG:Z:0"), (200, "G", "\tRG:Z:1")];
+        write_reads(&sandbox, "cohort/pair.sam", "@RG\tID:0\tSM:X\n@RG\tID:1\tSM:Y\n", &reads);
+        let lines = "Anna,hers.sam,\nAnna,pair.sam,0\nBea,pair.sam,1\nS1,one.sam,\n";
+        sandbox.write("sheet", format!("sample,file,read_group\n{lines}"));
+        sandbox.ok("data put cohort cohort/hers.sam cohort/pair.sam cohort/one.sam");
+        // Bea keeps her file although none of her reads passes the filters.
+        sandbox.ok(&format!(
+            "run {VARIANTS} --sample-sheet sheet --min-mapq 61 {delivery} data:cohort"
+        ));
+        assert_eq!(dropped(&sandbox, "Anna"), json!(["hers.sam"]));
+    }
+}
+
 /// Version 6 has counted three uploads, with a sheet that swaps S001 and S002. Also returns a later job without one.
 fn upgraded() -> (Sandbox, u64) {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
