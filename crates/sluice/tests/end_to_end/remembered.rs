@@ -227,6 +227,18 @@ fn a_revoked_users_jobs_fail_unless_she_keeps_a_credential() {
     assert_eq!([1, 2].map(has_failed), [true, false]);
 }
 
+#[test]
+fn a_worker_stores_a_withdrawal_as_soon_as_it_can() {
+    let sandbox = shared_with_eve();
+    let draft = sandbox.path("cluster/worker-1/withdrawals.new");
+    until("a folder is in the way of its draft", || std::fs::create_dir(&draft).is_ok());
+    sandbox.ok("share data:cohort Wanda_Example");
+    sandbox.ok("unshare data:cohort Wanda_Example");
+    std::fs::remove_dir(draft).unwrap();
+    let search = "grep -las Wanda_Example cluster/worker-1/withdrawals || true";
+    until("it is stored", || !sandbox.shell(search).is_empty());
+}
+
 fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {

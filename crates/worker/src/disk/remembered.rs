@@ -11,11 +11,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 /// The schedulers begin an epoch whenever most of them have been down at once.
 const MAX_EPOCHS: usize = 64;
+
+/// A disk that is full may soon have room again.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Remembered<T> {
     /// How often the list has changed, and the list.
@@ -118,6 +122,7 @@ async fn keep_saving<T: Clone + Serialize + Send + 'static>(
     mut changes: watch::Receiver<(u64, Vec<T>)>,
     saved: watch::Sender<u64>,
 ) {
+    let mut failed = None;
     while changes.changed().await.is_ok() {
         let (file, (number, held)) = (path.clone(), changes.borrow_and_update().clone());
         if volume.health() == Health::Sound
@@ -125,7 +130,13 @@ async fn keep_saving<T: Clone + Serialize + Send + 'static>(
         {
             match result {
                 Ok(()) => saved.send_modify(|saved| *saved = number.max(*saved)),
-                Err(error) => tracing::warn!(%error, "cannot store {}", path.display()),
+                Err(error) => {
+                    if failed.replace(number) != Some(number) {
+                        tracing::warn!(%error, "cannot store {}", path.display());
+                    }
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    changes.mark_changed();
+                }
             }
         }
     }
