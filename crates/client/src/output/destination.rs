@@ -17,6 +17,7 @@
 
 use crate::blocking;
 use crate::error::{Error, Result, at};
+use crate::output::folder::disguised::Disguised;
 use crate::output::folder::marks::{self, not_ours};
 use crate::output::folder::previous::{Label, Replaced};
 use crate::output::read_back::{self, LastCheck, Piece};
@@ -78,6 +79,7 @@ pub struct Destination {
     shard_bytes: Option<u64>,
     /// What this command has been told to [spare](Destination::spare).
     inputs: Vec<PathBuf>,
+    disguised: Disguised,
 }
 
 impl Destination {
@@ -105,6 +107,7 @@ impl Destination {
             format: None,
             shard_bytes,
             inputs,
+            disguised: Disguised::default(),
         };
         destination.stage()?.s3.as_ref().map(S3Output::try_writing).transpose()?;
         Ok(destination)
@@ -247,6 +250,7 @@ impl Destination {
                 true => input.starts_with(&self.path),
                 false if doomed.is_empty() => false,
                 false => resolve(input).is_ok_and(|real| {
+                    self.disguised.note(&real);
                     real.ancestors().take(2).any(is_doomed) || has_doomed_stamp(&real)
                 }),
             };
@@ -639,7 +643,8 @@ impl StagingFolder {
             let checked = checked.and_then(|()| older.check_holds_none_of(&older.inputs));
             uses.push(checked.err().map(|refusal| older.reason_to_keep(refusal)));
         }
-        for warning in blocking(move || Ok(replaced.clear_up(uses))).await? {
+        let input = self.destination.disguised.clone();
+        for warning in blocking(move || Ok(replaced.clear_up(uses, &input))).await? {
             crate::warn(&warning);
         }
         Ok(true)
@@ -667,14 +672,15 @@ impl StagingFolder {
     /// Takes the place of the folder that is there, unless that is this very output.
     fn replace(&self) -> io::Result<Option<Replaced>> {
         let (new, path) = (&self.folder(), &self.destination.path);
+        let input = &self.destination.disguised;
         let Some(first_try) = self.label.of_first_try(path)? else {
-            return Replaced::exchange(new, path, &self.label).map(Some);
+            return Replaced::exchange(new, path, &self.label, input).map(Some);
         };
         if matches!(marks::has_same_files(path, new), Ok(true)) {
-            return Ok(Replaced::unfinished(path, &first_try));
+            return Ok(Replaced::unfinished(path, &first_try, input));
         }
         // What the first try has replaced is among the older folders.
-        Ok(Some(Replaced::exchange(new, path, &self.label)?.only_tries_of(&self.label)))
+        Ok(Some(Replaced::exchange(new, path, &self.label, input)?.only_tries_of(&self.label)))
     }
 
     /// Moves the output into place for good.
@@ -774,7 +780,7 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// A folder, and all that lies below it.
-fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, mut listed) = (vec![root.to_owned()], 0);
     while let Some(path) = paths.get(listed) {
         if path.symlink_metadata()?.is_dir() {
@@ -913,7 +919,7 @@ mod tests {
         for name in ["c", "during"] {
             fs::write(replaced.old().join(name), "mine").unwrap();
         }
-        assert_eq!(replaced.clear_up(Vec::new()), [""; 0]);
+        assert_eq!(replaced.clear_up(Vec::new(), &Disguised::default()), [""; 0]);
         drop(staging);
         for files in [&["second"], &["third"], &["fourth"]] {
             overwrite(&path, files).await;
@@ -938,7 +944,7 @@ mod tests {
         .unwrap();
         let replaced = first.rename().unwrap().unwrap();
         overwrite(&path, &["second"]).await;
-        replaced.clear_up(Vec::new());
+        replaced.clear_up(Vec::new(), &Disguised::default());
         drop(first);
         assert_eq!(all_names(parent.path()), [["second"], ["notes"], ["first"]]);
     }

@@ -4,7 +4,8 @@
 //! leaves a *receipt* in the old folder, which lists the files as they were when it was moved. The next
 //! overwrite, once its own output is published, deletes a file there only if
 //!
-//! - the receipt is of this `DIR`, and lists the file with its present `ctime`;
+//! - the receipt is of this `DIR`, and lists the file with its present `ctime`, which it does for none that
+//!   [may have been input](super::disguised);
 //! - the file is [as it was delivered](super::marks);
 //! - no program has it [open for writing](super::writers);
 //! - and no data set or job names anything in the folder.
@@ -16,6 +17,7 @@
 //! does what its first try has left undone.
 
 use crate::output::destination::is_absent;
+use crate::output::folder::disguised::Disguised;
 use crate::output::folder::marks::{self, Contents, changed_ns};
 use crate::output::folder::writers::Writers;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -80,13 +82,13 @@ impl Replaced {
     }
 
     /// What is left to clear up for a repeat that keeps the output of the try with this label.
-    pub fn unfinished(path: &Path, label: &Label) -> Option<Replaced> {
+    pub fn unfinished(path: &Path, label: &Label, input: &Disguised) -> Option<Replaced> {
         let replaced = Replaced::new(path, label);
         if !replaced.old.is_dir() {
             return Some(replaced.only_tries_of(label)).filter(|rest| !rest.older.is_empty());
         }
         if !replaced.old.join(RECEIPT).exists() {
-            let _ = write_receipt(path, &replaced.old);
+            let _ = write_receipt(path, &replaced.old, input);
         }
         Some(replaced)
     }
@@ -98,7 +100,12 @@ impl Replaced {
     }
 
     /// Puts the folder `new` in the place of the one at `path`.
-    pub fn exchange(new: &Path, path: &Path, label: &Label) -> io::Result<Replaced> {
+    pub fn exchange(
+        new: &Path,
+        path: &Path,
+        label: &Label,
+        input: &Disguised,
+    ) -> io::Result<Replaced> {
         let Replaced { old, older, .. } = Replaced::new(path, label);
         fs::rename(new, &old)?;
         if let Err(error) = renameat_with(CWD, &old, CWD, path, RenameFlags::EXCHANGE) {
@@ -114,7 +121,7 @@ impl Replaced {
             })?;
         }
         // Without a receipt the folder is kept for good, and the next overwrite says so.
-        let _ = write_receipt(path, &old);
+        let _ = write_receipt(path, &old, input);
         Ok(Replaced { path: path.into(), old, older })
     }
 
@@ -125,7 +132,7 @@ impl Replaced {
 
     /// Gives the old folder its name, and deletes what may go of the `older` ones. `uses` says for
     /// each of those why it must stay where it is, if it must. Returns the warnings for the user.
-    pub fn clear_up(self, uses: Vec<Option<String>>) -> Vec<String> {
+    pub fn clear_up(self, uses: Vec<Option<String>>, input: &Disguised) -> Vec<String> {
         let (mut warnings, mut doomed) = (Vec::new(), Vec::new());
         for (folder, used) in self.older.iter().zip(uses) {
             // Under a new name, nobody takes a folder that is half deleted for a whole output.
@@ -155,6 +162,7 @@ impl Replaced {
             let writers = Writers::default();
             let may_go = |name: &Path, found: &fs::Metadata| {
                 listed.contains(&line_of_file(name, found))
+                    && !input.may_be(found)
                     && matches!(writers.have(&folder.join(name)), Ok(false))
             };
             let removed = marks::remove_unchanged(&folder, may_go);
@@ -163,14 +171,15 @@ impl Replaced {
             }
             let why = match removed {
                 Ok(()) => {
-                    "is open for writing, or may have been changed or added since it was delivered"
+                    "is open for writing, or may have been changed or added since it was delivered, \
+                     or read by a job through a mount"
                         .into()
                 }
                 Err(error) => format!("could not be deleted ({error})"),
             };
             let kept = fresh_name(&self.path, "kept");
             let kept = if fs::rename(&folder, &kept).is_ok() { kept } else { folder };
-            let _ = write_receipt(&self.path, &kept);
+            let _ = write_receipt(&self.path, &kept, input);
             warnings.push(format!(
                 "{} keeps what {why}, until you remove it: {}",
                 kept.display(),
@@ -227,10 +236,13 @@ fn line_of_file(name: &Path, found: &fs::Metadata) -> String {
 }
 
 /// A receipt has one hash on a line: first that of `DIR`, and then that of each file.
-fn write_receipt(path: &Path, folder: &Path) -> io::Result<()> {
+fn write_receipt(path: &Path, folder: &Path, input: &Disguised) -> io::Result<()> {
     let (contents, mut text) = (Contents::of(folder)?, line_of_folder(path)? + "\n");
     for name in &contents.files {
-        text += &(line_of_file(name, &folder.join(name).symlink_metadata()?) + "\n");
+        let found = folder.join(name).symlink_metadata()?;
+        if !input.may_be(&found) {
+            text += &(line_of_file(name, &found) + "\n");
+        }
     }
     marks::with_write_permission(folder, || {
         // A folder that was moved back by hand has a receipt already.
