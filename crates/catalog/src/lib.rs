@@ -30,6 +30,7 @@ pub mod migrations;
 mod missed_copies;
 mod profiles;
 mod receipts;
+mod removed_hashes;
 mod rereads;
 mod sheets;
 mod stand_ins;
@@ -123,6 +124,8 @@ pub struct MetaState {
     lately_removed_blobs: BlobRanges,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     abandoned_blobs: BlobRanges,
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    removed_hashes: removed_hashes::RemovedHashes,
     /// The version of the change that is being applied, while that is one of an old log.
     #[serde(skip)]
     replayed: Option<Version>,
@@ -492,7 +495,7 @@ impl MetaState {
         }
         self.settle_stores();
         // Another history may have had these blobs added again. What is left of them is set aside.
-        (self.removed_blobs, self.expired_blobs) = Default::default();
+        (self.removed_blobs, self.removed_hashes, self.expired_blobs) = Default::default();
         self.stand_in_blobs.given_up.clear();
     }
 
@@ -580,6 +583,7 @@ impl MetaState {
             Change::Revoke(all, holder) => self.revoke(all, holder),
             Change::Recall(held) => {
                 self.repeat_lost_withdrawals(change);
+                self.spare_stand_ins_made_again(held);
                 self.recall(held)
             }
             Change::NoteOnRoster(worker) => self.remember([Fact::OnRoster(worker.clone())]),
@@ -1034,11 +1038,19 @@ impl MetaState {
     fn note_removed(&mut self, files: &[DataFile]) {
         self.removed_blobs.note(files);
         self.lately_removed_blobs.note(files);
+        if !self.replays(6) {
+            self.removed_hashes.note(files);
+        }
     }
 
     fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
         self.removed_blobs.note_runs(runs.clone());
         self.lately_removed_blobs.note_runs(runs);
+    }
+
+    /// The content of a blob that a user has removed, if that is remembered.
+    pub fn removed_hash(&self, blob: BlobId) -> Option<ContentHash> {
+        self.removed_hashes.get(blob)
     }
 
     /// Whether a user is known to have removed the blob.

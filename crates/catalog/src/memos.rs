@@ -215,7 +215,7 @@ impl MetaState {
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }
-                Fact::Consent { .. } | Fact::Sheet { .. } => {}
+                Fact::Consent { .. } | Fact::Sheet { .. } | Fact::StandInAgain => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();
             *highest = memo.id.1.max(*highest);

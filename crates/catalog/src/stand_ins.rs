@@ -10,7 +10,7 @@
 
 use crate::{MetaState, hash_of};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BlobId, ContentHash, DataFile, PlainFile};
+use sluice_protocol::{BlobId, ContentHash, DataFile, Fact, Memo, PlainFile};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -36,7 +36,7 @@ impl StandIn {
     }
 
     pub fn id_of(content: ContentHash) -> BlobId {
-        BlobId(StandIn::IDS.start.0 | content.id().0 >> 3)
+        content.stand_in()
     }
 
     /// One for this file, if a worker has hashed that.
@@ -169,7 +169,20 @@ impl MetaState {
         }
     }
 
+    /// If a worker's memos show that a lost history has made stand-ins of removed content, those may be its last
+    /// copies. The removals from before then no longer name any, just as after a restore.
+    pub(crate) fn spare_stand_ins_made_again(&mut self, held: &[Memo]) {
+        if self.memos.forgotten(held).iter().any(|memo| memo.fact == Fact::StandInAgain) {
+            self.stand_in_blobs.given_up.retain(|_, epoch| *epoch == self.id_offset);
+        }
+    }
+
     pub(crate) fn change_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
+        let was_given_up =
+            |new: &StandIn| self.stand_in_blobs.given_up_in(StandIn::id_of(new.hash)).is_some();
+        if !self.replays(6) && added.iter().any(was_given_up) {
+            self.remember([Fact::StandInAgain]);
+        }
         let blobs = &mut self.stand_in_blobs;
         let leaving = || self.stand_ins.iter().filter(|stand_in| dropped.contains(&stand_in.blob));
         leaving().for_each(|stand_in| _ = blobs.holders.remove(&stand_in.blob));

@@ -468,7 +468,7 @@ fn two_blobs_with_one_id_are_still_kept_after_a_cold_start() {
 /// The holder has a clone's blob. The winner gives that id to a blob on another worker, and removes it.
 /// If the holder `has_met` that leader, the order does not reach it. Returns whether the next leader
 /// tells it to delete the id without naming the removed blob's hash.
-fn deletes_a_clones_blob(has_met: bool, is_cold: bool) -> bool {
+fn deletes_a_clones_blob(has_met: bool, is_cold: bool, later_removals: u64) -> bool {
     let mut rig = Rig::new(None);
     let (confirmed, _) = rig.upload_with_a_clone();
     rig.leader = leader(&rig.meta, rig.term, rig.now, Duration::ZERO);
@@ -482,6 +482,18 @@ fn deletes_a_clones_blob(has_met: bool, is_cold: bool) -> bool {
         rig.join(HOLDER, rig.blobs.clone());
     }
     rig.ask_as_operator(Request::Remove("rival".into()));
+    let block = |nth| Block {
+        blob: BlobId(1000 + nth),
+        hash: ContentHash::default(),
+        range: nth..nth + 1,
+        holders: vec![],
+    };
+    let blocks = Location::Blocks((0..later_removals).map(block).collect());
+    let files = vec![DataFile::new("many".into(), later_removals, None, blocks)];
+    let dataset = Dataset { name: "many".into(), files, copies: Copies::Exactly(2) }.into();
+    let (owner, token, absences) = Default::default();
+    rig.meta.apply(&Change::Add { dataset, owner, token, absences });
+    rig.meta.apply(&Change::Remove("many".into()));
     assert!(rig.meta.was_removed(confirmed));
     rig.sent.clear();
     rig.elect(Duration::ZERO);
@@ -493,20 +505,23 @@ fn deletes_a_clones_blob(has_met: bool, is_cold: bool) -> bool {
     })
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a confirmed blob is deleted"]
 fn a_clones_blob_is_kept_by_later_leaders_when_another_with_its_id_has_been_removed() {
-    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(true, is_cold));
+    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(true, is_cold, 0));
+    assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
+}
+
+#[test]
+fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_came() {
+    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(false, is_cold, 0));
     assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
 }
 
 /// This is expected to fail: see the known issues.
 #[test]
 #[should_panic = "a confirmed blob is deleted"]
-fn a_clones_blob_is_kept_if_another_with_its_id_was_removed_before_its_holder_came() {
-    let deleted = [false, true].map(|is_cold| deletes_a_clones_blob(false, is_cold));
-    assert_eq!(deleted, [false; 2], "a confirmed blob is deleted");
+fn a_clones_blob_is_kept_however_much_is_removed_before_its_holder_comes() {
+    assert!(!deletes_a_clones_blob(false, false, 20_000), "a confirmed blob is deleted");
 }
 
 #[test]

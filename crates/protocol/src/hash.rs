@@ -53,6 +53,11 @@ impl ContentHash {
         ContentId(u64::from_le_bytes(std::array::from_fn(|at| self.0[at])))
     }
 
+    /// The id of the blob that stands in for adopted files with this content.
+    pub fn stand_in(&self) -> crate::BlobId {
+        crate::BlobId(5 << 61 | self.id().0 >> 3)
+    }
+
     /// The hash of one chunk, which is a leaf of the tree.
     pub fn of_chunk(chunk: &[u8]) -> [u8; 32] {
         blake3::hash(chunk).into()

@@ -74,6 +74,8 @@ pub enum Fact {
         /// The sheet's hash.
         sheet: u64,
     },
+    /// A stand-in has been made of content that had been removed before.
+    StandInAgain,
 }
 
 /// A file that had a withdrawn label.

@@ -69,6 +69,7 @@ impl Migrate for MetaState {
             // No worker of these versions remembers an epoch.
             earlier_epochs: BTreeSet::new(),
             removed_blobs: self.removed_blobs.into(),
+            removed_hashes: Default::default(),
             expired_blobs: Default::default(),
             jobs: self.jobs.migrate(),
             datasets,

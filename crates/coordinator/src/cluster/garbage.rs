@@ -268,6 +268,7 @@ impl Cluster {
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
         for id in blobs {
             let Forgotten { holders, last_owner, hash, receiver } = self.replicas.forget(id);
+            let hash = hash.or(self.meta.removed_hash(id));
             if let Some(receiver) = receiver.filter(|to| is_for_good(self, id, last_owner, *to)) {
                 self.trash.strayed.entry(receiver).and_modify(|sent| _ = sent.insert(id));
             }
