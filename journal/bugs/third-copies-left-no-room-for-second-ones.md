@@ -10,7 +10,6 @@
 
 **Test.** The simulator's `third_copies_give_their_room_up_to_second_ones`.
 
-**What is left.** The same test on real disks of 40 MB failed now and then on a busy machine, and is now [an expected failure](../../known-issues/third-copies-leave-no-room-for-second-ones). Copies that arrive together fill a disk,
-and its worker is then avoided. Counting the bytes that are on their way did not cure it: in 2 of 6 runs the second upload was refused.
+On real disks the same loss had [a second cause](copies-were-all-sent-to-the-same-room.md).
 
 **Cost.** Those blobs have two copies until there is room again.

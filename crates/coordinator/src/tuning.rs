@@ -501,6 +501,8 @@ pub const ANNOUNCE_THIRD_COPIES_EVERY: Duration = Duration::from_secs(120);
 pub const DELIVERY_GAP: Duration = Duration::from_secs(5);
 /// On slow disks, an output's third copies wait for its delivery until this long after the commit at most.
 pub const MAX_WAIT_FOR_DELIVERY: Duration = Duration::from_secs(120);
+/// Within this time a worker measures its free room again, and a heartbeat reports it.
+pub const ROOM_REPORT_LAG: Duration = Duration::from_secs(3);
 /// Third copies leave free one part in so many of the room that a worker has for blobs.
 pub const THIRD_COPY_RESERVE_DIVISOR: u64 = 5;
 /// A range of a cohort store moves only if its home's load exceeds the other worker's by this factor.

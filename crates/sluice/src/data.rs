@@ -167,6 +167,8 @@ pub enum Command {
         /// The data set
         #[arg(value_parser = bare_name)]
         name: String,
+        /// Of an adopted data set, the files to get back from their stand-ins
+        files: Vec<String>,
         #[command(flatten)]
         output: OutputArgs,
     },
@@ -357,9 +359,16 @@ pub async fn run(global: &Global, command: Command, registry: &Registry) -> Resu
                 Err(error) => Outcome::of_request(error.into(), &token),
             }
         }
-        Command::Get { name, output } => {
+        Command::Get { name, files, output } => {
             let destination = output.required().await?;
-            client.fetch(&name, &destination, registry).await?;
+            match files.is_empty() {
+                true => client.fetch(&name, &destination, registry).await?,
+                false => {
+                    client
+                        .fetch_stand_ins(&name, &files.into_iter().collect(), &destination)
+                        .await?
+                }
+            }
             let folder = destination.path().to_string_lossy();
             Outcome::new(
                 json!({ "name": name, "folder": folder }),

@@ -10,4 +10,5 @@ mod labels;
 pub(crate) mod look_up;
 pub(crate) mod read_back;
 pub(crate) mod s3;
+mod stand_ins;
 pub(crate) mod takeover;

@@ -8,13 +8,21 @@ use sluice_catalog::limits::shorten;
 use sluice_catalog::{
     Asker, Change, Ending, Entry, MetaState, Requested, Supposed, dataset_names, output_name,
 };
-use sluice_protocol::{Action, AuditEntry, JobId, Refusal, Request, Setting};
+use sluice_protocol::{Action, AuditEntry, BlobId, JobId, Refusal, Request, Setting};
 
 impl Cluster {
     /// Decides whether a request is allowed, and prepares its entries for the audit log.
     pub fn authorize(&mut self, id: RequestId, request: &mut Request) -> Result<(), Refusal> {
         let (caller, mut entries) = (self.caller(id), Vec::new());
-        let verdict = self.with_facts(|facts| authorize(facts, &caller, request, &mut entries));
+        let datasets_of = &|blobs: &[BlobId]| {
+            let mut names = self.datasets_of_stand_ins(&caller, blobs)?;
+            names.extend(self.replicas.datasets_of(blobs)?);
+            Ok(names)
+        };
+        let verdict = self.with_facts(|facts| {
+            let facts = Facts { datasets_of, proposed: facts.proposed.clone(), ..*facts };
+            authorize(&facts, &caller, request, &mut entries)
+        });
         self.charge(id.0, cost_of_audit(entries.len()));
         self.log.audit(entries);
         verdict

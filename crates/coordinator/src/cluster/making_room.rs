@@ -4,6 +4,7 @@
 //! makes enough room. It is made again when that worker has more than its reserve.
 
 use super::Cluster;
+use super::bookings::on_disk;
 use sluice_protocol::{BlobId, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,8 +43,8 @@ impl Cluster {
                     let spare = self.third_copies_on(id).map(|(_, bytes)| bytes);
                     (spare.fold(worker.free_bytes, u64::saturating_add), 0)
                 });
-                if *most - *taken > item.bytes() {
-                    *taken += item.bytes();
+                if *most - *taken > on_disk(item.bytes()) {
+                    *taken += on_disk(item.bytes());
                     break;
                 }
             }

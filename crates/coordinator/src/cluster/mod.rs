@@ -33,6 +33,7 @@
 //! | [`quota`] | how much of the leader each analyst has used |
 
 mod adopted;
+mod bookings;
 mod changes;
 mod copies;
 mod drains;

@@ -161,7 +161,7 @@ impl Cluster {
 
     pub(super) fn room_for_third_copies(&self, worker: NodeId) -> u64 {
         let reserve = self.repair.reserves.get(worker.0 as usize);
-        reserve.map_or(0, |reserve| self.workers[worker].free_bytes.saturating_sub(*reserve))
+        reserve.map_or(0, |reserve| self.unbooked_room(worker).saturating_sub(*reserve))
     }
 
     /// Begins a blob's third copy between these workers, if they will do for it.
@@ -174,6 +174,7 @@ impl Cluster {
                 .spread_of_staying(self.replicas.holders(blob))
                 .would_gain_from(self.workers[to].port);
         let Some(item) = self.replicas.catalog_item(blob).filter(|_| will_do) else { return false };
+        self.replicas.bookings.book(Flow::Repair, (blob, item.bytes()), to);
         self.want(Flow::Repair, Purpose::ThirdCopy, from, to, item);
         self.replicas.note_copying(blob, to);
         self.repair.began(blob, Copying { ends, size: Size::Passenger });

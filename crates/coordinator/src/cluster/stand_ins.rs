@@ -17,8 +17,11 @@
 use super::Cluster;
 use crate::tuning::STAND_IN_GRACE;
 use rustc_hash::{FxHashMap, FxHashSet};
+use sluice_catalog::access::{Caller, DatasetNames};
 use sluice_catalog::{Change, Entry, StandIn};
-use sluice_protocol::{BlobId, ContentHash, Copies, DataFile, Item, PlainFile, Time};
+use sluice_protocol::{
+    Action, BlobId, ContentHash, Copies, DataFile, Item, PlainFile, Refusal, Resource, Time,
+};
 use sluice_slots::{Flow, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -84,6 +87,38 @@ impl Cluster {
     /// The workers that hold a file's stand-in.
     pub fn stand_in_holders(&self, file: &DataFile) -> &[NodeId] {
         self.meta.stand_ins.of(file).map_or(&[], |stand_in| self.replicas.holders(stand_in.blob))
+    }
+
+    /// The data sets by whose right a caller may download the stand-ins among these blobs. It takes what a job
+    /// needs to read the file. The refusal does not tell whether another user has such a stand-in.
+    pub fn datasets_of_stand_ins(
+        &self,
+        caller: &Caller,
+        blobs: &[BlobId],
+    ) -> Result<DatasetNames, Refusal> {
+        let meta = &self.meta;
+        let dataset_of = |blob: BlobId| {
+            let Item::Blob { bytes, hash, .. } = self.replicas.catalog_item(blob)? else {
+                return None;
+            };
+            let (name, _) = meta.datasets.iter().find(|(name, entry)| {
+                let content = [(bytes, hash)].into_iter();
+                may_have_adopted_files(entry)
+                    && caller.may(meta, Action::Read, &Resource::in_catalog(name))
+                    && entry.files_by_holders_or_content(std::iter::empty(), content).any(|file| {
+                        meta.stand_ins.of(file).is_some()
+                            && meta.closed_copy_finder(entry)(file).is_none()
+                    })
+            })?;
+            Some(name.as_str().into())
+        };
+        let stand_ins = blobs.iter().copied().filter(|blob| StandIn::IDS.contains(blob));
+        let names: Option<_> = BTreeSet::from_iter(stand_ins).into_iter().map(dataset_of).collect();
+        names.ok_or_else(|| {
+            Refusal::not_found(
+                "one of these files has no stand-in that you may read; copy it from its workers",
+            )
+        })
     }
 
     /// The workers whose own copies of a file pass a test.

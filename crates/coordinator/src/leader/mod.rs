@@ -224,6 +224,7 @@ impl Leader {
         self.cluster.look_at_copies();
         if self.cluster.is_settled() {
             self.cluster.sweep();
+            self.cluster.review_bookings();
             self.cluster.advance_repair();
             self.cluster.advance_spare_runs();
             self.cluster.prove_drains();

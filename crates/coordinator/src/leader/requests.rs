@@ -235,7 +235,10 @@ impl Leader {
                 return self.start_operation(request_id, &user, Operation::Undeclared(search));
             }
             Request::Fetch(blobs) => {
-                let download = Download::new(&self.cluster, blobs)?;
+                let caller = self.cluster.caller(request_id);
+                let adopted = self.cluster.datasets_of_stand_ins(&caller, &blobs)?;
+                let mut download = Download::new(&self.cluster, blobs)?;
+                download.sources.extend(adopted.iter().map(|name| Resource::in_catalog(name)));
                 return self.start_operation(request_id, &user, Operation::Download(download));
             }
             Request::Export(export) => {

@@ -216,6 +216,35 @@ fn a_restore_sets_aside_the_stand_ins_of_a_file_that_was_removed_before_and_adop
 }
 
 #[test]
+fn a_rollback_to_after_a_removal_keeps_stand_ins_only_if_their_file_was_adopted_again() {
+    for is_adopted_again in [true, false] {
+        let mut world = adopted_on(0, &[0, 1]);
+        world.destroy(0);
+        world.wait_a_minute();
+        let dataset = world.quorum.meta.datasets[COHORT].dataset.clone();
+        let holder = world.with_stand_in()[0];
+        if !is_adopted_again {
+            world.kill(holder);
+        }
+        world.operate(Request::Remove(COHORT.into()));
+        world.wait_a_minute();
+        let old_disks = world.quorum.meta.clone();
+        if is_adopted_again {
+            assert!(world.with_stand_in().is_empty());
+            world.add_public(Arc::new(Dataset { name: "again".into(), ..(*dataset).clone() }));
+            world.depose(LeaderFault::Killed, ms(0));
+            world.wait_a_minute();
+        }
+        world.destroy(1);
+        assert_eq!(world.with_stand_in().len(), 1);
+        world.replace_schedulers(old_disks, None, ms(0));
+        world.restart(holder, ms(100));
+        world.wait_a_minute();
+        assert_eq!(world.with_stand_in().len(), usize::from(is_adopted_again));
+    }
+}
+
+#[test]
 fn a_removal_after_a_restore_reaches_a_stand_in_that_the_backup_never_had() {
     let mut world = with_only_stand_ins();
     let (mut backup, holders) = (world.quorum.meta.clone(), world.with_stand_in());
@@ -328,4 +357,30 @@ fn third_copies_give_their_room_up_to_second_ones() {
         world.run(ms(100), |_| false);
     }
     assert_eq!(fewest(&world), Some(2));
+}
+
+#[test]
+fn copies_that_begin_together_are_not_all_sent_to_the_same_room() {
+    const BLOCK_BYTES: u64 = 100_000;
+    for seed in 0..5 {
+        let mut world = cluster(seed);
+        (4..WORKERS).for_each(|node| world.kill(node));
+        let request =
+            crate::client::put("reads", vec![("f0".into(), 40 * BLOCK_BYTES)], BLOCK_BYTES);
+        for step in 0..24_000 {
+            for (node, blocks) in [3, 50, 50, 50].into_iter().enumerate() {
+                let room = blocks - world.worker(node).disk.blobs.len() as u64;
+                world.worker(node).used_bytes = crate::worker::FREE_BYTES - room * BLOCK_BYTES;
+            }
+            match step {
+                1000 => _ = world.add_client("ada", request.clone()),
+                12_000 => world.destroy(3),
+                _ => {}
+            }
+            world.run(ms(10), |_| false);
+        }
+        let mut blobs = world.checker.promised["reads"].iter();
+        assert!(blobs.all(|blob| world.machines_with(*blob).len() >= 2), "seed {seed}");
+        assert!(!world.marks.0.contains_key("a blob found no room"), "seed {seed}");
+    }
 }

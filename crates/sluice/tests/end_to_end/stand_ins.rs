@@ -170,6 +170,30 @@ fn a_copy_that_vanishes_unread_gets_a_stand_in_which_adopting_again_does_not_end
 }
 
 #[test]
+fn a_file_of_which_only_stand_ins_are_left_is_got_back_by_those_who_may_read_it() {
+    let sandbox = cluster(&["x"; 3]);
+    for user in ["ada", "eve"] {
+        sandbox.ok(&format!("credentials issue cluster/credentials --user {user}"));
+    }
+    sandbox.shell("for root in root-?; do sluice share $PWD/$root/reads ada; done");
+    sandbox.ok(&format!("data adopt reads reads {ADA}"));
+    let is_refused = |who: &str| {
+        let said = sandbox.shell(&format!("sluice data get reads a.sam -o no {who} 2>&1 || true"));
+        assert!(said.contains("no stand-in that you may read") || said.contains("eve"), "{said}");
+        sandbox.shell("test ! -e no");
+    };
+    is_refused(ADA);
+    sandbox.signal("worker-1", Signal::KILL);
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    sandbox.signal("worker-2", Signal::KILL);
+    sandbox.shell(&format!("sluice data get reads a.sam -o got {ADA} && cmp {{got,reads}}/a.sam"));
+
+    is_refused(&ADA.replace("ada", "eve"));
+    sandbox.shell("sluice unshare $PWD/root-2/reads ada");
+    is_refused(ADA);
+}
+
+#[test]
 fn damaged_copies_of_a_stand_in_are_joined() {
     let sandbox = cluster(&["x"; 4]);
     sandbox.shell("{ echo @RG; seq 200000; } | tee root-1/reads/long >root-2/reads/long");
