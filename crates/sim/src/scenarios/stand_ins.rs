@@ -238,7 +238,7 @@ fn a_rollback_to_after_a_removal_keeps_stand_ins_only_if_their_file_was_adopted_
         world.destroy(1);
         assert_eq!(world.with_stand_in().len(), 1);
         world.replace_schedulers(old_disks, None, ms(0));
-        world.restart(holder, ms(100));
+        world.start(holder);
         world.wait_a_minute();
         assert_eq!(world.with_stand_in().len(), usize::from(is_adopted_again));
     }

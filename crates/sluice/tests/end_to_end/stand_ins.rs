@@ -189,6 +189,8 @@ fn a_file_of_which_only_stand_ins_are_left_is_got_back_by_those_who_may_read_it(
     sandbox.shell(&format!("sluice data get reads a.sam -o got {ADA} && cmp {{got,reads}}/a.sam"));
 
     is_refused(&ADA.replace("ada", "eve"));
+    sandbox.cluster().start_node("worker-2").unwrap();
+    until("it is back", || sandbox.workers_up() == 2);
     sandbox.shell("sluice unshare $PWD/root-2/reads ada");
     is_refused(ADA);
 }
