@@ -384,3 +384,15 @@ fn copies_that_begin_together_are_not_all_sent_to_the_same_room() {
         assert!(!world.marks.0.contains_key("a blob found no room"), "seed {seed}");
     }
 }
+
+#[test]
+fn a_holder_that_returns_empty_just_after_a_look_stops_counting_at_once() {
+    let mut world = adopted_on(0, &[0, 1]);
+    world.restart(0, ms(10));
+    world.run(ms(800), |_| false);
+    world.destroy(0);
+    world.start(0);
+    world.run(ms(800), |_| false);
+    let operator = world.operate(Request::Datasets);
+    assert_eq!(world.client(operator).datasets[0].copies, 1);
+}
