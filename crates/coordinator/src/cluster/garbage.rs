@@ -206,9 +206,8 @@ impl Cluster {
         let is_garbage =
             |id: &BlobId| self.is_unowned(*id) && self.replicas.holders(*id).is_empty();
         let trashed = self.trash.copies.keys().copied().filter(is_garbage);
-        self.discard(self.workers.ids().flat_map(all_on).chain(trashed).collect(), |_, _, _, _| {
-            true
-        });
+        let blobs = self.workers.ids().flat_map(all_on).chain(trashed).collect();
+        self.discard(self.without_stand_ins_of_files(blobs), |_, _, _, _| true);
         self.purge_unknown_workers();
         let stores = self.meta.stores.values().filter(|store| !store.forgotten().is_empty());
         let retire =

@@ -238,6 +238,9 @@ impl Cluster {
                 (None, Some((worker, (_, copy)))) if !file.unproved.copies.is_empty() => {
                     unhashed.push((worker, copy.clone()))
                 }
+                (None, None) if is_due && self.may_have_stand_in_in_trash(file) => {
+                    added.extend(self.meta.stand_ins.new_for(file))
+                }
                 (None, _) => {}
             }
         }
@@ -258,6 +261,25 @@ impl Cluster {
         if !added.is_empty() || !dropped.is_empty() {
             self.propose(Change::StandIns { added, dropped }, None);
         }
+    }
+
+    fn may_have_stand_in_in_trash(&self, file: &DataFile) -> bool {
+        file.hash.is_some_and(|hash| self.trashes_with(StandIn::id_of(hash)).next().is_some())
+    }
+
+    /// Leaves out the stand-ins of files that the catalog has, since a review may yet take them back.
+    pub(super) fn without_stand_ins_of_files(
+        &self,
+        mut blobs: BTreeSet<BlobId>,
+    ) -> BTreeSet<BlobId> {
+        if blobs.range(StandIn::IDS).next().is_some() {
+            let files = self.meta.datasets.values().flat_map(Entry::kept_files);
+            let adopted = files.filter(|file| !file.proved_copies().is_empty());
+            for hash in adopted.filter_map(|file| file.hash) {
+                blobs.remove(&StandIn::id_of(hash));
+            }
+        }
+        blobs
     }
 
     fn survey_adopted_files(&self) -> Survey<'_> {

@@ -396,3 +396,50 @@ fn a_holder_that_returns_empty_just_after_a_look_stops_counting_at_once() {
     let operator = world.operate(Request::Datasets);
     assert_eq!(world.client(operator).datasets[0].copies, 1);
 }
+
+#[test]
+fn a_purge_straight_after_a_restore_spares_the_stand_ins_of_the_backups_files() {
+    let mut world = with_only_stand_ins();
+    let mut backup = world.quorum.meta.clone();
+    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+    (0..2).for_each(|worker| world.start(worker));
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    assert!(world.run(ms(60_000), |world| world.quorum.meta.memos.doubt().is_none()));
+    assert!(world.quorum.meta.stand_ins.is_empty(), "they were taken back before the purge");
+    world.operate(Request::Purge);
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 2);
+}
+
+#[test]
+fn a_stand_in_comes_back_from_the_trash_when_both_holders_are_lost_together() {
+    let mut world = adopted_on(0, &[0, 1]);
+    world.kill(0);
+    world.wait_a_minute();
+    world.start(0);
+    world.wait_a_minute();
+    world.operate(Request::Purge);
+    world.wait_a_minute();
+    assert_eq!((world.with_stand_in().len(), world.with_stand_in_in_trash().len()), (0, 1));
+    (0..2).for_each(|worker| world.destroy(worker));
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 2);
+    world.count_the_cohort();
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the last copies are deleted"]
+fn a_removal_after_a_restore_spares_the_stand_ins_of_a_newer_data_set() {
+    let mut world = with_only_stand_ins();
+    let mut backup = world.quorum.meta.clone();
+    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+    let dataset = (*backup.datasets[COHORT].dataset).clone();
+    world.add_public(Arc::new(Dataset { name: "newer".into(), ..dataset }));
+    (0..2).for_each(|worker| world.start(worker));
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    world.wait_a_minute();
+    world.operate(Request::Remove(COHORT.into()));
+    world.wait_a_minute();
+    assert!(!world.with_stand_in().is_empty(), "the last copies are deleted");
+}
