@@ -122,6 +122,9 @@ pub struct MetaState {
     /// Those of the removed blobs that were removed since the latest [`Change::ColdStart`].
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     lately_removed_blobs: BlobRanges,
+    /// Those that no history can confirm again, since they are a store's or were never committed.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    erased_blobs: BlobRanges,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     abandoned_blobs: BlobRanges,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
@@ -495,7 +498,8 @@ impl MetaState {
         }
         self.settle_stores();
         // Another history may have had these blobs added again. What is left of them is set aside.
-        (self.removed_blobs, self.removed_hashes, self.expired_blobs) = Default::default();
+        (self.removed_hashes, self.expired_blobs) = Default::default();
+        self.removed_blobs = self.erased_blobs.clone();
         self.stand_in_blobs.given_up.clear();
     }
 
@@ -604,6 +608,7 @@ impl MetaState {
                 // Their parts may have been committed in the history that is lost.
                 self.jobs.values_mut().for_each(|record| record.checkpoint = Default::default());
                 self.spare_unfinished_work();
+                self.keep_old_originals();
                 self.lately_removed_blobs = BlobRanges::default();
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
@@ -1045,7 +1050,7 @@ impl MetaState {
 
     fn note_removed_runs(&mut self, runs: Vec<std::ops::Range<u64>>) {
         self.removed_blobs.note_runs(runs.clone());
-        self.lately_removed_blobs.note_runs(runs);
+        self.erased_blobs.note_runs(runs);
     }
 
     /// The content of a blob that a user has removed, if that is remembered.
@@ -1058,9 +1063,9 @@ impl MetaState {
         self.removed_blobs.contains(blob)
     }
 
-    /// Whether that was after every history that may be lost, so that none has confirmed it again.
-    pub fn was_removed_lately(&self, blob: BlobId) -> bool {
-        self.lately_removed_blobs.contains(blob)
+    /// Whether no history that is lost can have confirmed it again after that.
+    pub fn was_removed_for_good(&self, blob: BlobId) -> bool {
+        self.lately_removed_blobs.contains(blob) || self.erased_blobs.contains(blob)
     }
 
     /// The ids of removed blobs, the latest to be removed first.

@@ -180,8 +180,9 @@ pub enum CohortStep {
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
     /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on, and the label has their files' keys.
-    Carve(Members, MemberId, BatchLabel),
+    /// numbered from this one on, and the label has their files' keys. The last members have nothing of a
+    /// withdrawn person under another label than hers.
+    Carve(Members, MemberId, BatchLabel, Members),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.

@@ -6,7 +6,7 @@
 use super::{MemberKey, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, Location, MemberId, Members};
+use sluice_protocol::{DataFile, Location, MemberId, Members, name_hash};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub(super) struct Carvings {
 struct Original {
     member: MemberId,
     withdrawn: BTreeSet<u64>,
+    /// Whether it and the file's marks go by the names in the header. It then has nothing of one whose label it lacks.
+    is_plain: bool,
     /// The key and the marks of the member that is to be carved out of it. If it lacks somebody who was readmitted,
     /// they are those that the file has once she is withdrawn again, and that member becomes the original.
     next: Option<(MemberKey, BTreeSet<u64>)>,
@@ -45,6 +47,30 @@ impl Store {
         found.map_or(key, |(listed, _)| *listed)
     }
 
+    /// The originals that have nothing of a withdrawn person under another label than hers.
+    pub fn plain_originals(&self) -> Members {
+        let plain = self.carvings.originals.values().filter(|original| original.is_plain);
+        plain.map(|original| original.member).collect()
+    }
+
+    /// Keeps the originals of the files that version 6 has marked, if it still has them.
+    pub(super) fn keep_old_originals(&mut self, files: &[DataFile]) {
+        for file in files.iter().filter(|file| !file.labels.withdrawn.is_empty()) {
+            let is_known = |key| self.carvings.originals.contains_key(&key);
+            if self.member_of(file).is_some() || MemberKey::of(file).is_none_or(is_known) {
+                continue;
+            }
+            let marks = &file.labels.withdrawn;
+            let without = |mark| marks.iter().copied().filter(|other| *other != mark).collect();
+            for withdrawn in [Box::default()].into_iter().chain(marks.iter().copied().map(without))
+            {
+                let mut old = file.clone();
+                old.labels.withdrawn = withdrawn;
+                self.keep_originals(&[(0, old)], std::slice::from_ref(file));
+            }
+        }
+    }
+
     /// The members that were carved. They lack their files' counters.
     pub fn carved(&self) -> &Members {
         &self.carvings.carved
@@ -67,6 +93,7 @@ impl Store {
     fn original_of(&self, old: &DataFile, new: &DataFile) -> Option<Original> {
         let marks = |file: &DataFile| BTreeSet::from_iter(file.labels.withdrawn.iter().copied());
         let earlier = self.carvings.originals.get(&MemberKey::of(old)?);
+        let was_plain = earlier.is_some_and(|original| original.is_plain);
         let earlier = earlier.map(|original| (original.member, original.withdrawn.clone()));
         let (member, withdrawn) = earlier.or_else(|| Some((self.member_of(old)?, marks(old))))?;
         let all = &withdrawn | &marks(new);
@@ -74,7 +101,10 @@ impl Store {
         marked.labels.withdrawn = all.iter().copied().collect();
         let is_due = all != withdrawn || all == marks(new);
         let next = MemberKey::of(&marked).zip(is_due.then_some(all));
-        Some(Original { member, withdrawn, next })
+        let declared = BTreeSet::from_iter(new.labels.declared.iter().map(|name| name_hash(name)));
+        let is_plain =
+            marks(new).is_subset(&declared) && (was_plain || self.goes_by_header(member, old));
+        Some(Original { member, withdrawn, is_plain, next })
     }
 
     /// Notes that these members were carved for these keys.

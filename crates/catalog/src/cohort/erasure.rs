@@ -67,6 +67,11 @@ impl Store {
         self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));
     }
 
+    /// Whether a member is known to have only labels that her file declares.
+    pub(super) fn goes_by_header(&self, member: MemberId, file: &DataFile) -> bool {
+        self.erasures.names.get(&member) == Some(&Names::of(file, &BTreeSet::new()))
+    }
+
     /// Has those of these members erased who are forgotten.
     pub(super) fn purge(&mut self, members: &Members) {
         let purged = self.forgotten().intersection(members);
@@ -182,6 +187,17 @@ impl MetaState {
         }
     }
 
+    /// Follows a cold start, which an upgrade is too.
+    pub(crate) fn keep_old_originals(&mut self) {
+        let is_of_an_old_log = self.replays(6);
+        for store in self.stores.values_mut().filter(|store| store.is_attached && !is_of_an_old_log)
+        {
+            if let Some(entry) = self.datasets.get(&store.dataset) {
+                store.keep_old_originals(&entry.dataset.files);
+            }
+        }
+    }
+
     /// Follows a withdrawal that is made again because the log has lost it. Those who are in no output here would be
     /// erased at once, though they may be in one of the lost history that nobody has removed.
     pub(crate) fn reprieve_recalled(&mut self, name: &str) {
@@ -226,7 +242,7 @@ impl MetaState {
             };
             store.traces.outlive_nights();
             store.follow_withdrawals(entry);
-            let leaving = store.without_kept(&store.held).union(&store.never_added());
+            let leaving = store.held.difference(store.current()).union(&store.never_added());
             store.erasures.in_backups = store.erasures.in_backups.union(&leaving);
             store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
             let mut withdrawals = entry.withdrawals.current.values();

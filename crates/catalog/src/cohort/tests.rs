@@ -438,3 +438,30 @@ fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_fil
     meta.apply(&end(JobId(2), Ending::Cancelled));
     assert!(is_unlinked(&meta));
 }
+
+#[test]
+fn a_restore_does_not_forget_what_a_store_has_erased() {
+    let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+    meta.apply(&end(JobId(2), Ending::Cancelled));
+    meta.apply(&StoreChange::Remove.of(StoreId(1)));
+    let meta = restored(meta);
+    assert!(meta.was_removed(BlobId(10)) && meta.was_removed_for_good(BlobId(10)));
+}
+
+#[test]
+fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
+    let (mut meta, store) = (with_files(1, 1), StoreId(1));
+    meta.apply(&StoreChange::Open(spec(0)).of(store));
+    let files = Vec::from_iter(MemberKey::of(&meta.datasets[NAME].dataset.files[0]));
+    let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
+    let (blobs, (blank, names)) = (vec![part(1), part(2)], Default::default());
+    meta.apply(&StoreChange::Append { first: 0, files, blank, blobs, names }.of(store));
+    let entry = meta.datasets.get_mut(NAME).unwrap();
+    Arc::make_mut(&mut entry.dataset).files[0].labels.withdrawn = [7].into();
+    meta.survey_stores(NAME);
+    meta.settle_stores();
+    assert_eq!(meta.stores[&store].unneeded().len(), 1);
+    meta.apply(&COLD_START);
+    let store = &meta.stores[&store];
+    assert_eq!((store.unneeded().len(), store.to_carve().count()), (0, 1));
+}

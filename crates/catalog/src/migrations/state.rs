@@ -61,6 +61,7 @@ impl Migrate for MetaState {
         Self::Live {
             fills: Default::default(),
             lately_removed_blobs: Default::default(),
+            erased_blobs: Default::default(),
             abandoned_blobs: Default::default(),
             cluster: self.cluster,
             last_job: self.last_job,

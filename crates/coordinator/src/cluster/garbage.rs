@@ -252,7 +252,7 @@ impl Cluster {
             _ if SELECTIONS.contains(&id.0) || self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
-                    && (self.meta.was_removed_lately(id)
+                    && (self.meta.was_removed_for_good(id)
                         || self.trash.strayed.get(&worker).is_none_or(|sent| sent.contains(&id)))
             }
         }

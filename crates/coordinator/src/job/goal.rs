@@ -51,6 +51,7 @@ pub(super) enum Work {
         first: MemberId,
         files: Vec<MemberKey>,
         label: BatchLabel,
+        plain: Members,
     },
 }
 
@@ -180,9 +181,10 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve { members, first, label, .. } => {
-                (CohortStep::Carve(members.clone(), *first, label.clone()), members.clone())
-            }
+            Work::Carve { members, first, label, plain, .. } => (
+                CohortStep::Carve(members.clone(), *first, label.clone(), plain.clone()),
+                members.clone(),
+            ),
             Work::Version(version) if range == LEDGER => {
                 (CohortStep::Review(version.order.clone()), version.all_members())
             }

@@ -17,11 +17,11 @@ use std::collections::BTreeMap;
 use std::io::Write;
 
 /// Writes one range of a batch that has a copy of each of these members, numbered from `first` on. Their files
-/// have these `keys` now.
+/// have the keys in the label now.
 pub fn carve(
     job: &dyn Job,
     batches: PartBytes<'_>,
-    members: &Members,
+    (members, plain): (&Members, &Members),
     first: MemberId,
     label: (Partition, &BatchLabel),
     out: &mut dyn Write,
@@ -30,7 +30,9 @@ pub fn carve(
     catching_panics(|| {
         let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
         let (schema, originals) = (job.schema(), batches.members(members)?);
-        let copies = (first..).zip(&originals).map(|(id, original)| copy_of(job, original, id));
+        let copies = (first..)
+            .zip(&originals)
+            .map(|(id, original)| copy_of(job, original, id, plain.contains(original.id)));
         let mut copies = Vec::from_iter(copies);
         let places = BTreeMap::from_iter(members.iter().zip((0..copies.len()).zip(keys)));
         let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
@@ -59,15 +61,17 @@ pub fn carve(
     })
 }
 
-/// Only the ledger can tell its identity, and only there is that read. If no label is hers, any may have her records.
+/// Only the ledger can tell its identity, and only there is that read. If no label is hers, any may have her records,
+/// unless the original is plain.
 fn copy_of<'a>(
     job: &dyn Summarizes,
     original: &StoredMember<'a>,
     id: MemberId,
+    is_plain: bool,
 ) -> StoredMember<'a> {
     let mut labels = original.labels.clone();
     labels.retain(|label| !job.withholds(label));
-    if labels.len() == original.labels.len() {
+    if labels.len() == original.labels.len() && !is_plain {
         labels.clear();
     }
     StoredMember { id, identity: 0, labels }

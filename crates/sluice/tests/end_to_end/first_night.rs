@@ -184,6 +184,8 @@ fn later_nights_reuse_the_first_before_and_after_its_copies_are_compared() {
     // On a busy machine a holder may be helped by a worker that has no copy, and so keeps nothing.
     let first_night_without_help = |_| {
         let sandbox = cluster_without(&[]);
+        // A store that has filled meanwhile would be used in the place of the base.
+        sandbox.ok("admin store-room 0");
         let (expected, bytes) = lay_cohort(&sandbox);
         let report = sandbox.ok(&format!("{count} --adopt reads --stages 2"))["report"].take();
         assert!(sandbox.vcf("out") == expected);

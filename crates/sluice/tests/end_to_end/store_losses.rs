@@ -196,11 +196,15 @@ fn restoring_a_backup_from_the_middle_of_a_night_destroys_nothing_of_its_output(
     assert_eq!(sandbox.shell("sluice fetch 2 --regions c"), before);
 }
 
-fn with_an_archived_family() -> Sandbox {
-    let sandbox = Sandbox::with_cluster("--threads 1");
+fn write_family(sandbox: &Sandbox) {
     let groups = format!("@RG\tID:0\tSM:{HER}\n@RG\tID:1\tSM:Bea\n@RG\tID:2\tSM:Clementine\n");
     let reads = [(100, "C", "\tRG:Z:0"), (200, "G", "\tRG:Z:1"), (300, "G", "\tRG:Z:2")];
-    write_reads(&sandbox, "cohort/family.sam", &groups, &reads);
+    write_reads(sandbox, "cohort/family.sam", &groups, &reads);
+}
+
+fn with_an_archived_family() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    write_family(&sandbox);
     adopt(&sandbox, &["Ada"]);
     stored_night(&sandbox);
     sandbox.shell("mv cohort/family.sam archived");
@@ -312,7 +316,7 @@ fn a_newer_backups_night_outlives_an_erasure_under_an_older_one() {
     let sandbox = Sandbox::with_cluster("--threads 1");
     found(&sandbox, &["Ada", "Bea", HER]);
     let first = night(&sandbox);
-    withdraw(&sandbox, HER);
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
     sandbox.ok(&format!("run {VARIANTS} -o second data:cohort"));
     sandbox.ok("admin backup older");
     for name in ["Cleo", "Dora", "Edna", "Faye"] {
@@ -401,4 +405,59 @@ fn a_withdrawal_that_a_restore_repeats_destroys_no_newer_output() {
     restore_older();
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
     until("her batch is erased", || !files_with(&sandbox, "?", HER).contains("trash"));
+}
+
+#[test]
+fn a_repeated_withdrawal_spares_the_others_in_a_file_that_came_after_it() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", HER]);
+    let withdrawal = format!("data withdraw cohort {HER} --outputs");
+    sandbox.ok(&withdrawal);
+    write_family(&sandbox);
+    sandbox.shell("sluice data add cohort --adopt $PWD/cohort family.sam");
+    let before = stored_night(&sandbox);
+    sandbox.shell("rm cohort/family.sam && sluice data rm job-1");
+    sandbox.ok(&withdrawal);
+    until_only_current_files_are_held(&sandbox);
+    sandbox.ok(&format!("run {VARIANTS} -o after data:cohort"));
+    assert!(sandbox.vcf("after") == before);
+}
+
+#[test]
+fn a_file_that_came_back_after_a_backup_outlives_a_removal_under_that_backup() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea"]);
+    let first = night(&sandbox);
+    sandbox.shell("sluice data drop cohort Bea.sam && sluice admin backup older");
+    add(&sandbox, "Bea");
+    let second = night(&sandbox);
+    sandbox.ok("admin backup newer");
+    wipe_and_restore(&sandbox, "older");
+    first.remove(&sandbox);
+    until_only_current_files_are_held(&sandbox);
+    wipe_and_restore(&sandbox, "newer");
+    second.reads_back(&sandbox);
+}
+
+#[test]
+#[should_panic = "the relatives' pileups are lost"]
+fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
+    let sandbox = with_an_archived_family();
+    sandbox.shell("cp archived cohort/family.sam");
+    sandbox.write("sheet", "sample,read_group\nAnn,0\nBea,1\nClementine,2\nAda,g\n");
+    let run = format!("{VARIANTS} --sample-sheet sheet --deliver changes --since none data:cohort");
+    sandbox.shell("sluice data add cohort --adopt $PWD/cohort family.sam && sluice data rm job-1");
+    sandbox.ok(&format!("run {run} --min-mapq 5 -o second-store"));
+    sandbox.shell("rm cohort/family.sam && sluice data withdraw cohort Ann --outputs");
+    until("both stores have erased her", || {
+        let stores = sandbox.ok("data ls cohort")["stores"].take();
+        (0..2).all(|at| stores[at]["files"] == 2 && stores[at]["files_to_erase"] == 0)
+    });
+    sandbox.ok(&format!("submit {run}"));
+    until("the night commits", || {
+        let status = sandbox.ok("status 3");
+        let is_missed = status["message"].to_string().contains("family.sam");
+        assert!(!is_missed, "the relatives' pileups are lost");
+        status["state"] == "committed"
+    });
 }

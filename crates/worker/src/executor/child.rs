@@ -254,9 +254,9 @@ impl OpenJob {
                             (input.partition, label),
                             out,
                         )?,
-                        CohortStep::Carve(members, first, label) => {
+                        CohortStep::Carve(members, first, label, plain) => {
                             let label = (input.partition, label);
-                            cohort::carve(code, blobs, members, *first, label, out)?
+                            cohort::carve(code, blobs, (members, plain), *first, label, out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

@@ -131,8 +131,9 @@ impl Order<'_> {
             (files.keys().copied().collect(), Vec::from_iter(files.into_values()));
         self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| {
             let first = cluster.begin_carve(flow, store, &files, &members);
-            let label = cluster.meta().stores[&store].label_to_carve(first, &files);
-            Work::Carve { first, members, files, label }
+            let store = &cluster.meta().stores[&store];
+            let (label, plain) = (store.label_to_carve(first, &files), store.plain_originals());
+            Work::Carve { first, members, files, label, plain }
         })
     }
 
