@@ -40,3 +40,5 @@ Such an inner script cannot be made to wait: its caller may be the one to feed t
 
 A script for `sh` still gets bash's status of a failed builtin (1 for `cd`, where dash has 2), and bash's words from builtins such as `export -p`.
 [Other differences](bugs/sh-script-gets-the-result-of-bash.md) are matched or refused.
+
+A review found three mistakes in the handling of checks and background jobs. `sort f | uniq -c | tool` passed for the check `sort -c`. A job that watched for the script's end waited for ever, since the script waited for it. And `$$-1` was read as `$-`. Each has a line in `stream_shells.rs`.

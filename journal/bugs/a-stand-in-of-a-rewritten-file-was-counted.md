@@ -9,3 +9,5 @@
 **Fix.** A job that does without the store first asks the same about its files that have stand-ins.
 
 **Test.** `a_stand_in_is_not_counted_for_a_file_that_has_been_rewritten`.
+
+**A review of the fix** found that it missed other kinds of job, and refused a file that still had an unchanged copy. Both are mended, and the same test shows them.

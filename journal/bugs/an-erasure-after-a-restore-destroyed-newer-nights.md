@@ -9,3 +9,5 @@
 **Fix.** The unknown members stay in the store, under their old marks, until a purge. Each rewrite carries them along, and a newer backup finds them by the label. To forget the batch instead would have left the erased person in it.
 
 **Test.** `a_newer_backups_night_outlives_an_erasure_under_an_older_one`.
+
+**A review of the fix** found that the status said nothing of those members. Their batches count among the blobs that only a purge erases.

@@ -11,3 +11,5 @@
 **Test.** `an_expired_version_with_a_dropped_file_outlives_another_persons_withdrawal`.
 
 **Cost.** The metadata has two or three more hashes for each file of a store.
+
+**A review of the fix** found that a dropped lane stayed if a later sheet had renamed her, and that each withdrawal judged the earlier ones again. The names of her own files now count as hers, and only new withdrawals are judged. `a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her` shows the first.

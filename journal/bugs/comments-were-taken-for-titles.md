@@ -9,3 +9,5 @@
 **Fix.** Words with spaces between them are titles only if there are as many as cells. A table of places that begins in the plain order is read so.
 
 **Test.** `a_comment_above_a_plain_table_changes_nothing`.
+
+**A review of the fix** found that real titles were dropped if the first row was short. They also count if they begin with the first column's title.

@@ -126,7 +126,7 @@ pub struct MetaState {
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     erased_blobs: BlobRanges,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
-    abandoned_blobs: BlobRanges,
+    abandoned: abandoned::Abandoned,
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     removed_hashes: removed_hashes::RemovedHashes,
     /// The version of the change that is being applied, while that is one of an old log.

@@ -332,8 +332,8 @@ impl MetaState {
                     let name = &edit.added.name;
                     let before = self.entry(name).map(|entry| entry.withdrawals.clone());
                     self.edit_with_receipt(edit);
-                    if edit.consent.is_some() {
-                        self.end_reprieves(name);
+                    if let Some(consent) = &edit.consent {
+                        self.end_reprieves(name, &consent.withdrawn_labels());
                     }
                     self.remember_consents(name, &before.unwrap_or_default());
                 }

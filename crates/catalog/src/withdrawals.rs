@@ -67,6 +67,10 @@ pub struct ConsentChange {
 }
 
 impl ConsentChange {
+    pub(crate) fn withdrawn_labels(&self) -> Vec<u64> {
+        self.withdrawn.keys().copied().collect()
+    }
+
     pub(crate) fn check(&self, entry: &Entry) -> Result<(), Refusal> {
         entry.check_state(self.state)?;
         match entry.withdrawals.current.len() + self.withdrawn.len() {

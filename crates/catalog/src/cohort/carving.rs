@@ -111,11 +111,14 @@ impl Store {
     pub(super) fn note_carved(&mut self, members: &Members, keys: &[MemberKey]) {
         self.carvings.carved = self.carvings.carved.union(members);
         let carved = FxHashMap::from_iter(keys.iter().copied().zip(members.iter()));
-        for original in self.carvings.originals.values_mut() {
+        let mut originals = std::mem::take(&mut self.carvings.originals);
+        for original in originals.values_mut() {
             if let Some((key, marks)) = original.next.take_if(|(key, _)| carved.contains_key(key)) {
+                self.inherit_names(carved[&key], original.member, &marks);
                 (original.member, original.withdrawn) = (carved[&key], marks);
             }
         }
+        self.carvings.originals = originals;
     }
 
     /// Lets go of the originals whose files have a member, or have left the data set.

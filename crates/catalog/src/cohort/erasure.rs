@@ -46,12 +46,12 @@ pub(super) struct Erasures {
     in_backups: Members,
     /// Those who may be a withdrawn person's, or were purged.
     doomed: Members,
-    /// The doomed whom a lost history may have kept in an output. They are spared until a user next withdraws somebody.
+    /// The doomed whom a lost history may have kept in an output. They are spared until a user withdraws them again.
     reprieved: Members,
     /// Those who were being added at a cold start, until the jobs that were accepted up to this one have ended.
     awaited: Option<(JobId, Members)>,
-    /// A count that differs after each withdrawal.
-    withdrawals: usize,
+    /// The withdrawals that it has followed: the hash of each label, and how many files she had.
+    withdrawals: BTreeSet<(u64, usize)>,
     /// The first summary of the head, if that was an output which has expired.
     expired_head: Option<BasePart>,
 }
@@ -134,26 +134,51 @@ impl Store {
 
     /// Notes any withdrawal from its data set since the last call.
     pub(super) fn follow_withdrawals(&mut self, entry: &Entry) {
-        let current = entry.withdrawals.current.values().map(|hers| 1 + hers.files.len());
-        let count = current.sum();
-        if count <= std::mem::replace(&mut self.erasures.withdrawals, count) {
-            return;
+        let current = entry.withdrawals.current.iter();
+        let current = BTreeSet::from_iter(current.map(|(label, hers)| (*label, hers.files.len())));
+        let new = current.difference(&self.erasures.withdrawals).map(|(label, _)| *label);
+        let theirs = self.former_members_of(entry, &Vec::from_iter(new));
+        self.erasures.doomed = self.erasures.doomed.union(&theirs);
+        self.erasures.withdrawals = current;
+    }
+
+    /// The members whose files are out of the data set, and who may have one of these withdrawn labels.
+    fn former_members_of(&self, entry: &Entry, labels: &[u64]) -> Members {
+        if labels.is_empty() {
+            return Members::default();
         }
-        let (is_listed, Erasures { spared, doomed, names, .. }) =
-            (self.files.lister(), &mut self.erasures);
+        let (is_listed, Erasures { spared, names, .. }) = (self.files.lister(), &self.erasures);
         let held = self.batches.iter().flat_map(|batch| batch.files());
-        let all = held.chain(spared.iter().map(|(member, key)| (*member, key)));
-        let out = all.filter(|(_, key)| !is_listed(key) && **key != MemberKey::FORGOTTEN);
-        let (out, withdrawn) = (Vec::from_iter(out), &entry.withdrawals.current);
-        let files = withdrawn.values().flat_map(|hers| &hers.files).map(|file| &file.name);
-        let theirs = FxHashSet::from_iter(withdrawn.keys().chain(files));
+        let mut out = Vec::from_iter(held.chain(spared.iter().map(|(member, key)| (*member, key))));
+        out.retain(|(_, key)| !is_listed(key) && **key != MemberKey::FORGOTTEN);
+        let withdrawals = labels.iter().filter_map(|label| entry.withdrawals.current.get(label));
+        let files = withdrawals.flat_map(|hers| &hers.files);
+        // A file that was all hers has the other names by which she may go.
+        let own = files.clone().filter(|file| file.is_dropped).flat_map(|file| &file.members);
+        let own = FxHashSet::from_iter(own);
+        let aliases = out.iter().filter(|(_, key)| own.contains(&key.0));
+        let aliases = aliases.filter_map(|(member, _)| names.get(member)).flat_map(|all| &all.0);
+        let theirs = labels.iter().chain(files.map(|file| &file.name)).chain(aliases);
+        let theirs = FxHashSet::from_iter(theirs);
         let may_be_theirs = out.iter().filter(|(member, _)| {
             names.get(member).is_none_or(|names| names.0.iter().any(|name| theirs.contains(name)))
         });
         // Another sheet may have given the same file other labels.
         let keys = FxHashSet::from_iter(may_be_theirs.map(|(_, key)| key));
-        let theirs = out.iter().filter(|(_, key)| keys.contains(key));
-        *doomed = doomed.union(&theirs.map(|(member, _)| *member).collect());
+        out.iter().filter(|(_, key)| keys.contains(key)).map(|(member, _)| *member).collect()
+    }
+
+    /// A carved member goes by the names of her original, but for those that she lacks.
+    pub(super) fn inherit_names(
+        &mut self,
+        member: MemberId,
+        original: MemberId,
+        marks: &BTreeSet<u64>,
+    ) {
+        if let Some(Names(names)) = self.erasures.names.get(&original) {
+            let names = names.iter().copied().filter(|name| !marks.contains(name)).collect();
+            self.erasures.names.insert(member, Names(names));
+        }
     }
 
     pub(super) fn note_expiry(&mut self, version: &Version) {
@@ -208,10 +233,12 @@ impl MetaState {
         }
     }
 
-    /// Follows a user's own withdrawal.
-    pub(crate) fn end_reprieves(&mut self, name: &str) {
+    /// Follows a user's own withdrawal of these labels.
+    pub(crate) fn end_reprieves(&mut self, name: &str, labels: &[u64]) {
+        let Some(entry) = self.datasets.get(name) else { return };
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            store.erasures.reprieved = Members::default();
+            let theirs = store.former_members_of(entry, labels);
+            store.erasures.reprieved = store.erasures.reprieved.difference(&theirs);
         }
         self.erase_for(name);
     }

@@ -62,7 +62,7 @@ impl Migrate for MetaState {
             fills: Default::default(),
             lately_removed_blobs: Default::default(),
             erased_blobs: Default::default(),
-            abandoned_blobs: Default::default(),
+            abandoned: Default::default(),
             cluster: self.cluster,
             last_job: self.last_job,
             cold_start_term: self.cold_start_term,

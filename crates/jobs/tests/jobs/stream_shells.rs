@@ -295,6 +295,7 @@ cat f | (head -n 1) >g & wait; if cat f | grep -q 1; then cat g; fi
 yes | head -n 1 & sh -c 'sleep 1; kill -PIPE $$' & wait %% || echo $?; wait
 mkfifo p; cat p | sort & exec 3>p; echo a >&3
 sleep 20 >/dev/null 2>&1 & echo end
+tail --pid=$$ -f /dev/null & echo end
 sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
     check(lines, &[IN_SH[0], IN_BASH[0]], is_same);
 }
@@ -311,6 +312,7 @@ if sh -c 'cat absent && echo more'; then echo yes; else echo no; fi"#;
     check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
     let untested = r#"gzip -dc f && echo more; echo end
 sort -t c absent && echo more; echo end
+n=$(sort f | uniq -c | cat absent) && echo "$n"; echo end
 cat absent && echo 'a || b'; echo end
 g() { cat absent && echo more; }; g; echo end
 g() { cat absent && echo more; }; echo "$(g)"
@@ -324,6 +326,7 @@ fn a_script_for_sh_never_gets_the_result_of_bash() {
 unset LC_ALL; export LC_CTYPE=C.UTF-8; case é in ?) echo one ;; *) echo two ;; esac
 echo a | perl -ne 'print $_'; echo "$(echo b | perl -ne 'print $_')" "\$_" '${a/b/c}' '$((--x))'
 set -e; case $- in *e*) echo strict ;; esac; x=; echo ${x:-1} ${x:+2} ${x#*/} $((1 - -1)); [ ! -z == ]
+echo a >g.$$-1; cat g.*
 let() { echo mine; }; let; echo a b | { IFS=' ' read -r a b; echo $b; }"#;
     check(same, &IN_SH[..1], is_same);
     let doubtful = r#"x=3; echo $((--x))

@@ -259,7 +259,18 @@ impl Shape<'_> {
         let mut comments = Vec::from_iter(lines(text, separator).take_while(|line| {
             line.is_comment() || !self.has_samples && is_for_a_browser(line.cells()[0])
         }));
-        comments.retain(|line| line.is_comment() && (separator != ' ' || is_as_wide(line)));
+        // Words with spaces between them may be a sentence.
+        let may_be_titles = |line: &Line| {
+            let (cells, widest) = (line.cells(), top.iter().map(|row| row.cells().len()).max());
+            let fit = |places: Vec<Option<usize>>| {
+                places[0] == Some(0) && (self.has_samples || places.iter().all(|at| *at < widest))
+            };
+            separator != ' '
+                || is_as_wide(line)
+                || !line.is_prose()
+                    && (widest == Some(cells.len()) || self.places(&cells).is_some_and(fit))
+        };
+        comments.retain(|line| line.is_comment() && may_be_titles(line));
         let telling =
             comments.iter().rev().filter(|line| !self.tell_the_plain_order(&line.cells()));
         let mut candidates = top.iter().chain(telling);

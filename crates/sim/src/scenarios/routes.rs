@@ -284,3 +284,23 @@ fn tries_over_a_clients_dead_routes_do_not_hold_up_her_job() {
         world.commits_within(ms(30_000), client, &format!("seed {seed}"));
     }
 }
+
+/// The first of them to be overdue makes the route dead, which ends the others.
+#[test]
+fn tries_in_both_directions_of_a_dead_route_may_be_overdue_together() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        let small = |name: &str| crate::client::put(name, vec![("f0".into(), 800)], 100);
+        let uploader = world.add_client("ada", small("reads"));
+        assert_eq!(world.refusal(uploader), None);
+        let download = || Request::Dataset("reads".into());
+        for request in [download(), download(), small("more"), small("yet-more")] {
+            let node = world.add(Node::client("ada", "laptop", Client::new([request])));
+            world.block_permanently(node, 0..WORKERS);
+            world.start(node);
+        }
+        world.run(ms(60_000), |_| false);
+        let client = world.submit("ada", 0);
+        world.commits_within(ms(30_000), client, &format!("seed {seed}"));
+    }
+}

@@ -39,6 +39,8 @@ fn a_decimal_comma_makes_no_list_of_groups_and_figures_of_uncounted_regions_are_
     let fetch = "fetch 1 --no-samples --groups groups --overwrite -o out";
     sandbox.write("groups", "sample;group\nann;1\nbea;1,5\n");
     sandbox.fails(fetch, "line 3: 1,5 may be one number");
+    sandbox.write("groups", "#sample group batch\nann           b1\nbea           b2\n");
+    sandbox.fails(fetch, "line 2: it has fewer cells");
     sandbox.write("groups", "sample;group\nann;a1\nbea;a1,a5\n");
     sandbox.ok(fetch);
     sandbox.fails("fetch 1 --sample-stats --regions c:1-500,c:600-700 -o stats", "not counted");

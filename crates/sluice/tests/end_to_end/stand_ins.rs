@@ -55,7 +55,9 @@ fn a_stand_in_is_not_counted_for_a_file_that_has_been_rewritten() {
     sandbox.ok("data adopt reads reads");
     sandbox.shell("sed -i '$d' root-1/reads/a.sam");
     until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    count(&sandbox, "--reuse none");
     sandbox.shell("sed -i '$d' root-2/reads/a.sam");
+    sandbox.fails("run wordcount -o words data:reads", "a.sam has changed");
     sandbox.fails(&format!("run {VARIANTS} --reuse none -o check data:reads"), "a.sam has changed");
 }
 

@@ -399,6 +399,8 @@ fn a_withdrawal_that_a_restore_repeats_destroys_no_newer_output() {
         until_only_current_files_are_held(&sandbox);
     };
     restore_older();
+    add(&sandbox, "Bea");
+    sandbox.ok("data withdraw cohort Bea");
     wipe_and_restore(&sandbox, "newer");
     until_at_rest(&sandbox, 3);
     kept.reads_back(&sandbox);
@@ -460,4 +462,23 @@ fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
         assert!(!is_missed, "the relatives' pileups are lost");
         status["state"] == "committed"
     });
+}
+
+#[test]
+fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    let groups = format!("@RG\tID:h\tSM:{HER}\n");
+    write_reads(&sandbox, "cohort/lane.sam", &groups, &[(77, "G", "\tRG:Z:h")]);
+    found(&sandbox, &["Ada"]);
+    stored_night(&sandbox);
+    add(&sandbox, HER);
+    sandbox.ok("data drop cohort lane.sam");
+    expire_all_outputs(&sandbox);
+    sandbox.ok("admin keep-outputs 1h");
+    sandbox.write("sheet", format!("file,sample\nAda.sam,Ada\n{HER}.sam,Ann\n"));
+    let changes = "--sample-sheet sheet --deliver changes --since none";
+    sandbox.ok(&format!("run {VARIANTS} {changes} -o renamed data:cohort"));
+    assert!(files_with(&sandbox, "?", "lane.sam").contains("trash"));
+    sandbox.ok("data withdraw cohort Ann --outputs");
+    until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
 }

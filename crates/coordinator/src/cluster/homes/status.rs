@@ -50,6 +50,7 @@ impl StoreSurvey {
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
         let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
+        let with_forgotten = store.batches_of(store.forgotten()).flat_map(|batch| &batch.blobs);
         let wanted_copies = Copies::kept_on(cluster.store_copies(), machines);
         let fewest = self.of(cluster, store.id).values().map(|(copies, _)| *copies).min();
         StoreStatus {
@@ -65,7 +66,7 @@ impl StoreSurvey {
             // Only the jobs know these two.
             erasure_waits_for: None,
             is_merge_due: false,
-            set_aside_blobs: set_aside.count() as u64,
+            set_aside_blobs: (set_aside.count() + with_forgotten.count()) as u64,
             workers_to_catch_up: down.cloned().collect(),
             batches: store.batches().len() as u64,
             bytes: cluster.homes.stores[&store.id].bytes,

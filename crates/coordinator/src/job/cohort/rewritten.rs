@@ -23,6 +23,7 @@ pub(super) struct RewriteCheck {
     holders: BTreeMap<NodeId, Holder>,
     /// The names of the adopted files that no holder has said to have.
     unfound: BTreeSet<String>,
+    rewritten: Vec<(NodeId, String)>,
     /// The carved members that it asks about, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
@@ -56,6 +57,10 @@ impl RewriteCheck {
                     let names = holder.asked.take().into_iter().flat_map(|(_, names)| names);
                     for (file, finding) in names.zip(findings) {
                         match finding {
+                            // A job that reads the file may take any copy that is unchanged.
+                            Finding::Rewritten(true) if stored.is_none() => {
+                                self.rewritten.push((worker, file))
+                            }
                             Finding::Rewritten(true) => {
                                 return Err(refusal(cluster, job, worker, &file));
                             }
@@ -80,7 +85,11 @@ impl RewriteCheck {
             !self.met.contains(worker) && cluster.now() < *until
         };
         let must_wait = !self.carved.is_empty() && self.awaited.iter().any(may_answer);
-        Ok(self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait)
+        let is_done = self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait;
+        match self.rewritten.iter().find(|(_, file)| is_done && self.unfound.contains(file)) {
+            Some((worker, file)) => Err(refusal(cluster, job, *worker, file)),
+            None => Ok(is_done),
+        }
     }
 
     /// Whether some holder that is up has each of the files.

@@ -38,7 +38,7 @@ if [[ -e /sluice/dash ]]; then
         # A broken substitution in its place is a syntax error, unless that place is quoted.
         while [[ $__rest =~ $__sluice_expansions ]]; do
             __form=$BASH_REMATCH __head+=${__rest%%"$__form"*} __rest=${__form:1}${__rest#*"$__form"}
-            [[ $__head == *\\ ]] || /sluice/dash -nc "$__head\$(;)\$$__rest" || __sluice_refuse "$BASH_COMMAND"
+            [[ $__head == *[\\$] ]] || /sluice/dash -nc "$__head\$(;)\$$__rest" || __sluice_refuse "$BASH_COMMAND"
             __head+=\$
         done
     }
