@@ -521,9 +521,8 @@ impl MetaState {
             Change::Edit(edit) => &edit.added.files,
             _ => return,
         };
-        if let Some((_, Block { blob, .. })) = blocks(files).next() {
-            self.uploads.retain(|it| !(it.first.0..it.first.0 + it.blocks).contains(&blob.0));
-        }
+        let blobs = BTreeSet::from_iter(blocks(files).map(|(_, Block { blob, .. })| blob.0));
+        self.uploads.retain(|it| blobs.range(it.first.0..it.first.0 + it.blocks).next().is_none());
     }
 
     fn apply_if_allowed(&mut self, change: &Change) {

@@ -211,7 +211,10 @@ impl MetaState {
                 Fact::InRack { worker, place: None } => {
                     self.places.entry(worker).and_modify(|place| place.rack = None);
                 }
-                Fact::Delivery { job, .. } => self.note_begun(job),
+                Fact::Delivery { job, .. } => {
+                    self.stores.values_mut().for_each(|store| store.spare_for_lost_history());
+                    self.note_begun(job)
+                }
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }

@@ -460,6 +460,7 @@ impl MetaState {
             consent: Some(ConsentChange { state, withdrawn, readmitted, taken, no_sheet_until }),
         };
         if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
+            self.reprieve_recalled(name);
             self.edit_with_receipt(&edit);
             self.reprieve_recalled(name);
         } else if let Some(entry) = self.datasets.get_mut(name) {

@@ -86,7 +86,7 @@ fn first_steps(text: &str) -> Vec<&str> {
 fn each_layer_of_the_coordinator_uses_only_those_below_it() {
     Layers::check(
         "coordinator",
-        "tuning settings spare_time strategy cluster transfers data job leader",
+        "tuning lobby settings spare_time strategy cluster transfers data job leader",
     );
 }
 

@@ -84,6 +84,13 @@ impl Store {
         self.erasures.spared.insert(member, key);
     }
 
+    /// Notes that a history is lost for certain. Its outputs may need what this one has begun, or is about to let go of.
+    pub(crate) fn spare_for_lost_history(&mut self) {
+        self.traces.outlive_nights();
+        let leaving = self.held.difference(self.current()).union(&self.never_added());
+        self.erasures.in_backups = self.erasures.in_backups.union(&leaving);
+    }
+
     /// The spared members who have been in no batch of this history.
     fn never_added(&self) -> Members {
         Members::from_iter(self.erasures.spared.keys().copied()).difference(&self.used)
@@ -223,11 +230,11 @@ impl MetaState {
         }
     }
 
-    /// Follows a withdrawal that is made again because the log has lost it. Those who are in no output here would be
+    /// Comes before and after a withdrawal that is made again because the log has lost it. Those who are in no output here would be
     /// erased at once, though they may be in one of the lost history that nobody has removed.
     pub(crate) fn reprieve_recalled(&mut self, name: &str) {
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
-            let leaving = store.without_kept(&store.held);
+            let leaving = store.without_kept(&store.held).union(&store.never_added());
             let Erasures { reprieved, in_backups, .. } = &mut store.erasures;
             (*reprieved, *in_backups) = (reprieved.union(&leaving), in_backups.union(&leaving));
         }
@@ -267,10 +274,8 @@ impl MetaState {
             else {
                 continue;
             };
-            store.traces.outlive_nights();
             store.follow_withdrawals(entry);
-            let leaving = store.held.difference(store.current()).union(&store.never_added());
-            store.erasures.in_backups = store.erasures.in_backups.union(&leaving);
+            store.spare_for_lost_history();
             store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
             let mut withdrawals = entry.withdrawals.current.values();
             if reader.is_some_and(|job| withdrawals.all(|withdrawal| withdrawal.last_job < job)) {

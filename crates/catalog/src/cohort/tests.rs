@@ -6,8 +6,8 @@ use crate::{Change, DatasetEdit, Ending, MetaState, output_name};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sluice_protocol::{
-    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, Input,
-    JobId, JobSpec, JobState, Location, Members, Program,
+    BasePart, BlobId, CohortSpec, CohortUse, ContentHash, Copies, DataFile, Dataset, Edit, Fact,
+    Input, JobId, JobSpec, JobState, Location, Members, Memo, Program,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -382,6 +382,21 @@ fn restored(backup: MetaState) -> MetaState {
     meta
 }
 
+/// A cold start, after which a worker tells that job 2 has been delivered.
+fn rolled_back(mut meta: MetaState) -> MetaState {
+    meta.apply(&COLD_START);
+    let fact = Fact::Delivery { user: String::new(), dataset: NAME.into(), job: JobId(2) };
+    meta.apply(&Change::Recall(vec![Memo { id: (0, 1), fact }]));
+    meta
+}
+
+#[test]
+fn what_a_rolled_back_night_has_made_outlasts_its_failure() {
+    let mut meta = rolled_back(in_mid_night(|_| Source::Night(JobId(2))));
+    meta.apply(&end(JobId(2), Ending::Failed("you may have its changes".into())));
+    assert!(!is_unlinked(&meta));
+}
+
 fn is_unlinked(meta: &MetaState) -> bool {
     meta.is_withdrawn_scratch(BlobId(10)) || meta.was_removed(BlobId(10))
 }
@@ -431,9 +446,13 @@ fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_fil
     assert!(is_unlinked(&without_it(begun.clone())));
     assert!(!is_unlinked(&without_it(restored(begun.clone()))));
 
-    let mut rolled_back = begun;
-    rolled_back.apply(&COLD_START);
-    let mut meta = without_it(rolled_back);
+    let mut meta = without_it(rolled_back(begun.clone()));
+    meta.apply(&end(JobId(2), Ending::Cancelled));
+    assert!(!is_unlinked(&meta));
+
+    let mut restarted = begun;
+    restarted.apply(&COLD_START);
+    let mut meta = without_it(restarted);
     assert!(!is_unlinked(&meta));
     meta.apply(&end(JobId(2), Ending::Cancelled));
     assert!(is_unlinked(&meta));

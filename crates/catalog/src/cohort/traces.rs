@@ -133,7 +133,7 @@ impl Traces {
 
     /// Lets the runs that are in doubt stay though their nights fail.
     pub fn outlive_nights(&mut self) {
-        for Trace { state, .. } in self.runs.values_mut() {
+        for Trace { state, .. } in self.runs.values_mut().filter(|it| it.number < self.in_doubt) {
             if let State::Uncommitted(sources) = state {
                 sources.retain(|source| !matches!(source, Source::Night(_)));
             }

@@ -270,6 +270,7 @@ g() { cat absent | (cat; echo more) & wait; }; g
 cat absent | while read -r n; do if true; then echo $n; fi; done | (cat) & wait; echo end
 n=f; cat $n | wc -l; n=absent; cat $n | wc -l & wait"#;
     check(lines, &[IN_SH[0], IN_BASH[1]], has_failed);
+    check("perl -e 'close STDOUT; sleep 1; exit 3' & echo end", &IN_BASH[..1], has_failed);
     check("perl -e 'sleep 1; exit 3' | sort & echo end", &[IN_SH[0], IN_BASH[0]], has_failed);
 }
 

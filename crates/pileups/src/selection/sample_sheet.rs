@@ -202,7 +202,9 @@ fn names_nobody(cell: &str) -> bool {
 
 /// Whether it is like `2.04512E+11`, which many barcodes become.
 fn is_rounded(cell: &str) -> bool {
-    cell.to_ascii_uppercase().contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok()
+    cell.contains(['E', 'e'])
+        && cell.contains(['+', '.', ','])
+        && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
 /// A path without `.` and doubled slashes.

@@ -304,3 +304,22 @@ fn tries_in_both_directions_of_a_dead_route_may_be_overdue_together() {
         world.commits_within(ms(30_000), client, &format!("seed {seed}"));
     }
 }
+
+#[test]
+#[should_panic = "the upload insists on a dead route"]
+fn an_upload_ends_though_racks_are_cut_and_the_client_misses_a_worker() {
+    for seed in 0..20 {
+        let mut world = cluster(seed);
+        for node in 0..WORKERS {
+            world.restart(node, ms(100));
+            world.worker(node).rack = Some(format!("r{}", node.min(2) / 2));
+        }
+        world.run(ms(10_000), |_| false);
+        world.cut_for_good(WORKERS, |a, b| (a < 2) != (b < 2));
+        let uploader = world.add(Node::client("ada", "laptop", Client::new([put("reads")])));
+        world.block_permanently(uploader, 0..1);
+        world.start(uploader);
+        let is_done = world.answers_within(ms(120_000), &[uploader]);
+        assert!(is_done && world.refusal(uploader).is_none(), "the upload insists on a dead route");
+    }
+}
