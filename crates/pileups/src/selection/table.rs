@@ -284,6 +284,12 @@ impl Shape<'_> {
                 let why = format!("two columns have the title {:?}; rename one", cells[at]);
                 return Err((line.number, why));
             }
+            let is_plain = places.iter().zip(0..).all(|(place, own)| *place == Some(own));
+            let fits_no_row = top.iter().all(|row| row.cells().len() != cells.len());
+            if separator == ' ' && fits_no_row && !self.has_samples && !is_plain {
+                let why = "this may be titles or a comment; use tabs, or put a space after the #";
+                return Err((line.number, why.into()));
+            }
             let cells = cells.into_iter().map(String::from).collect();
             return Ok(Some(Titles { line: line.number, cells, places, separator }));
         }

@@ -82,4 +82,6 @@ fn a_comment_above_a_plain_table_changes_nothing() {
     ] {
         assert!(count(option, &format!("{comment}\n{rows}")) == count(option, rows), "{comment}");
     }
+    sandbox.write("table", "#chr start and end of each exon\nc 0 9000 12\n");
+    sandbox.fails(&format!("run {VARIANTS} --regions table cohort/*.sam"), "titles or a comment");
 }
