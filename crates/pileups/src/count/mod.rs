@@ -39,10 +39,6 @@ use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Range;
 
-/// A read may begin a little past its contig's end, as on a circular one. One that begins farther out shows that
-/// the header gives the reads other contigs than they were aligned to.
-const MAX_BASES_PAST_THE_END: u64 = 250;
-
 /// Whether a read was counted, or why not.
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
@@ -230,7 +226,7 @@ impl<'a> Counter<'a> {
                         )?;
                     }
                     Outcome::Counted
-                } else if u64::from(position) - listed.length < MAX_BASES_PAST_THE_END {
+                } else if !listed.is_far_past_the_end(position.into()) {
                     Outcome::PastTheEnd
                 } else {
                     return Err(bad(format!(
@@ -339,7 +335,7 @@ impl<'a> Counter<'a> {
 
     /// Reads outside the regions are left out of the report too, which an index then does not
     /// change. Those on a contig that the reference lacks stay in, or a misspelt contig would give
-    /// no rows and no error.
+    /// no rows and no error. So do those that show the header to be wrong.
     #[inline(always)]
     pub fn is_in_regions(&self, read: &Read<'_>, span: u64) -> bool {
         let Some(regions) = &self.options.regions else { return true };
@@ -359,6 +355,14 @@ impl<'a> Counter<'a> {
             self.next_region.set(next);
         }
         next.start < u64::from(position) + span
+            || self.header.contigs[contig as usize].is_far_past_the_end(position.into())
+                && self.passes_filters(read)
+    }
+
+    fn passes_filters(&self, read: &Read<'_>) -> bool {
+        let options = &self.options.pileup;
+        let outcome = Outcome::by_filters(read, options.exclude_flags, options.min_mapq);
+        outcome == Outcome::Counted && !read.cigar.is_empty()
     }
 
     /// Emits what is still held.

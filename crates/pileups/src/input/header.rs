@@ -47,6 +47,14 @@ impl HeaderContig {
         self.reference_id.get().copied().or_else(|| reference.contig_id(&self.name))
     }
 
+    /// Whether a read that begins here shows that the header gives the reads other contigs than they were
+    /// aligned to. One may begin a little past its contig's end, as on a circular one.
+    #[inline]
+    pub fn is_far_past_the_end(&self, position: u64) -> bool {
+        const MAX_BASES_PAST_THE_END: u64 = 250;
+        position.saturating_sub(self.length) >= MAX_BASES_PAST_THE_END
+    }
+
     /// Whether the header gives an `M5`, which [`HeaderContig::in_reference`] then checks.
     pub fn has_md5(&self) -> bool {
         self.md5.is_some()

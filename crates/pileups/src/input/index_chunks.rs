@@ -9,6 +9,7 @@
 use super::bam::read_header;
 use super::bam_record::{self, FIXED_BYTES, FixedFields};
 use super::bgzf_reader::BgzfReader;
+use super::header::HeaderContig;
 use super::index::{Chunk, Index, Place};
 use super::split_guesser::first_record;
 use super::split_reader::SplitReader;
@@ -173,7 +174,9 @@ fn query_index(
     let mut reader = BgzfReader::new(SplitReader::new(&split));
     let (_, contigs) = read_header(&mut reader).ok()?;
     let (hash, bytes, first) = (ContentHash::of(&index), metadata.len(), reader.position());
-    let claim = format!("the index {hash} finds every read from offset {first} to byte {bytes}");
+    let claim = format!(
+        "the index {hash} finds every read, on its contig, from offset {first} to byte {bytes}"
+    );
     let index = Index::parse(&index, contigs.len())?;
 
     let mut wanted = Vec::new();
@@ -192,7 +195,7 @@ fn query_index(
     let whole = InputSplit::whole("", &file, metadata.len(), workspace);
     let mut reads = Reads { reader: BgzfReader::new(SplitReader::new(&whole)), ..reads };
     reads.reader.read_through(FileChunks::whole(metadata.len()));
-    let mut prove = || reads.prove(&index).is_some();
+    let mut prove = || reads.prove(&index, &contigs).is_some();
     let is_proved = match cache.filter(|_| metadata.len() >= MIN_REMEMBERED_BYTES) {
         Some(cache) => cache.prove_once(&claim, &file.0, prove),
         None => prove(),
@@ -255,7 +258,8 @@ impl Reads<'_> {
     }
 
     /// Reads the whole file. Checks that the index finds each read, and leads only to where reads begin.
-    fn prove(&mut self, index: &Index) -> Option<()> {
+    /// A file with a read far past its contig's end fails too, so that the mappers see that read.
+    fn prove(&mut self, index: &Index, contigs: &[HeaderContig]) -> Option<()> {
         let (mut starts, mut aliases) = (index.starts().into_iter().peekable(), Vec::new());
         self.reader.seek(self.first).ok()?;
         loop {
@@ -272,7 +276,8 @@ impl Reads<'_> {
             let read = self.take()?;
             let span = read.span().ok()?;
             if let Some((contig, start)) = read.place.filter(|_| read.flags & UNMAPPED == 0) {
-                index.finds(offset, (contig, start.into()), span).then_some(())?;
+                let is_astray = contigs[contig as usize].is_far_past_the_end(start.into());
+                (!is_astray && index.finds(offset, (contig, start.into()), span)).then_some(())?;
             }
         }
         // Some writers give a block's end where we give the next one's start.

@@ -45,7 +45,21 @@ fn a_header_with_its_contigs_in_another_order_is_refused() {
         "samtools view -b -o s.bam s.sam; grep ^@ s.sam | tac > header
         samtools reheader header s.bam > swapped.bam",
     );
-    bench.refuses("", &["swapped.bam"], &["swapped.bam", "short has only 1000", "another order"]);
+    bench.write(
+        "sites.vcf",
+        "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n",
+    );
+    bench.shell(r#"tail -1 ref.fa | awk '{ printf "short\t1\t.\t%.1s\t%s\t.\t.\t.\n", $0, /^A/ ? "C" : "A" }' >> sites.vcf"#);
+    for prepare in ["true", "samtools index swapped.bam"] {
+        bench.shell(prepare);
+        for options in
+            ["", "--regions short", "--regions long:1-9", "--sites @sites.vcf --only-sites"]
+        {
+            let words = ["swapped.bam", "short has only 1000", "another order"];
+            bench.refuses(options, &["swapped.bam"], &words);
+            bench.run(options, &["s.bam"]).unwrap();
+        }
+    }
 }
 
 #[test]
