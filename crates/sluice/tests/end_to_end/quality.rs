@@ -246,3 +246,24 @@ fn contamination_is_judged_only_beside_another_person() {
         }
     }
 }
+
+#[test]
+fn a_clean_sample_beside_a_thinner_stranger_is_not_called_contaminated() {
+    let (sandbox, rng) =
+        (Sandbox::with_cluster("--threads 1 --schedulers 1"), &mut StdRng::seed_from_u64(1));
+    write_reference(&sandbox);
+    let [ann, bob, eve] = [false, true, false].map(|is_male| person(is_male, rng));
+    for (name, depth) in [("ann", 11.0), ("deep", 21.0), ("twin", 21.0)] {
+        sequence(&sandbox, (name, 1), &[(&ann, depth)], rng);
+    }
+    sequence(&sandbox, ("thin", 1), &[(&bob, 6.0)], rng);
+    sequence(&sandbox, ("mixed", 1), &[(&ann, 12.0), (&eve, 12.0)], rng);
+    for names in ["ann thin", "deep twin thin", "ann deep twin thin", "ann mixed thin"] {
+        let files = String::from_iter(names.split(' ').map(|name| format!(" cohort/{name}-1.sam")));
+        let job = &sandbox.ok(&format!("run {VARIANTS}{files}"))["job"];
+        let text = sandbox.shell(&format!("sluice fetch {job} --sample-stats 2> said"));
+        for line in table(&text) {
+            assert_eq!(line["FLAGS"].contains("contaminated"), line["SAMPLE"] == "mixed", "{text}");
+        }
+    }
+}

@@ -59,7 +59,7 @@ struct Figures {
 
 impl Figures {
     fn of(
-        SampleSums { on: [autosomes, x, y], other_reads, contrast, mixture, .. }: &SampleSums,
+        SampleSums { on: [autosomes, x, y], other_reads, contrast, mixture, balance, .. }: &SampleSums,
         markers: [u64; 3],
     ) -> Figures {
         let depth = ratio(autosomes.depth, markers[0]).unwrap_or(0.0);
@@ -68,6 +68,9 @@ impl Figures {
         let (x_depth, y_depth) = (relative(x.depth, markers[1]), relative(y.depth, markers[2]));
         let errors = ratio(*other_reads, autosomes.depth).unwrap_or(0.0);
         let (share, evidence) = mixture.estimate(TOLERATED_SHARE + PER_OTHER_READ * errors);
+        // Frequencies that are largely her own feign a large share. A real one also shows in her reads alone.
+        let is_credible = ratio(contrast[1], contrast[0]) >= Some(MIN_CONTRAST)
+            && (share <= LANE_SHARE || balance.favour_two_people());
         let can_tell = markers[1] >= MIN_X_MARKERS && depth * markers[1] as f64 >= MIN_X_READS;
         let has_two_alleles =
             ratio(x.heterozygous, x.called).map(|share| share >= X_HETEROZYGOSITY);
@@ -86,7 +89,7 @@ impl Figures {
             depth,
             missing: ratio(markers[0] - autosomes.called, markers[0]),
             heterozygous: ratio(autosomes.heterozygous, autosomes.called),
-            foreign_reads: (ratio(contrast[1], contrast[0]) >= Some(MIN_CONTRAST)).then_some(share),
+            foreign_reads: is_credible.then_some(share),
             is_contaminated: evidence >= MIN_EVIDENCE,
             x_depth,
             y_depth,
@@ -159,7 +162,7 @@ pub fn table(
         doubts.push("some samples lack so many genotypes (see MISSING) that a duplicate or contamination may be overlooked");
     }
     if figures.iter().any(|hers| hers.heterozygous.is_some() && hers.foreign_reads.is_none()) {
-        doubts.push("contamination cannot be judged where FOREIGN_READS is missing; count such a sample together with unrelated people");
+        doubts.push("contamination cannot be judged where FOREIGN_READS is missing; count such a sample together with more unrelated people");
     }
     let (twins, listed) = (
         twins.unwrap_or_default(),

@@ -20,7 +20,7 @@ const FREQUENCIES: usize = 10;
 /// A cost is a negative natural logarithm, times this.
 const SCALE: f64 = 256.0;
 
-/// The cost of a sample's reads under each of the [`SHARES`].
+/// The cost of a sample's reads under each model of a [`Table`], which are usually the [`SHARES`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Costs(pub [u64; SHARES.len()]);
 
@@ -31,6 +31,12 @@ impl Costs {
         let (share, least) = all.clone().min_by_key(|(_, cost)| *cost).unwrap_or_default();
         let otherwise = all.filter(|(share, _)| *share <= tolerated).map(|(_, cost)| cost).min();
         (share, (otherwise.unwrap_or(least) - least) as f64 / SCALE)
+    }
+
+    /// Whether two people fit better than one, if these costs come from [`Table::of_balance`].
+    pub fn favour_two_people(&self) -> bool {
+        let (one, two) = self.0.split_at(SHARES.len() / 2);
+        two.iter().min() < one.iter().min()
     }
 }
 
@@ -43,10 +49,34 @@ impl Table {
         let bin = ((frequency * FREQUENCIES as f64) as usize).min(FREQUENCIES - 1);
         TABLES[bin].get_or_init(|| {
             let frequency = (bin as f64 + 0.5) / FREQUENCIES as f64;
-            let counts = (0..=MAX_READS as i32)
-                .flat_map(|reads| (0..=reads).map(move |with| (with, reads - with)));
-            Table(counts.map(|(with, without)| costs(frequency, with, without)).collect())
+            let other = 1.0 - frequency;
+            let priors = [other * other, 2.0 * frequency * other, frequency * frequency];
+            Table::new(SHARES.map(|share| (priors, share)))
         })
+    }
+
+    /// The table that knows no frequency. Its first half is for one person, and its second for two. Each half tries
+    /// several shares of heterozygous markers.
+    pub fn of_balance() -> &'static Table {
+        static TABLE: OnceLock<Table> = OnceLock::new();
+        TABLE.get_or_init(|| {
+            Table::new(std::array::from_fn(|model| {
+                let (heterozygous, share) = match model.checked_sub(SHARES.len() / 2) {
+                    None => (0.25 + 0.1 * model as f64, 0.0),
+                    Some(mixed) => ([0.2, 0.35, 0.5, 0.7][mixed / 2], [0.15, 0.4][mixed % 2]),
+                };
+                let homozygous = (1.0 - heterozygous) / 2.0;
+                ([homozygous, heterozygous, homozygous], share)
+            }))
+        })
+    }
+
+    fn new(models: [([f64; 3], f64); SHARES.len()]) -> Table {
+        let counts = (0..=MAX_READS as i32)
+            .flat_map(|reads| (0..=reads).map(move |with| (with, reads - with)));
+        let costs =
+            |(with, without)| models.map(|(priors, share)| cost(priors, share, with, without));
+        Table(counts.map(costs).collect())
     }
 
     /// Adds a marker at which `with` of so many `reads` have the allele.
@@ -60,27 +90,18 @@ impl Table {
     }
 }
 
-fn costs(frequency: f64, with: i32, without: i32) -> [u16; SHARES.len()] {
-    let other = 1.0 - frequency;
-    let genotypes = [
-        (ERROR, other * other),
-        (0.5, 2.0 * frequency * other),
-        (1.0 - ERROR, frequency * frequency),
-    ];
+/// The cost of some counts if this `share` is foreign, and both people have 0, 1 and 2 copies with these chances.
+fn cost(priors: [f64; 3], share: f64, with: i32, without: i32) -> u16 {
+    let genotypes = [(ERROR, priors[0]), (0.5, priors[1]), (1.0 - ERROR, priors[2])];
     let orders: f64 = (1..=with).map(|nth| f64::from(without + nth) / f64::from(nth)).product();
-    SHARES.map(|share| {
-        let mut chance = 0.0;
-        for (own, own_prior) in genotypes {
-            for (foreign, foreign_prior) in genotypes {
-                let mixed = (1.0 - share) * own + share * foreign;
-                chance += own_prior
-                    * foreign_prior
-                    * orders
-                    * mixed.powi(with)
-                    * (1.0 - mixed).powi(without);
-            }
+    let mut chance = 0.0;
+    for (own, own_prior) in genotypes {
+        for (foreign, foreign_prior) in genotypes {
+            let mixed = (1.0 - share) * own + share * foreign;
+            chance +=
+                own_prior * foreign_prior * orders * mixed.powi(with) * (1.0 - mixed).powi(without);
         }
-        let chance = (1.0 - OUTLIERS) * chance + OUTLIERS / f64::from(with + without + 1);
-        (-SCALE * libm::log(chance)).round() as u16
-    })
+    }
+    let chance = (1.0 - OUTLIERS) * chance + OUTLIERS / f64::from(with + without + 1);
+    (-SCALE * libm::log(chance)).round() as u16
 }

@@ -38,6 +38,8 @@ pub struct SampleSums {
     /// of them at which all other samples' reads together give another genotype.
     pub contrast: [u64; 2],
     pub mixture: Costs,
+    /// The same by the balance of her own two alleles alone, without the cohort's frequencies.
+    pub balance: Costs,
     pub fingerprint: Fingerprint,
 }
 
@@ -66,6 +68,7 @@ impl Totals {
             ours.other_reads += theirs.other_reads;
             add(&mut ours.contrast, &theirs.contrast);
             add(&mut ours.mixture.0, &theirs.mixture.0);
+            add(&mut ours.balance.0, &theirs.balance.0);
             ours.fingerprint.append(&theirs.fingerprint);
         }
     }
@@ -97,6 +100,7 @@ impl Totals {
                 sums.other_reads += site.depth.saturating_sub(reads);
                 if copies.is_some() {
                     costs.add(with, reads, &mut sums.mixture);
+                    mixture::Table::of_balance().add(with, reads, &mut sums.balance);
                     let others =
                         copies_in(all_with.saturating_sub(with), all_reads.saturating_sub(reads));
                     let differs = others.is_some() && others != copies;
