@@ -197,7 +197,7 @@ impl Cluster {
             change
         {
             self.adopted.look_soon();
-            if self.is_any_worker_missing() {
+            if self.is_any_worker_missing() || matches!(change, Change::Search(..)) {
                 self.stand_ins.wake();
             }
         }

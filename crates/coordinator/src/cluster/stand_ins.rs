@@ -181,6 +181,12 @@ impl Cluster {
         !self.meta.workers.iter().all(is_up)
     }
 
+    /// Whether a worker on the roster has yet to say if it has copies of a data set's files.
+    fn seeks_copies(&self, entry: &Entry) -> bool {
+        let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
+        awaited.any(|name| self.meta.workers.contains(name))
+    }
+
     /// The stand-ins of which anything is known, be they in use or not.
     fn known_stand_ins(&self) -> impl Iterator<Item = BlobId> {
         self.replicas.stand_ins().chain(self.trashed_from(StandIn::IDS.start))
@@ -289,8 +295,9 @@ impl Cluster {
         // Nothing reads or hashes the files of a failed adoption, so a stand-in for one could never go.
         let usable = self.meta.datasets.values().filter(|entry| entry.failure().is_none());
         for entry in usable.filter(|entry| may_have_adopted_files(entry)) {
-            // A worker that was down at the adoption may have the second copy of any file.
-            let least = if is_any_missing && is_laid_out_in_pairs(entry) { 2 } else { 1 };
+            // A worker that was down or lacked its disk at the adoption may have the second copy of any file.
+            let may_have_more = is_any_missing || self.seeks_copies(entry);
+            let least = if may_have_more && is_laid_out_in_pairs(entry) { 2 } else { 1 };
             let suspects = entry.totals().holders().map(|(holders, _)| holders).filter(|holders| {
                 let workers = holders.iter().filter_map(|name| self.workers.find(name));
                 let sound = workers.filter(|id| self.doubts_no_copy_of(*id));

@@ -257,7 +257,7 @@ impl Adoption {
     }
 
     /// What follows the `change` of an adoption by name: a search for the files that are short of copies, on
-    /// the workers that did not answer.
+    /// the workers that did not answer, or could not vouch for their answers.
     pub fn search_after(&self, cluster: &mut Cluster, change: &Change) -> Option<Change> {
         let files = match change {
             _ if self.options.only.is_empty() => return None,
@@ -266,7 +266,8 @@ impl Adoption {
             _ => return None,
         };
         let is_absent = |name: &&String| {
-            !self.has_answered(cluster, name) && !self.options.roll_call.excused().contains(*name)
+            (!self.has_answered(cluster, name) || self.unmounted.contains_key(*name))
+                && !self.options.roll_call.excused().contains(*name)
         };
         let absent = BTreeSet::from_iter(cluster.meta().workers.iter().filter(is_absent).cloned());
         let is_short = |file: &&DataFile| {

@@ -1,7 +1,7 @@
-//! Asks each worker that was down during an adoption for [its copies](sluice_catalog::CopySearch) of those files.
+//! Asks each worker that was down or lacked its disk during an adoption for [its copies](sluice_catalog::CopySearch) of those files.
 //!
 //! A worker answers one search at a time. Its disk may be mounted only after it has joined, so an answer that it
-//! cannot vouch for is asked for again, a few times. A new leader just asks anew.
+//! cannot vouch for is asked for again, until it can. A new leader just asks anew.
 
 use crate::cluster::Cluster;
 use crate::tuning::LIST_AGAIN_AFTER;
@@ -11,7 +11,7 @@ use sluice_protocol::{AdoptOptions, FoundFile, FromLeader, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The pause doubles each time, so these take about a quarter of an hour.
+/// The pause doubles each time, so these take about a quarter of an hour. Then a listing that fails is given up.
 const MAX_REPEATS: u32 = 9;
 
 #[derive(Default)]
@@ -97,9 +97,9 @@ impl CopySearches {
         let Some(Question { dataset, search, is_unmounted, .. }) = question else { return };
         let found = listing.clone().unwrap_or_default();
         let repeats = self.doubts.remove(&(id, search)).map_or(0, |(repeats, _)| repeats);
-        if found.is_empty() && (is_unmounted || listing.is_err()) && repeats < MAX_REPEATS {
+        if found.is_empty() && (is_unmounted || listing.is_err() && repeats < MAX_REPEATS) {
             let ask_at = cluster.now() + LIST_AGAIN_AFTER * (1 << repeats);
-            self.doubts.insert((id, search), (repeats + 1, ask_at));
+            self.doubts.insert((id, search), (MAX_REPEATS.min(repeats + 1), ask_at));
             return;
         }
         let step =
