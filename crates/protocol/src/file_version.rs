@@ -157,6 +157,8 @@ pub enum Finding {
     Undeclared(bool),
     /// Other content lies there, or the same. If no file does, the question has failed.
     Rewritten(bool),
+    /// An empty file lies there in its place.
+    Emptied,
     /// The blob is this one of a merged batch, or is something else.
     Batch(Option<Box<crate::LabelledBlob>>),
     /// The worker cannot tell, for this reason.
@@ -179,12 +181,21 @@ pub struct AdoptedCopy {
 /// What a worker has found of an [`AdoptedCopy`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CopyState {
-    /// It is gone, has changed or is in doubt.
+    /// It cannot be opened, has changed or is in doubt.
     Unsound,
     /// Nothing speaks against it. But rot moves no time, and shows only when a file is read.
     Unchanged,
     /// All of it has been read for the drain that relies on it, and it is sound.
     Read,
+    /// It is gone from a folder that is still in use, so it will not be back with a disk.
+    Deleted,
+}
+
+impl CopyState {
+    /// Whether nothing speaks against the copy.
+    pub fn is_sound(self) -> bool {
+        matches!(self, CopyState::Unchanged | CopyState::Read)
+    }
 }
 
 /// The file that one machine has at a path.

@@ -54,7 +54,10 @@ impl Cluster {
             || rewritten.iter().any(|(name, ..)| name == own)
         {
             return false;
-        } else if file.adopted_copies().all(|(name, _)| name != own) {
+        } else if file
+            .adopted_copies()
+            .all(|copy| copy.0 != *own || self.has_deleted_copy(worker, file, copy))
+        {
             return true;
         }
         let mut machines = self.sure_adopters(file).map(|id| self.workers[id].machine.as_str());

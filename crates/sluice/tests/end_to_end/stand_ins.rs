@@ -268,3 +268,45 @@ fn a_holder_that_was_down_at_an_adoption_by_name_adds_its_equal_copies_when_it_r
     count(&sandbox, "");
     sandbox.ok("data rm reads");
 }
+
+#[test]
+fn a_file_that_is_added_while_a_holder_lacks_its_disk_gets_a_stand_in_and_then_its_copy() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    (1..=2).for_each(|worker| sandbox.write(&format!("root-{worker}/reads/notes"), "notes"));
+    sandbox.ok("data adopt reads reads notes");
+    sandbox.shell("mv root-1 away");
+    sandbox.ok("data add reads --adopt reads a.sam");
+    until("it has a stand-in", || !in_use(&sandbox).is_empty());
+    sandbox.shell("mv away root-1");
+    until("its copy counts", || copies_and_stand_ins(&sandbox) == [2, 0]);
+}
+
+#[test]
+fn an_emptied_copy_fails_a_night_only_if_the_file_has_no_other() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    write_reads(&sandbox, "reads/b.sam", "@RG\tID:g\tSM:b\n", &[(1200, "C", "\tRG:Z:g")]);
+    sandbox.shell("cp reads/b.sam root-2/reads; cp reads/b.sam root-3/reads");
+    sandbox.ok("data adopt reads reads");
+    let night = format!("run {VARIANTS} --overwrite --deliver changes -o changes data:reads");
+    sandbox.ok(&night);
+    sandbox.write("root-1/reads/a.sam", "");
+    sandbox.ok(&night);
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    sandbox.write("root-2/reads/a.sam", "");
+    count(&sandbox, "");
+    sandbox.shell("truncate --size 0 root-[23]/reads/b.sam");
+    sandbox.fails(&night, "b.sam has changed");
+}
+
+#[test]
+fn a_drain_waits_for_a_disk_that_is_away_but_not_for_an_archived_file() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    sandbox.ok("data adopt reads reads");
+    sandbox.shell("rm root-2/reads/a.sam; mv root-1/reads away; mkdir root-1/reads");
+    sandbox.ok("admin drain worker-1");
+    until("both copies are missed", || copies_and_stand_ins(&sandbox)[0] == 0);
+    let is_drained = || sandbox.nodes().workers.iter().any(|worker| worker.drained);
+    assert!(!is_drained());
+    sandbox.shell("mv away/old.bai root-1/reads");
+    until("it is drained", is_drained);
+}

@@ -6,12 +6,14 @@ use crate::input::{look, set_aside, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    AdoptedCopy, ContentHash, CopyState, Examination, FileId, Finding, Question, Sighting, Stamp,
-    ToLeader,
+    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, Question, Sighting,
+    Stamp, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -53,6 +55,7 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             report();
         }
     };
+    let mut folders_in_use = BTreeMap::new();
     for question in examination.questions.iter().cloned() {
         report_if_due();
         let finding = match question {
@@ -71,20 +74,28 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 unproved::report_hash(worker, &copy, &|_| report_if_due()).map(|()| Finding::Proof)
             }
             Question::Soundness(copy) => {
-                let (state, needs_reading) = look::judge(worker, &copy);
-                if state != CopyState::Unsound {
+                let (mut state, needs_reading) = look::judge(worker, &copy);
+                if state.is_sound() {
                     watch::add(&copy.listed.path);
+                } else if is_deleted(worker, &copy.listed.path, &mut folders_in_use) {
+                    state = CopyState::Deleted;
                 }
                 doubted.extend(needs_reading.then_some(copy));
                 Ok(Finding::Soundness(state))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
             Question::Rewritten(copy, link) => {
-                let differs =
-                    |path: &str| is_rewritten(worker, &copy, path.as_ref(), &report_if_due);
-                match link.as_deref().map(differs) {
-                    Some(Ok(true)) => Ok(Finding::Rewritten(true)),
-                    _ => differs(&copy.listed.path).map(Finding::Rewritten),
+                let compare = |path: &str| match std::fs::metadata(path) {
+                    Ok(now) if now.is_file() && now.len() == 0 && copy.bytes > 0 => {
+                        Ok(Finding::Emptied)
+                    }
+                    _ => is_rewritten(worker, &copy, path.as_ref(), &report_if_due)
+                        .map(Finding::Rewritten),
+                };
+                match (link.as_deref().map(compare), compare(&copy.listed.path)) {
+                    (_, own @ Ok(Finding::Rewritten(true))) => own,
+                    (Some(linked @ Ok(Finding::Rewritten(true) | Finding::Emptied)), _) => linked,
+                    (_, own) => own,
                 }
             }
             Question::Undeclared(name, copy) => {
@@ -104,6 +115,21 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
     let (file, metadata) = open_regular(host, path.as_ref())?;
     let (stamp, id) = (Stamp::of(&metadata), FileId::of(Some(worker.machine), &metadata));
     Ok(Sighting { bytes: metadata.len(), stamp, id, local_disk: local_disk(&file) })
+}
+
+/// Whether a copy has been deleted. The mounts are looked at only once for each folder.
+fn is_deleted(worker: &Worker, file: &str, folders_in_use: &mut BTreeMap<PathBuf, bool>) -> bool {
+    let path = Path::new(file);
+    let is_missing = path.symlink_metadata().is_err_and(|why| why.kind() == ErrorKind::NotFound);
+    let is_in_use = || {
+        open_regular(&worker.host, path).is_err_and(|failure| {
+            matches!(
+                worker.mounts.tell_if_deleted(&worker.host, file, failure),
+                Failure::Deleted(_)
+            )
+        })
+    };
+    is_missing && *folders_in_use.entry(path.with_file_name("")).or_insert_with(is_in_use)
 }
 
 fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn()) -> Result<bool> {

@@ -3,6 +3,7 @@
 //! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
 //! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
 //! every holder that is up is [asked](Question::Rewritten), and the night fails if any has found such a file.
+//! An emptied copy is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
 //! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
 
 use crate::cluster::Cluster;
@@ -24,6 +25,8 @@ pub(super) struct RewriteCheck {
     /// The names of the adopted files that no holder has said to have.
     unfound: BTreeSet<String>,
     rewritten: Vec<(NodeId, String)>,
+    /// The names of the files that have stand-ins.
+    with_stand_ins: BTreeSet<String>,
     /// The carved members that it asks about, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
@@ -67,6 +70,9 @@ impl RewriteCheck {
                             Finding::Rewritten(false) => {
                                 self.unfound.remove(&file);
                                 self.carved_with_files.extend(self.carved.remove(&file))
+                            }
+                            Finding::Emptied if !self.with_stand_ins.contains(&file) => {
+                                self.rewritten.push((worker, file))
                             }
                             _ => {}
                         }
@@ -126,6 +132,8 @@ impl RewriteCheck {
         for file in files {
             let is_sought = is_first && file.adopted_copies().next().is_some();
             self.unfound.extend(is_sought.then(|| file.name.clone()));
+            self.with_stand_ins
+                .extend(cluster.stand_in_holders(file).first().map(|_| file.name.clone()));
             let carved = stored.and_then(|(store, _)| {
                 store.member_of(file).filter(|member| store.carved().contains(*member))
             });
