@@ -21,7 +21,7 @@ also needs no state across a change of leader, and makes a repeat of the command
 |---|---|---|
 | A change of leader, or a cold start with all workers | no wait | no wait |
 | A cold start with at least half of the workers | 4 s | 4 s |
-| A cold start with fewer | 4 s | Nothing is served until half are back, or an operator has drained enough of the others. |
+| A cold start with fewer | 4 s | Nothing is served until half are back, or an operator has drained [all the others](bugs/draining-a-lost-worker-undoes-a-revocation.md). |
 | The same without credentials | Only jobs over data sets waited. | Downloads, questions and withdrawals wait too. |
 | A withdrawal with most workers up | one commit | also one sync on most workers, and a tick of the leader |
 | A withdrawal with half or fewer | status 0 | It is in force, but the command ends with status 4 after `--timeout`. |

@@ -36,6 +36,7 @@ mod sheets;
 mod stand_ins;
 mod topics;
 pub mod withdrawals;
+mod witnesses;
 
 pub use bases::Provenance;
 pub use edits::DatasetEdit;
@@ -560,7 +561,8 @@ impl MetaState {
                 if let Ending::Committed(_) = ending {
                     self.note_fill(*job);
                 }
-                self.end(*job, ending, report, *unix_ms, provenance)
+                self.end(*job, ending, report, *unix_ms, provenance);
+                self.note_ended_path_readers()
             }
             Change::Add { dataset, owner, token, absences } => {
                 let origin = Origin::Client { token: token.clone() };
@@ -593,7 +595,8 @@ impl MetaState {
             Change::NumberSkipped => self.skip_a_number(),
             Change::RightsChecked(()) => {
                 self.repeat_lost_withdrawals(change);
-                (self.memos.doubt, self.memos.waiting) = Default::default()
+                self.note_ended_path_readers();
+                (self.memos.doubt, self.memos.waiting, self.memos.witnesses) = Default::default()
             }
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
@@ -612,6 +615,7 @@ impl MetaState {
                 // A cluster that is only being founded has no offset, and nothing to forget.
                 if *id_offset != 0 {
                     self.memos.doubt.get_or_insert(Doubt::ColdStart);
+                    self.call_witnesses();
                 }
                 self.seen_draining.values_mut().for_each(|it| it.has_nothing_aside = false);
             }
@@ -647,6 +651,7 @@ impl MetaState {
                     true => self.draining.insert(worker.clone()),
                     false => self.draining.remove(worker),
                 };
+                self.note_drained_witness(worker, *is_draining);
                 self.seen_draining.retain(|name, _| self.draining.contains(name));
             }
         }
@@ -971,6 +976,7 @@ impl MetaState {
         // The large fields are no longer needed, and dropping the inputs lets them be removed.
         let spec = Arc::make_mut(&mut record.spec);
         (spec.bound_hints, spec.program.folders, spec.cohort) = Default::default();
+        spec.program.submitter = None;
         let inputs = std::mem::take(&mut spec.inputs);
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };

@@ -13,7 +13,9 @@
 
 use super::{Change, MetaState, Place};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{Credential, Fact, Memo, Revocation, RevokedHolder, Right, Role, Sharing};
+use sluice_protocol::{
+    Credential, Fact, Input, JobId, Memo, Revocation, RevokedHolder, Right, Role, Sharing,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,11 @@ pub struct Memos {
     /// worker that was away may know of a withdrawal, and not that it was undone.
     #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
     pub(super) waiting: Vec<Memo>,
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
+    pub(super) witnesses: crate::witnesses::Witnesses,
+    /// The jobs over files' paths that were unfinished when a label was withdrawn.
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
+    pub(super) path_readers: BTreeSet<JobId>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.
@@ -166,11 +173,33 @@ impl MetaState {
     pub(super) fn remember(&mut self, facts: impl IntoIterator<Item = Fact>) {
         // Version 4 numbered nothing.
         if !self.replays(4) {
+            let facts = Vec::from_iter(facts);
+            self.note_path_readers(&facts);
             let Memos { seen, latest, .. } = &mut self.memos;
             latest.extend(
                 facts.into_iter().map(|fact| Memo { id: seen.next_id(self.id_offset), fact }),
             );
             Memo::trim(latest);
+        }
+    }
+
+    /// Notes the jobs that may yet keep pileups of a label that these facts withdraw.
+    fn note_path_readers<'a>(&mut self, facts: impl IntoIterator<Item = &'a Fact>) {
+        let withdraws = |fact: &Fact| matches!(fact, Fact::Consent { files: Some(_), .. });
+        if !self.replays(6) && facts.into_iter().any(withdraws) {
+            // A job that has ended has no inputs.
+            let is_path = |input: &Input| matches!(input, Input::File(_));
+            let readers = self.jobs.iter().filter(|(_, job)| job.spec.inputs.iter().any(is_path));
+            self.memos.path_readers.extend(readers.map(|(job, _)| *job));
+        }
+    }
+
+    pub(super) fn note_ended_path_readers(&mut self) {
+        let before = self.memos.path_readers.len();
+        let runs = |job: &JobId| self.jobs.get(job).is_some_and(|record| record.end.is_none());
+        self.memos.path_readers.retain(runs);
+        if self.memos.path_readers.len() < before {
+            self.remember([Fact::PathsRead]);
         }
     }
 
@@ -200,7 +229,9 @@ impl MetaState {
     }
 
     pub(super) fn recall(&mut self, held: &[Memo]) {
-        for memo in self.memos.forgotten(held) {
+        let forgotten = self.memos.forgotten(held);
+        self.note_path_readers(forgotten.iter().map(|memo| &memo.fact));
+        for memo in forgotten {
             match memo.fact.clone() {
                 Fact::Withdrawn(right) => self.withdraw_again(right),
                 Fact::OnRoster(worker) => self.workers.recall(&worker),
@@ -218,7 +249,10 @@ impl MetaState {
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }
-                Fact::Consent { .. } | Fact::Sheet { .. } | Fact::StandInAgain => {}
+                Fact::Consent { .. }
+                | Fact::Sheet { .. }
+                | Fact::StandInAgain
+                | Fact::PathsRead => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();
             *highest = memo.id.1.max(*highest);

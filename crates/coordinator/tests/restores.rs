@@ -287,6 +287,87 @@ fn a_rollback_does_not_forget_a_worker_that_joined_while_the_others_were_down() 
     assert!(misses_old_after_a_rollback(&[], lost, 2), "its files are left out");
 }
 
+fn leading(term: Term, meta: MetaState) -> Leader {
+    let (settings, policies, seed, now) = Default::default();
+    Leader::new(LeaderInit { term, meta, settings, policies, seed, now, unix_ms: 0 })
+}
+
+fn roster(workers: &[&str]) -> MetaState {
+    let mut meta = MetaState::default();
+    meta.apply(&Change::Found(1));
+    workers.iter().for_each(|&name| meta.apply(&Change::RegisterWorker(name.into())));
+    meta
+}
+
+fn restarted(mut meta: MetaState, term: Term) -> MetaState {
+    meta.apply(&meta.next_step_to_serve(term, term, None, &mut rand::rng()).unwrap());
+    meta
+}
+
+fn drained(mut meta: MetaState, workers: &[&str]) -> MetaState {
+    for &name in workers {
+        meta.apply(&Change::Configure(Setting::Drain(name.into(), true)));
+    }
+    meta
+}
+
+/// Whether an analyst is served when only one worker joins, which remembers this epoch.
+fn is_served_with_only(worker: &str, epoch: u64, meta: &MetaState) -> bool {
+    let leader = &mut leading(3, meta.clone());
+    let inventory = Inventory { epochs: vec![epoch], ..Inventory::default() };
+    let worker = hello(worker, worker, Some(inventory));
+    happen(leader, Time(0), Event::Opened(SessionId(0), worker, Role::Worker));
+    (1..=10).any(|seconds| {
+        let now = Time(0) + Duration::from_secs(seconds);
+        let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+        happen(leader, now, Event::Received(SessionId(0), heartbeat));
+        is_served(leader, now, Role::Client, Request::Datasets)
+    })
+}
+
+#[test]
+fn an_empty_worker_tells_nothing_after_a_second_restart_or_rollback_either() {
+    let old = roster(&["a", "b"]);
+    let first = restarted(old.clone(), 2);
+    for second in [&first, &old].map(|meta| restarted(meta.clone(), 3)) {
+        assert!(!is_served_with_only("a", first.id_offset, &second));
+        assert!(is_served_with_only("a", old.id_offset, &second));
+    }
+}
+
+#[test]
+fn draining_a_lost_worker_does_not_end_the_wait_for_another() {
+    let first = drained(restarted(roster(&["stale", "off", "lost"]), 2), &["lost"]);
+    for meta in [restarted(first.clone(), 3), first] {
+        assert!(!is_served_with_only("stale", 0, &meta));
+        assert!(is_served_with_only("stale", 0, &drained(meta, &["off"])));
+    }
+}
+
+#[test]
+fn workers_that_were_all_drained_are_waited_for_until_they_are_drained_again() {
+    let meta = restarted(drained(roster(&["a", "b"]), &["a", "b"]), 2);
+    assert!(!is_served_with_only("new", meta.id_offset, &meta));
+    assert!(is_served_with_only("new", meta.id_offset, &drained(meta, &["a", "b"])));
+}
+
+#[test]
+fn no_withdrawal_is_confirmed_while_all_workers_are_drained_and_down() {
+    let meta = drained(roster(&["w"]), &["w"]);
+    let (leader, operator) = (&mut leading(1, meta), SessionId(9));
+    let confirmation = Command::Send(operator, FromLeader::Reply(1, Ok(Reply::Done)));
+    let mut confirms = |events: [Event; 3]| {
+        events.into_iter().any(|event| happen(leader, Time(0), event).contains(&confirmation))
+    };
+    assert!(!confirms([
+        Event::Opened(operator, hello("root", "desk", None), Role::Operator),
+        Event::Received(operator, ToLeader::Request(1, Request::StoreMemos)),
+        Event::Tick,
+    ]));
+    let stored = Event::Received(SessionId(0), ToLeader::MemosStored(1));
+    assert!(confirms([joining(0, "w"), stored, Event::Tick]));
+}
+
 /// The log knows only the worker `old`. While that is down, two others join and store a revocation.
 #[test]
 #[should_panic = "a confirmed revocation is undone"]

@@ -30,6 +30,9 @@ pub struct Program {
     /// Which labels it counts.
     #[serde(default)]
     pub labels: Arc<crate::LabelRules>,
+    /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
+    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
+    pub submitter: Option<Box<str>>,
 }
 
 impl Program {
@@ -48,6 +51,7 @@ impl Program {
             user: String::new(),
             on_demand: Vec::new(),
             labels: Arc::default(),
+            submitter: None,
         }
     }
 

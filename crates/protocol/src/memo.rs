@@ -76,6 +76,8 @@ pub enum Fact {
     },
     /// A stand-in has been made of content that had been removed before.
     StandInAgain,
+    /// A job over files' paths has ended, which was accepted before a label was withdrawn.
+    PathsRead,
 }
 
 /// A file that had a withdrawn label.

@@ -127,6 +127,7 @@ impl Migrate for Program {
             user: self.user,
             on_demand: self.on_demand,
             labels: Arc::default(),
+            submitter: None,
         }
     }
 }

@@ -22,7 +22,7 @@ impl Withdrawals {
         let restore = seen.contains_key(&RESTORED).then_some(Doubt::Restore);
         seen.retain(|key, _| *key == 0 || (1 << 60..1 << 63).contains(key));
         let doubt = restore.or(is_in_doubt.then_some(Doubt::ColdStart));
-        Memos { seen: memos::Seen(seen), latest: memos(self.latest), doubt, waiting: Vec::new() }
+        Memos { seen: memos::Seen(seen), latest: memos(self.latest), doubt, ..Memos::default() }
     }
 }
 

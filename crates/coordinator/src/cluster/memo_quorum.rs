@@ -1,8 +1,8 @@
 //! Makes sure that every later start hears of a withdrawn right.
 //!
 //! A withdrawal is confirmed once more than half of the workers have stored its memo. After a cold start no data is
-//! served until at least half have shown theirs, so one of them has it. Workers that are being drained count for
-//! neither, which is how an operator goes on without those that are lost.
+//! served until at least half have shown theirs, so one of them has it. An operator goes on without workers
+//! that are lost by draining them: they are then not waited for.
 
 use super::{Cluster, RequestId};
 use crate::tuning::REJOIN_TIME;
@@ -36,8 +36,8 @@ fn some_of(workers: &[&str]) -> String {
 impl Cluster {
     /// Divides the workers that count into those that pass a test, and the others.
     fn poll_workers(&self, test: impl Fn(NodeId) -> bool) -> (Vec<&str>, Vec<&str>) {
-        let staying = self.meta.workers.iter().filter(|name| !self.meta.draining.contains(*name));
-        staying.map(String::as_str).partition(|name| self.workers.find(name).is_some_and(&test))
+        let witnesses = self.meta.witnesses().map(String::as_str);
+        witnesses.partition(|name| self.workers.find(name).is_some_and(&test))
     }
 
     pub(super) fn note_memory_of(
@@ -47,7 +47,7 @@ impl Cluster {
     ) {
         self.memo_quorum.stored.remove(&worker);
         // Older releases kept no epochs.
-        let is_old = epochs.iter().any(|epoch| *epoch != self.meta.id_offset)
+        let is_old = epochs.iter().any(|epoch| self.meta.precedes_doubt(*epoch))
             || epochs.is_empty() && !blobs.is_empty();
         match is_old {
             true => self.memo_quorum.blank.remove(&worker),
@@ -96,8 +96,12 @@ impl Cluster {
         if others.is_empty() || done.len() > others.len() {
             return Ok(());
         }
+        let advice = match self.meta.workers.iter().all(|name| self.meta.draining.contains(name)) {
+            true => "all are drained, so add one, undrain one that is up, or start them",
+            false => "start them, or drain those that are lost",
+        };
         Err(put_off(format!(
-            "most of the workers must store it; start them, or drain those that are lost (such as {})",
+            "most of the workers must store it; {advice} (such as {})",
             some_of(&others)
         )))
     }
@@ -163,7 +167,8 @@ impl Cluster {
     /// The workers that have not joined, unless enough others have told what they know.
     fn too_many_away(&self) -> Option<Vec<&str>> {
         let is_back = |worker| self.workers[worker].since.is_some();
-        let (_, away) = self.poll_workers(is_back);
+        let (_, mut away) = self.poll_workers(is_back);
+        away.retain(|name| !self.meta.is_given_up(name));
         let (heard, others) = self
             .poll_workers(|worker| is_back(worker) && !self.memo_quorum.blank.contains(&worker));
         // A backup is likely to be older, and to lack some worker.

@@ -30,7 +30,7 @@ impl Leader {
     pub(super) fn stop_jobs_of(&mut self, user: &str, role: Role) -> Result<Reply, Refusal> {
         let is_hers = |spec: &JobSpec| {
             let own = if spec.program.folders.is_none() { Role::Operator } else { Role::Client };
-            spec.user == user && own == role
+            spec.program.submitter.as_deref().unwrap_or(&spec.user) == user && own == role
         };
         let jobs = self.cluster.meta().jobs.iter();
         let hers = jobs.filter(|(_, record)| record.end.is_none() && is_hers(&record.spec));

@@ -205,3 +205,26 @@ fn an_old_disk_in_another_worker_changes_no_answer_and_undoes_no_erasure() {
     assert_ne!(sandbox.shell(&find.replace("disk-?", "old")), "");
     until("so are the reads", || sandbox.shell(find).is_empty());
 }
+
+#[test]
+fn pileups_by_path_leave_a_disk_that_was_out_at_a_withdrawal() {
+    let sandbox = cluster("--workers 2");
+    crate::samples::write_file(&sandbox, "S1", &["S1"]);
+    crate::samples::write_file(&sandbox, "hers", &["Wanda_Example"]);
+    let hers =
+        || sandbox.shell("grep -rlas Wanda_Example cluster/worker-?/kept disk-?/kept || true");
+    until("her pileups are kept", || {
+        sandbox.ok(&format!("run {VARIANTS} cohort/hers.sam"));
+        !hers().is_empty()
+    });
+    sandbox.ok("data put cohort cohort/S1.sam cohort/hers.sam");
+    // Whichever disk has them, the second comes back with them, and without the withdrawal.
+    sandbox.shell("mkdir old; cp -a cluster/worker-?/kept/* disk-?/kept/* old 2>/dev/null || true");
+    sandbox.ok("data withdraw cohort Wanda_Example");
+    until("her pileups are gone", || hers().is_empty());
+    while_down(&sandbox, || {
+        sandbox.shell("rm -f disk-1/withdrawals; mkdir -p disk-1/kept; cp -a old/* disk-1/kept");
+        assert!(!hers().is_empty());
+    });
+    until("her pileups are gone again", || hers().is_empty());
+}

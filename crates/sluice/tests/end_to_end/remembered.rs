@@ -228,6 +228,52 @@ fn a_revoked_users_jobs_fail_unless_she_keeps_a_credential() {
 }
 
 #[test]
+fn a_revoked_operators_jobs_are_told_by_his_credential_and_not_by_his_login_name() {
+    let sandbox = shared_with_eve();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    for (holder, login) in [("bob", "rsmith"), ("ada", "bob")] {
+        sandbox.ok(&format!("credentials issue cluster/credentials --operator {holder}"));
+        let credential = format!("--credential cluster/credentials/operator-{holder}.pem");
+        sandbox.shell(&format!("USER={login} sluice {credential} submit wordcount data:cohort"));
+    }
+    sandbox.ok("credentials revoke cluster/credentials operator-bob");
+    let has_failed = |job: usize| sandbox.ok("jobs")["jobs"][job - 1]["state"] == "failed";
+    assert_eq!([1, 2].map(has_failed), [true, false]);
+}
+
+#[test]
+#[should_panic = "its job runs on"]
+fn the_jobs_of_the_shared_operator_credential_fail_when_it_is_revoked() {
+    let sandbox = shared_with_eve();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.shell("USER=rsmith sluice submit wordcount data:cohort");
+    sandbox.ok("credentials issue cluster/credentials --operator ada");
+    let ada = "--credential cluster/credentials/operator-ada.pem";
+    sandbox.ok(&format!("{ada} credentials revoke cluster/credentials operator"));
+    assert!(sandbox.ok(&format!("{ada} jobs"))["jobs"][0]["state"] == "failed", "its job runs on");
+}
+
+#[test]
+fn pileups_that_an_earlier_job_keeps_by_path_go_when_it_has_ended() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    write_file(&sandbox, "S1", &["S1"]);
+    write_file(&sandbox, "hers", &["Wanda_Example"]);
+    let is_kept =
+        || !sandbox.shell("grep -rlas Wanda_Example cluster/worker-?/kept || true").is_empty();
+    until("her pileups are kept", || {
+        sandbox.ok(&format!("run {VARIANTS} cohort/hers.sam"));
+        is_kept()
+    });
+    sandbox.ok("data put cohort cohort/S1.sam cohort/hers.sam");
+    (1..=2).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    let job = sandbox.ok(&format!("submit {VARIANTS} cohort/hers.sam"))["job"].clone();
+    sandbox.ok("data withdraw cohort Wanda_Example");
+    (1..=2).for_each(|worker| _ = sandbox.ok(&format!("admin undrain worker-{worker}")));
+    sandbox.ok(&format!("wait {job}"));
+    until("her pileups are gone", || !is_kept());
+}
+
+#[test]
 fn a_worker_stores_a_withdrawal_as_soon_as_it_can() {
     let sandbox = shared_with_eve();
     let draft = sandbox.path("cluster/worker-1/withdrawals.new");

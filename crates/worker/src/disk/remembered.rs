@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sluice_catalog::hash_of;
-use sluice_protocol::Memo;
+use sluice_catalog::{hash_of, migrations};
 use sluice_protocol::encoding::{Version, Versions, encode_versioned};
+use sluice_protocol::{Fact, Memo};
 use sluice_store::{Health, Store, Volume};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+
+pub const MEMOS_FILE: &str = "withdrawals";
 
 /// The schedulers begin an epoch whenever most of them have been down at once.
 const MAX_EPOCHS: usize = 64;
@@ -36,18 +38,9 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered
         name: &str,
         migrate: fn(Version, &[u8]) -> io::Result<Vec<T>>,
     ) -> Remembered<T> {
-        let read = |path: PathBuf| {
-            let read = fs::read(&path)
-                .and_then(|bytes| Versions::SUPPORTED.decode_stored(&bytes, migrate));
-            read.map(|(_, held)| held).unwrap_or_else(|error| {
-                if error.kind() != ErrorKind::NotFound {
-                    tracing::warn!(%error, "cannot read {}", path.display());
-                }
-                Vec::new()
-            })
-        };
-        let lists =
-            Vec::from_iter(store.sound().iter().map(|volume| read(volume.root().join(name))));
+        let lists = Vec::from_iter(
+            store.sound().iter().map(|volume| read(volume.root().join(name), migrate)),
+        );
         let (mut held, mut seen) = (lists.concat(), BTreeSet::new());
         held.retain(|entry| seen.insert(hash_of(entry)));
         let is_any_behind = lists.iter().any(|list| list.len() < held.len());
@@ -92,6 +85,33 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Remembered
             change(held)
         });
     }
+}
+
+fn read<T: DeserializeOwned>(
+    path: PathBuf,
+    migrate: fn(Version, &[u8]) -> io::Result<Vec<T>>,
+) -> Vec<T> {
+    let read = fs::read(&path).and_then(|bytes| Versions::SUPPORTED.decode_stored(&bytes, migrate));
+    read.map(|(_, held)| held).unwrap_or_else(|error| {
+        if error.kind() != ErrorKind::NotFound {
+            tracing::warn!(%error, "cannot read {}", path.display());
+        }
+        Vec::new()
+    })
+}
+
+/// Nothing says under which paths a withdrawn label's files, or copies of them, have been read.
+pub fn voids_runs_by_path(memo: &Memo) -> bool {
+    matches!(memo.fact, Fact::Consent { files: Some(_), .. } | Fact::PathsRead)
+}
+
+/// Whether one of these disks was out when the runs by path were dropped from another.
+pub fn has_any_missed_a_withdrawal<'a>(disks: impl Iterator<Item = &'a Volume>) -> bool {
+    let lists = BTreeSet::from_iter(disks.map(|disk| {
+        let memos = read(disk.root().join(MEMOS_FILE), migrations::memos);
+        BTreeSet::from_iter(memos.into_iter().filter(voids_runs_by_path).map(|memo| memo.id))
+    }));
+    lists.len() > 1
 }
 
 impl Remembered<Memo> {

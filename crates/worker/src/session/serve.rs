@@ -3,7 +3,7 @@
 
 use crate::budget::{Budget, tune_allocator};
 use crate::disk::kept::KeptFolder;
-use crate::disk::remembered::Remembered;
+use crate::disk::remembered::{MEMOS_FILE, Remembered, voids_runs_by_path};
 use crate::export::Exports;
 use crate::files::doubts;
 use crate::input::list::{Listing, Listings};
@@ -25,7 +25,7 @@ use sluice_exchange::Exchange;
 use sluice_mapreduce::{Host, Registry};
 use sluice_protocol::encoding;
 use sluice_protocol::{
-    Fact, FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
+    FromLeader, Hello, Inventory, Memo, PROGRESS_INTERVAL, STORE_MEMOS_TIMEOUT, ToLeader,
 };
 use sluice_store::{Health, Store};
 use sluice_wire::{Dialer, Security, Session};
@@ -196,7 +196,7 @@ impl Node {
                 learnt: Remembered::open(&worker.store, "sluice-schedulers", encoding::decode),
             },
             security: security.clone(),
-            memos: Remembered::open(&worker.store, "withdrawals", migrations::memos),
+            memos: Remembered::open(&worker.store, MEMOS_FILE, migrations::memos),
             epochs: Remembered::open(&worker.store, "sluice-epochs", encoding::decode),
             exchange: Arc::new(Exchange::new(
                 security,
@@ -390,9 +390,7 @@ impl Node {
             }
             FromLeader::Schedulers(addresses) => self.schedulers.learn(addresses),
             FromLeader::Memos(more) => {
-                // Nothing says under which paths a withdrawn label's files, or copies of them, have been read.
-                if more.iter().any(|memo| matches!(memo.fact, Fact::Consent { files: Some(_), .. }))
-                {
+                if more.iter().any(voids_runs_by_path) {
                     worker.update(|state| state.drop_kept_by_path());
                 }
                 self.memos.add(more.to_vec())

@@ -7,6 +7,7 @@ use crate::disk::RunRecords;
 use crate::disk::context::remove_leftovers;
 use crate::disk::kept::KeptFolder;
 use crate::disk::read_watch::HUNG_AFTER_S;
+use crate::disk::remembered::has_any_missed_a_withdrawal;
 use crate::state::{Held, KeptRun};
 use crate::worker::Worker;
 use sluice_protocol::BlobId;
@@ -155,8 +156,12 @@ fn use_again(worker: &Arc<Worker>, volume: &Volume) -> io::Result<()> {
     worker.store.cluster().map_or(Ok(()), |cluster| volume.join(cluster))?;
     volume.look_again()?;
     let kept = take_up(volume)?;
+    let is_behind = has_any_missed_a_withdrawal(worker.store.sound().into_iter().chain([volume]));
     worker.store.set_health(volume, Health::Sound);
     worker.update(|state| state.restore_kept(kept));
+    if is_behind {
+        worker.update(|state| state.drop_kept_by_path());
+    }
     tell_of_return(worker, volume);
     Ok(())
 }

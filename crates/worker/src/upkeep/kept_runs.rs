@@ -1,6 +1,7 @@
 //! Keeps the runs for later jobs within their room, and drops those whose files are gone.
 
 use crate::disk::kept::{KeptFolder, Trailer};
+use crate::disk::remembered::has_any_missed_a_withdrawal;
 use crate::files::plain::open_regular;
 use crate::state::KeptRun;
 use crate::worker::Worker;
@@ -16,6 +17,9 @@ const DEFAULT_DISK_PART: u64 = 10;
 /// Takes over the runs that were found at the start, and has them give way when the disk is full.
 pub fn adopt(worker: &Arc<Worker>, runs: Vec<KeptRun>) {
     worker.update(|state| state.restore_kept(runs));
+    if has_any_missed_a_withdrawal(worker.store.sound().into_iter()) {
+        worker.update(|state| state.drop_kept_by_path());
+    }
     let weak = Arc::downgrade(worker);
     worker.store.on_shortage(move |volume, bytes| {
         let Some(worker) = weak.upgrade().filter(|_| KeptFolder::has_runs(volume.root())) else {
