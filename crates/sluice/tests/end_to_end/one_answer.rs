@@ -162,11 +162,14 @@ fn no_plan_genotypes_a_site_that_reads_show_further_right_even_in_the_next_windo
         sandbox.ok(&format!("data put {name} {name}.sam"));
         let run = format!("run {VARIANTS} --genotypes --sites sites.vcf --only-sites data:{name}");
         for plan in ["--stages 1", "--stages 2", "--deliver changes"] {
-            for flag in ["--min-alt-fraction 0.9", "--allow-unshifted-reads"] {
+            let too_few = "--min-alt-reads 4 --min-cohort-alt-reads 4";
+            for flag in ["--min-alt-fraction 0.9", "--allow-unshifted-reads", too_few] {
                 let job = &sandbox.ok(&format!("{run} {plan} {flag}"))["job"];
                 assert_eq!(sandbox.shell(&format!("sluice fetch {job} | grep -cv '^#'")), "1\n");
             }
-            sandbox.fails(&format!("{run} {plan}"), "further right");
+            for thresholds in ["", "--min-alt-reads 4 --min-cohort-alt-reads 3"] {
+                sandbox.fails(&format!("{run} {plan} {thresholds}"), "further right");
+            }
         }
     }
 }

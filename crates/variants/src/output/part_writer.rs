@@ -61,7 +61,7 @@ impl<'a> PartWriter<'a> {
         counts: &[Counts],
     ) -> Result<()> {
         if let Some(objection) = self.options.objection_to(self.reference, letters, allele)? {
-            if counts.iter().any(|counts| self.options.thresholds.are_met_alone(counts)) {
+            if self.options.thresholds.are_met_by(counts) {
                 return Err(objection);
             } else if !self.options.finds_alleles_at(*window, allele.offset) {
                 return Ok(());

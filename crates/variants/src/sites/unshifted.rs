@@ -1,7 +1,7 @@
 //! Refuses to genotype a given indel that a sample's reads show further right in a repeat.
 //!
-//! Those reads count for the reference at the given position, so she would be called `0/0`. Every plan therefore finds such
-//! a spelling as it finds any allele, even where that may get no row, and fails if one sample's reads meet the thresholds.
+//! Those reads count for the reference at the given position, so she may be called `0/0`. Every plan therefore finds such
+//! a spelling as it finds any allele, even where that may get no row, and fails if it meets a sample's thresholds or the cohort's.
 
 use super::can_shift_left;
 use crate::Variants;
@@ -16,7 +16,7 @@ impl Variants {
         self.genotypes && self.given.is_some() && !self.allow_unshifted_reads
     }
 
-    /// Why the job fails if any sample carries this allele.
+    /// Why the job fails if this allele meets the thresholds.
     pub(crate) fn objection_to(
         &self,
         reference: &Reference,
@@ -50,7 +50,7 @@ impl Variants {
             self.sites_near(window)?.is_some_and(|sites| sites.find(window, &allele).is_some());
         Ok(is_given.then(|| {
             Failure::Fatal(format!(
-                "--sites: a sample's reads show {site} further right, at {}:{}, so she would be called as if she \
+                "--sites: a sample's reads show {site} further right, at {}:{}, so she may be called as if she \
                  lacked it; shift the reads' indels left, as `bamleftalign` does, or give --allow-unshifted-reads",
                 shown.contig, shown.position
             ))

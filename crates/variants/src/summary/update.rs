@@ -191,10 +191,11 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
                     sums.end_chunk(window)?;
                 }
             }
-            if support.earners > 0 {
+            let is_earned = meets_thresholds(options, support, site);
+            if is_earned {
                 options.objection_to(reference, letters, allele)?.map_or(Ok(()), Err)?;
             }
-            if gets_row(options, window, sum, site) {
+            if sum.is_given || (is_earned && options.finds_alleles_at(window, allele.offset)) {
                 let inside = letters.spell(allele, reference, |annex| rows.write_annex(annex))?;
                 rows.chunk.push_row(allele, inside, (site, support));
                 if options.keeps_ids() {
@@ -212,11 +213,9 @@ impl<'a, S: Write, R: Write> Pass<'a, S, R> {
     }
 }
 
-fn gets_row(options: &Variants, window: Window, sum: &Term, sums: &SiteSums) -> bool {
-    let Support { reads, earners, .. } = sum.support;
-    let is_earned =
-        earners > 0 || options.thresholds.are_met_together(reads[0] + reads[1], sums.site.depth);
-    sum.is_given || (is_earned && options.finds_alleles_at(window, sum.row.allele.offset))
+fn meets_thresholds(options: &Variants, support: &Support, sums: &SiteSums) -> bool {
+    let Support { reads, earners, .. } = *support;
+    earners > 0 || options.thresholds.are_met_together(reads[0] + reads[1], sums.site.depth)
 }
 
 /// The next chunk of the alleles that an earlier summary has in a window.

@@ -347,3 +347,18 @@ fn a_listed_indel_is_not_denied_where_reads_show_it_further_right() {
         assert_eq!(run(&format!("{flags} --only-sites")).unwrap().rows().len(), 1);
     }
 }
+
+#[test]
+fn a_listed_indel_is_not_denied_where_only_the_whole_cohort_shows_it_further_right() {
+    let bench = bench!();
+    bench.write("s.sam", small_sam(&["0 two 1 9M1D5M GGGGGCCCCAAAAA IIIIIIIIIIIIII"; 9]));
+    bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
+    for only in ["", "--only-sites"] {
+        let flags = format!("--genotypes --sites @sites.vcf --min-alt-reads 1000 {only}");
+        let run = |reads| bench.run(&format!("{flags} --min-cohort-alt-reads {reads}"), &["s.sam"]);
+        let refusal = run(9).err().expect("a carrier is called 0/0").to_string();
+        assert!(refusal.contains("further right, at two:9, so she may be called"), "{refusal}");
+        // The planner's trial has each read four times, and must not fail on this bench.
+        assert_eq!(run(37).unwrap().rows().len(), 1);
+    }
+}
