@@ -20,6 +20,8 @@ const NEGLIGIBLE_SHARE: usize = 32;
 const NEIGHBOURS: usize = 4;
 /// Reads that begin at one position are an amplicon if they are so many, and one in so many of a file's sample.
 const AMPLICON_READS: u64 = 16;
+/// Or if they have so many contents, and the same share of its contents. One frequent content elsewhere may outweigh their reads.
+const AMPLICON_CONTENTS: u64 = 8;
 /// So many more steps of the qualities must be able to agree than do by chance.
 const MIN_TELLING_STEPS: u32 = 64;
 
@@ -336,10 +338,12 @@ impl<'a> Pair<'a> {
         let count = |(_, read): &Owned| u64::from(read.count);
         let [ours, theirs] =
             self.sides.each_ref().map(|side| side.reads.iter().map(count).sum::<u64>());
+        let contents = self.fewest(|_| true) as u64;
         same.chunk_by(|one, other| one.start() == other.start()).any(|all| {
             let shared: u64 =
                 all.iter().map(|found| count(&found.reads[0]).min(count(&found.reads[1]))).sum();
             shared >= AMPLICON_READS.max(ours.min(theirs) / AMPLICON_READS)
+                || all.len() as u64 >= AMPLICON_CONTENTS.max(contents / AMPLICON_READS)
         })
     }
 

@@ -257,3 +257,32 @@ fn a_small_chromosome_is_refused_beside_its_file_however_many_scaffolds_come_bef
     );
     assert_verdict(&mut bench, &["all.sam", "small.sam"], false, "the last contig");
 }
+
+#[test]
+fn a_shared_amplicon_is_found_though_some_reads_have_errors() {
+    let mut bench = bench!();
+    for seed in 0..8 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let base = |rng: &mut SmallRng| ["A", "C", "G", "T"][rng.random_range(0..4)];
+        let genome = Vec::from_iter((0..3000).map(|_| base(&mut rng)));
+        bench.write("ref.fa", format!(">c\n{}\n", genome.concat()));
+        let mut read = |number: usize| {
+            let (amplicon, mate, pair) = (number / 2000, number / 1000 % 2, number % 1000);
+            let (position, flags) = (101 + amplicon * 500 + mate * 50, [99, 147][mate]);
+            let mut bases = genome[position - 1..][..100].to_vec();
+            if rng.random_bool(0.2) {
+                bases[rng.random_range(0..100)] = base(&mut rng);
+            }
+            let qualities = String::from_iter((0..100).map(|_| rng.random_range('A'..='I')));
+            let place = format!("{flags}\tc\t{position}\t60\t100M\t=\t{position}\t0");
+            format!("r{amplicon}.{pair}\t{place}\t{}\t{qualities}\tRG:Z:s\n", bases.concat())
+        };
+        let reads = Vec::from_iter((0..10_000).map(&mut read));
+        for (name, own) in [("left", 0..6000), ("right", 4000..10_000), ("rest", 6000..10_000)] {
+            let header = "@SQ\tSN:c\tLN:3000\n@RG\tID:s\tSM:s\n";
+            bench.write(&format!("{name}.sam"), format!("{header}{}", reads[own].concat()));
+        }
+        assert_verdict(&mut bench, &["left.sam", "right.sam"], false, &format!("panel {seed}"));
+        assert_verdict(&mut bench, &["left.sam", "rest.sam"], true, &format!("panel {seed}"));
+    }
+}
