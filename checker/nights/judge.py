@@ -316,10 +316,11 @@ def tries_before(case: Case, night: Night) -> list[Delivery]:
 
 
 def settles(case: Case, got: Delivery, night: Night) -> bool:
-    """Whether the night must know of this delivery, which went back behind no changes with the same options."""
+    """Whether the night must know of this delivery, which went back behind no changes with its options, nor any if it switched."""
     earlier = case.nights[got.job]
     skipped = [one for one in tries_before(case, night) if one.of_changes and (earlier.since or got.job) < one.job < got.job]
-    is_aside = any(case.nights[one.job].options == earlier.options for one in skipped)
+    switches = case.nights.get(earlier.since, earlier).options != earlier.options
+    is_aside = any(switches or case.nights[one.job].options == earlier.options for one in skipped)
     return got.status == 0 and got.end < night.start and not is_aside
 
 

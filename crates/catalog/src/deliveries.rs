@@ -177,6 +177,10 @@ impl MetaState {
         let mut earlier = self.nights(&spec.user, name).filter(|(other, _)| *other < job);
         match earlier.rfind(|(_, record)| record.is_delivered && record.tells_changes()) {
             None => Ok(()),
+            Some((last, record)) if record.handover.is_aside => Err(Refusal::invalid(format!(
+                "your last changes, those of job {last}, went back behind some that were for other \
+                 options, and may hide a change; give --since a job whose samples you have, {START_AGAIN}"
+            ))),
             Some((last, _)) => Err(Refusal::invalid(format!(
                 "your last changes, those of job {last}, were for other options or an earlier \
                  data:{name}; give --since {last} to carry on from them, {START_AGAIN}"
@@ -253,7 +257,14 @@ impl MetaState {
         let record = &self.jobs[&job];
         let Some(Since::Job(since)) = record.spec.changes else { return false };
         let last = self.last_delivered(&record.spec.user, record.lineage, job);
-        last.filter(|last| since < *last && self.jobs[last].tells_changes()).is_some_and(|last| {
+        // To carry on from a job with the same options is to say that changes with others were not applied.
+        let is_alike = self.jobs.get(&since).is_some_and(|named| named.lineage == record.lineage);
+        let last_of_all = record.counted.as_ref().filter(|_| !is_alike).and_then(|counted| {
+            self.nights(&record.spec.user, &counted.name)
+                .rfind(|(other, night)| *other < job && night.is_settled() && night.tells_changes())
+        });
+        let lasts = last.into_iter().chain(last_of_all.map(|(last, _)| last));
+        lasts.filter(|last| since < *last && self.jobs[last].tells_changes()).any(|last| {
             let members = self.members_of(job).filter(|_| self.jobs.contains_key(&since));
             members.is_none_or(|(_, now)| !self.is_harmless(Some(since), last, job, now))
         })

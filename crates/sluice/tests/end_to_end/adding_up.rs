@@ -381,3 +381,16 @@ fn a_night_refuses_a_link_that_leads_to_other_content_now() {
         assert!(changes(&sandbox, &run).ends_with(" S1 withdrawn S2 added"));
     }
 }
+
+#[test]
+fn an_older_since_with_other_options_swallows_no_withdrawal() {
+    let (sandbox, night) = after_a_night();
+    sandbox.ok("data add cohort cohort/S4.sam");
+    assert_eq!(changes(&sandbox, &format!("run {night}")), "job-1 S4 added");
+    sandbox.ok("data withdraw cohort S4");
+    let strict = format!("run {night} --min-alt-reads 4");
+    assert_eq!(changes(&sandbox, &format!("{strict} --since 1")), "job-1");
+    sandbox.fails(&strict, "may hide a change");
+    assert_eq!(changes(&sandbox, &format!("{strict} --since 2")), "job-2 S4 withdrawn");
+    assert_eq!(changes(&sandbox, &strict), "job-4");
+}

@@ -159,33 +159,41 @@ fn undoes(since: Option<&Night>, other: &Night, night: &Night) -> bool {
 /// The jobs that a night may count from unasked. There are several where the cluster may be unable to show that
 /// one of them hides nothing.
 fn starts<'n>(night: &Night, earlier: &'n [Night]) -> Vec<Option<&'n Night>> {
-    let last_changes = |is_wanted: &dyn Fn(&Night) -> bool| {
-        let mut lasts: Vec<&Night> = Vec::new();
-        for next in earlier.iter().filter(|other| other.changes.is_some() && is_wanted(other)) {
+    let last_changes = |only_own: bool| {
+        let mut lasts: Vec<Option<&Night>> = vec![None];
+        let changes = || earlier.iter().filter(|other| other.changes.is_some());
+        for next in changes().filter(|other| !only_own || other.has_the_options_of(night)) {
             let named = earlier.iter().find(|other| Some(other.job) == next.named);
-            let is_skipped = |last: &&Night| named.is_some_and(|named| named.job < last.job);
-            let hides = |last: &&Night| {
+            let is_skipped = |last: &Night| named.is_some_and(|named| named.job < last.job);
+            let hides = |last: &Night| {
                 is_skipped(last) && last.has_the_options_of(night) && undoes(named, last, next)
             };
-            let may_count = lasts.is_empty() || !lasts.iter().all(hides);
-            lasts.retain(|last| {
+            // A job that switches options goes back behind changes with any.
+            let switches = named.is_some_and(|named| !named.has_the_options_of(next));
+            let behind =
+                changes().rfind(|last| switches && is_skipped(last) && last.job < next.job);
+            let hides_others = |last: &Night| last.named.is_none() && undoes(named, last, next);
+            let is_aside = lasts.iter().all(|last| last.is_some_and(hides))
+                || only_own && behind.is_some_and(hides_others);
+            let may_stay = |last: &Night| {
                 is_skipped(last) || named.is_some() && !last.has_the_options_of(night)
-            });
-            lasts.extend(may_count.then_some(next));
+            };
+            lasts.retain(|last| behind.is_some() || last.is_some_and(may_stay));
+            lasts.extend((!is_aside).then_some(Some(next)));
         }
-        Vec::from_iter(lasts.into_iter().map(Some))
+        lasts
     };
-    let own = last_changes(&|other| other.has_the_options_of(night));
-    let whole = earlier.iter().rfind(|other| other.is_delivered && other.has_the_options_of(night));
-    let Some(whole) = whole.filter(|_| own.is_empty()) else {
-        return if own.is_empty() { vec![None] } else { own };
-    };
-    let mut starts = last_changes(&|_| true);
+    let own = last_changes(true);
+    let mut wholes = earlier.iter().filter(|other| other.is_delivered && other.changes.is_none());
+    let whole = wholes.rfind(|other| other.has_the_options_of(night));
+    let Some(whole) = whole.filter(|_| own.iter().any(Option::is_none)) else { return own };
+    let mut starts = last_changes(false);
     let is_before = |other: &Option<&Night>| other.is_some_and(|other| other.job < whole.job);
     let hides = |last: &Option<&Night>| is_before(last) && files_of(*last) != files_of(Some(whole));
     let may_count = !starts.last().is_some_and(hides);
     starts.retain(is_before);
     starts.extend(may_count.then_some(Some(whole)));
+    starts.extend(own.into_iter().filter(Option::is_some));
     starts
 }
 
