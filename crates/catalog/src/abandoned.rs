@@ -70,6 +70,7 @@ fn a_withdrawal_deletes_an_abandoned_upload_unless_a_lost_history_may_have_it() 
             dropped,
             taken,
             has_no_old_sheet: false,
+            sheet_lines: Default::default(),
         };
         let consent = Some(entry.plan_consent(&consent, |files| entry.file_keys(files)).unwrap().0);
         let (token, (owner, edit, request, absences)) = ("withdrawal".into(), Default::default());

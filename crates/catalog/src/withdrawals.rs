@@ -116,6 +116,7 @@ fn trace(
         is_dropped,
         members: editions.into_iter().filter_map(MemberKey::of).map(|key| key.0).collect(),
         aliases: keys(&editions).aliases().flatten().copied().collect(),
+        sheet_lines: Default::default(),
     }
 }
 
@@ -260,6 +261,7 @@ impl Entry {
                 dropped,
                 taken: (job, names, taken),
                 has_no_old_sheet,
+                sheet_lines,
             } => {
                 self.check_state(*state)?;
                 change.no_sheet_until = job.filter(|_| *has_no_old_sheet);
@@ -269,7 +271,13 @@ impl Entry {
                 };
                 let traced = BTreeMap::from_iter(files.iter().map(named));
                 for (label, names) in labels {
-                    let hers = names.iter().filter_map(|name| traced.get(name).cloned());
+                    let hers = names.iter().filter_map(|name| {
+                        let mut file = traced.get(name)?.clone();
+                        let lines = sheet_lines.get(label).and_then(|files| files.get(name));
+                        file.sheet_lines =
+                            lines.filter(|_| !file.is_dropped).cloned().unwrap_or_default();
+                        Some(file)
+                    });
                     change.withdrawn.insert(name_hash(label), hers.collect());
                 }
                 // A file that came during somebody's absence must be let in again when she is readmitted.
@@ -345,6 +353,15 @@ impl MetaState {
                 for label in &file.labels.withdrawn {
                     let withdrawal = entry.withdrawals.current.get(label);
                     let mut hers = withdrawal.into_iter().flat_map(|withdrawal| &withdrawal.files);
+                    let is_alike = |traced: &&TracedFile| {
+                        !traced.sheet_lines.is_empty()
+                            && contents(file).any(|content| traced.contents.contains(&content))
+                    };
+                    let alike = hers.clone().filter(is_alike);
+                    if let Some(traced) = alike.max_by_key(|traced| traced.name == name) {
+                        let lines = rules.sheet_lines.entry(name).or_default();
+                        lines.insert(*label, traced.sheet_lines.clone());
+                    }
                     let mark = marks.entry(*label).or_insert(Marked::AsCopy);
                     if hers.any(|traced| traced.name == name) {
                         *mark = Marked::AsHers;

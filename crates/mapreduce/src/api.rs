@@ -83,6 +83,11 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         None
     }
 
+    /// What that sheet says of a label's part of a file.
+    fn sheet_lines(&self, _label: &str, _file: &str) -> crate::SheetLines {
+        crate::SheetLines::new()
+    }
+
     /// Runs before [`JobFactory::open`]. A job that has a [`JobFactory::LABELS_FORMAT`] must see to it that
     /// its maps give nothing of the withdrawn labels, and that it [accepts](crate::Reusable::accepts) no run
     /// which has them.

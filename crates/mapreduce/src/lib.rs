@@ -68,7 +68,7 @@ pub use sluice_protocol::{
     PartitionBounds, Program, Reach, RecordBoundaries, RecordTotals, Roster, Selection,
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
-pub use sluice_protocol::{Inspection, LabelRules, Marked, name_hash};
+pub use sluice_protocol::{Inspection, LabelRules, Marked, SheetLines, name_hash};
 pub use sluice_protocol::{ReadContent, ReadPlace, ReadSample, ReadSampler, SequenceFormat};
 pub use sorter::Sorter;
 pub use stages::{

@@ -7,7 +7,7 @@ use crate::typed::{Factory, MapReduce};
 use crate::{Failure, FileKind, Host, Job, JobFactory, LookUp, OutputFormat, Program, Result};
 use crate::{InputSplit, Inspection, LabelRules, ReadAt, Workspace};
 use clap::{ArgMatches, Command};
-use sluice_protocol::{NamedBy, REFUSED_REVISION};
+use sluice_protocol::{NamedBy, REFUSED_REVISION, SheetLines};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -29,6 +29,7 @@ struct Entry {
     prepare: fn(&ArgMatches, &[PathBuf], bool) -> Result<Program>,
     inspect: fn(&InputSplit<'_>) -> Result<Inspection>,
     has_undeclared: fn(&InputSplit<'_>) -> Result<bool>,
+    sheet: fn(&Program) -> Result<Sheet>,
     labels_format: Option<&'static str>,
     reported_look_up: &'static [&'static str],
     open: fn(&Program, &Host) -> Result<Box<dyn Job>>,
@@ -39,6 +40,7 @@ struct Entry {
 }
 
 type BoxedLookUp = Box<dyn LookUp>;
+type Sheet = Box<dyn Fn(&str, &str) -> SheetLines>;
 
 impl Registry {
     /// Adds a job factory, in place of any other of its name.
@@ -67,6 +69,11 @@ impl Registry {
             },
             inspect: R::inspect,
             has_undeclared: R::has_undeclared,
+            sheet: |program| {
+                let factory =
+                    serde_json::from_str::<R>(&program.options).map_err(bad_options::<R>)?;
+                Ok(Box::new(move |label, file| factory.sheet_lines(label, file)))
+            },
             labels_format: R::LABELS_FORMAT,
             reported_look_up: R::REPORTED_LOOK_UP,
             open: |program, host| {
@@ -146,6 +153,11 @@ impl Registry {
     pub fn open(&self, program: &Program, host: &Host) -> Result<Box<dyn Job>> {
         let entry = self.find(&program.kind)?;
         catching_panics(|| (entry.open)(program, host))
+    }
+
+    /// A program's [`JobFactory::sheet_lines`].
+    pub fn sheet(&self, program: &Program) -> Result<Sheet> {
+        (self.find(&program.kind)?.sheet)(program)
     }
 
     /// The revision of one job.

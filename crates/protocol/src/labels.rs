@@ -78,7 +78,14 @@ pub struct LabelRules {
     /// Where its labels come from.
     #[serde(with = "since::OptionalField::<7>")]
     pub names: NamedBy,
+    /// For those of the `marked_files` whose labels came from a sample sheet, and by the same keys.
+    #[serde(default, with = "since::OptionalField::<7>")]
+    pub sheet_lines: BTreeMap<u64, BTreeMap<u64, SheetLines>>,
 }
+
+/// Which groups of one file's records a sample sheet gave to a label when that was withdrawn, and which to others.
+/// They go by the hashes of their names, and the empty name stands for all the rest.
+pub type SheetLines = BTreeMap<u64, bool>;
 
 /// Where a job's labels come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,6 +135,8 @@ pub enum Consent {
         taken: (Option<JobId>, NamedBy, BTreeMap<String, Vec<String>>),
         /// Whether that job has shown that no sheet of an [earlier release](Descendants::unrecorded) renames a file.
         has_no_old_sheet: bool,
+        /// What that job's sheet says of the files that may stay, by label and then by file.
+        sheet_lines: BTreeMap<String, BTreeMap<String, SheetLines>>,
     },
     /// Count these again. Their dropped files have to be added anew.
     Readmit(BTreeSet<String>),

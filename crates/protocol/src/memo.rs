@@ -93,6 +93,9 @@ pub struct TracedFile {
     pub members: Vec<[u8; 16]>,
     /// What ordinary outputs have called it.
     pub aliases: BTreeSet<ContentHash>,
+    /// Her part of it, if it has stayed and a sample sheet has told that.
+    #[serde(with = "crate::encoding::since::OptionalField::<7>")]
+    pub sheet_lines: crate::SheetLines,
 }
 
 /// What can be taken away.

@@ -11,7 +11,7 @@ use crate::session::requests::expect_reply;
 use sluice_mapreduce::{OutputLabels, Registry};
 use sluice_protocol::{
     ContentHash, CountedAs, Descendant, Descendants, FilePage, JobId, ListedFile, NamedBy, Reply,
-    Request, name_hash,
+    Request, SheetLines, name_hash,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
@@ -28,6 +28,8 @@ pub(super) struct Naming {
     pub files: Vec<NamedFile>,
     /// The job whose sample sheet would name them, if no output can tell what that says.
     pub missed_sheet: Option<JobId>,
+    /// What the sheet says of the shared files of the labels that were asked about, by label and then by file.
+    pub sheet_lines: BTreeMap<String, BTreeMap<String, SheetLines>>,
 }
 
 impl Naming {
@@ -89,9 +91,24 @@ impl NamedFile {
             (Some(_), _) => (true, declared.clone()),
         };
         let (is_renamed, is_unknown, disputes) = Default::default();
-        let file =
+        let mut file =
             NamedFile { name, declared, labels, is_counted, is_renamed, is_unknown, disputes };
-        NamedFile { is_renamed: file.has_other_labels(withdrawn), ..file }
+        file.is_renamed = file.has_other_labels(withdrawn);
+        // An output from the time of somebody's absence has not counted her part of the file.
+        let was_omitted = |label: &&String| {
+            let omits = |(job, _): &Testimony<'_>| match job.names {
+                NamedBy::Files => job.omits_readmitted,
+                NamedBy::Unrecorded => job.comes_after.contains(*label) && !file.is_renamed,
+                NamedBy::Sheet(_) => false,
+            };
+            output.is_some_and(omits) && !is_out(label) && !file.labels.contains(label)
+        };
+        let omitted = Vec::from_iter(file.declared.iter().filter(was_omitted).cloned());
+        if !omitted.is_empty() {
+            file.labels.extend(omitted);
+            (file.is_counted, file.is_renamed) = (false, false);
+        }
+        file
     }
 
     /// Whether its labels are known, and nothing speaks against them.
@@ -165,7 +182,7 @@ impl Client {
     ) -> Result<(Descendants, Naming)> {
         let mut before = self.descendants(name, labels).await?;
         loop {
-            let naming = match self.naming_among(name, &before, chosen, registry).await {
+            let naming = match self.naming_among(name, labels, &before, chosen, registry).await {
                 Err(error @ Error::Unreachable(_)) => return Err(error),
                 naming => naming,
             };
@@ -183,6 +200,7 @@ impl Client {
     async fn naming_among(
         &mut self,
         name: &str,
+        asked: &BTreeSet<String>,
         descendants: &Descendants,
         chosen: Option<JobId>,
         registry: &Registry,
@@ -231,7 +249,12 @@ impl Client {
             Some(_) => files.iter_mut().for_each(|file| file.is_unknown = true),
             None => find_unknown(&mut files, labels, has_sheet),
         }
+        let sheet_lines = match leading.filter(|job| job.names != NamedBy::Files) {
+            Some(job) => self.sheet_lines(job.job, &files, asked, registry).await?,
+            None => BTreeMap::new(),
+        };
         Ok(Some(Naming {
+            sheet_lines,
             state,
             job: leading.map(|job| job.job),
             names: leading.map_or(NamedBy::Files, |job| job.names),
@@ -239,6 +262,31 @@ impl Client {
             files,
             missed_sheet,
         }))
+    }
+
+    /// A header may have the right labels on the wrong records. So a withdrawal keeps what the sheet has said.
+    async fn sheet_lines(
+        &mut self,
+        job: JobId,
+        files: &[NamedFile],
+        asked: &BTreeSet<String>,
+        registry: &Registry,
+    ) -> Result<BTreeMap<String, BTreeMap<String, SheetLines>>> {
+        let shared = files.iter().filter(|file| file.labels.len().max(file.declared.len()) > 1);
+        let parts =
+            shared.flat_map(|file| file.labels.iter().map(move |label| (label, &file.name)));
+        let parts = Vec::from_iter(parts.filter(|(label, _)| asked.contains(*label)));
+        let mut all = BTreeMap::<_, BTreeMap<_, _>>::new();
+        if !parts.is_empty()
+            && let (_, Some(mut program)) = self.dataset(&format!("job-{job}")).await?
+        {
+            self.restore_options(&mut program, crate::private_folder()?.path()).await?;
+            let sheet = registry.sheet(&program)?;
+            for (label, file) in parts {
+                all.entry(label.clone()).or_default().insert(file.clone(), sheet(label, file));
+            }
+        }
+        Ok(all)
     }
 
     /// The state of a data set, and its files with the labels that this output has given them.

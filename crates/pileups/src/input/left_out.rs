@@ -3,7 +3,7 @@
 
 use super::Group;
 use crate::selection::SampleChoice;
-use sluice_mapreduce::Marked;
+use sluice_mapreduce::{Marked, SheetLines};
 
 /// What one group's sample is called.
 #[derive(Clone, Copy)]
@@ -12,6 +12,34 @@ pub struct Names<'a> {
     pub given: &'a str,
     /// By the file alone.
     pub own: &'a str,
+    /// The group's own name, which is empty for [`Group::UNKNOWN`].
+    pub id: &'a [u8],
+    /// Whether `given` is from a sample sheet.
+    pub is_in_sheet: bool,
+}
+
+impl Names<'_> {
+    /// Whether the sheet by which she was withdrawn gave her this group, if it named it.
+    fn was_hers(&self, lines: Option<&SheetLines>) -> Option<bool> {
+        let line = |id: &str| lines?.get(&sluice_mapreduce::name_hash(id)).copied();
+        line(&String::from_utf8_lossy(self.id)).or_else(|| line(""))
+    }
+}
+
+fn cannot_tell() -> (String, &'static str) {
+    (
+        "a withdrawn sample is in this file, and this job cannot tell which reads are hers".into(),
+        "give the --sample-sheet with her lines, or replace the file by one without her",
+    )
+}
+
+/// Whether a line for a group that the header calls hers gives it to somebody who has another group there.
+fn is_swapped(names: &[Names<'_>], withdrawn: u64) -> bool {
+    let (hers, others): (Vec<&Names<'_>>, Vec<_>) =
+        names[1..].iter().partition(|group| name_hash(group.own) == withdrawn);
+    let mut renamed =
+        hers.iter().filter(|group| !names[0].is_in_sheet || group.given != names[0].given);
+    renamed.any(|group| others.iter().any(|other| name_hash(other.own) == name_hash(group.given)))
 }
 
 const PSEUDONYM_PREFIX: &str = "\u{1}withdrawn ";
@@ -42,12 +70,24 @@ impl LeftOut {
         let is_out = |name| !choice.maps(name) || choice.rules.withdrawn.contains(&name_hash(name));
         let mut groups = Vec::from_iter(names.iter().map(|names| is_out(names.given)));
         let marked = &choice.rules.marked_files;
+        let mut must_be_out = Vec::new();
         for (&withdrawn, mark) in (!marked.is_empty())
             .then(|| marked.get(&name_hash(path)))
             .flatten()
             .into_iter()
             .flatten()
         {
+            let lines = choice.rules.sheet_lines.get(&name_hash(path));
+            let lines = lines.and_then(|lines| lines.get(&withdrawn));
+            let is_anothers = *mark == Marked::AsCopy && is_all_in_sheet;
+            // A sheet that still has her here may correct the one by which she was withdrawn.
+            let corrects =
+                names.iter().any(|group| group.is_in_sheet && name_hash(group.given) == withdrawn);
+            let is_hers = |group: &Names<'_>| {
+                group.was_hers(lines) == Some(true)
+                    && !(is_anothers || corrects && (group.is_in_sheet || is_all_in_sheet))
+            };
+            must_be_out.extend((0..names.len()).filter(|group| is_hers(&names[*group])));
             // That the file is called after her says nothing of its groups.
             let mut telling = names.iter().skip(usize::from(names[0].given == names[0].own));
             if telling.any(|names| name_hash(names.given) == withdrawn) {
@@ -57,18 +97,21 @@ impl LeftOut {
                 (0..names.len()).filter(|group| name_hash(names[*group].own) == withdrawn),
             );
             match mark {
+                Marked::AsHers if lines.is_none() && is_swapped(names, withdrawn) && hers.iter().any(|group| !groups[*group]) => {
+                    return Err(cannot_tell());
+                }
                 _ if !hers.is_empty() => {}
                 Marked::AsCopy if is_all_in_sheet => {}
                 Marked::AsCopy => return Err((
                     "this is a copy of a withdrawn sample's file, and this job cannot tell which reads are hers".into(),
                     "give a --sample-sheet that says whose each of its read groups is",
                 )),
-                Marked::AsHers => return Err((
-                    "a withdrawn sample is in this file, and this job cannot tell which reads are hers".into(),
-                    "give the --sample-sheet with her lines, or replace the file by one without her",
-                )),
+                Marked::AsHers => return Err(cannot_tell()),
             }
             hers.into_iter().for_each(|group| groups[group] = true);
+        }
+        if must_be_out.into_iter().any(|group| !groups[group]) {
+            return Err(cannot_tell());
         }
         Ok(LeftOut::of(groups))
     }

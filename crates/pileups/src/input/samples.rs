@@ -141,7 +141,10 @@ impl Samples {
         };
         let given = samples.names.first().into_iter().chain(samples.by_group(groups));
         let own = [stem].into_iter().chain(groups.iter().map(|group| group.own_sample(path)));
-        let names = given.zip(own).map(|(given, own)| Names {
+        let ids = [&[][..]].into_iter().chain(groups.iter().map(|group| &group.id[..]));
+        let names = given.zip(own).zip(ids).map(|((given, own), id)| Names {
+            id,
+            is_in_sheet: !options.pileup.pooled && named(Some(id)).is_some(),
             given: if options.pileup.pooled { own } else { given },
             own,
         });

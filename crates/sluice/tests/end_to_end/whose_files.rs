@@ -212,6 +212,49 @@ fn a_file_is_dropped_if_the_sheet_gives_her_all_of_its_read_groups() {
     }
 }
 
+#[test]
+fn a_job_without_her_lines_fails_only_if_the_header_gives_her_reads_to_another() {
+    for (hers, others, is_swapped) in [
+        ("S2,mixed.sam,1", "S3,mixed.sam,0", true),
+        ("S2,,1", "S3,,0", true),
+        ("S2,mixed.sam,", "S3,mixed.sam,0", true),
+        ("S2,mixed.sam,1", "S3,mixed.sam,", true),
+        ("S2,mixed.sam,0", "S3,mixed.sam,1", false),
+        ("S2,mixed.sam,0", "S3,mixed.sam,", false),
+    ] {
+        let sandbox = three_files();
+        sandbox.write("sheet", format!("sample,file,read_group\n{hers}\n{others}\n"));
+        sandbox.write("pruned", format!("sample,file,read_group\n{others}\n"));
+        sandbox.ok("data put cohort cohort/mixed.sam");
+        let run = format!("run {VARIANTS} data:cohort");
+        let night = format!("{run} --deliver changes --sample-sheet sheet");
+        sandbox.ok(&night);
+        sandbox.ok("data withdraw cohort S2");
+        assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S3");
+        for options in ["--deliver changes --sample-sheet pruned", "", "--pooled"] {
+            let run = format!("{run} {options}");
+            match is_swapped {
+                true => _ = sandbox.fails(&run, "cannot tell which reads are hers"),
+                false => _ = sandbox.ok(&run),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_readmitted_person_is_withdrawn_from_a_file_that_was_counted_only_in_her_absence() {
+    let sandbox = three_files();
+    sandbox.ok("data put cohort cohort/one.sam cohort/two.sam");
+    sandbox.ok("data withdraw cohort S2");
+    sandbox.shell("sluice data add cohort --adopt $PWD/cohort mixed.sam");
+    let night = format!("run {VARIANTS} --deliver changes data:cohort");
+    sandbox.ok(&night);
+    sandbox.shell("rm cohort/mixed.sam");
+    sandbox.ok("data readmit cohort S2");
+    assert_eq!(sandbox.ok("data withdraw cohort S2")["kept_files"], json!(["mixed.sam"]));
+    assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1 S3");
+}
+
 /// Version 6 has counted three uploads, with a sheet that swaps S001 and S002. Also returns a later job without one.
 fn upgraded() -> (Sandbox, u64) {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");

@@ -416,6 +416,10 @@ impl JobFactory for Variants {
         self.prepared.0.sheet.as_ref().map(hash)
     }
 
+    fn sheet_lines(&self, sample: &str, file: &str) -> sluice_mapreduce::SheetLines {
+        self.prepared.0.sheet.as_ref().map(|sheet| sheet.part_of(sample, file)).unwrap_or_default()
+    }
+
     fn heed(&mut self, rules: Arc<LabelRules>) {
         self.choice.rules = rules;
     }

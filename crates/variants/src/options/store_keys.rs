@@ -89,6 +89,7 @@ impl Variants {
             true => key,
             false => hash(&(key, &rules.withdrawn, &rules.marked_files)),
         };
+        let key = if rules.sheet_lines.is_empty() { key } else { hash(&(key, &rules.sheet_lines)) };
         // A job with `--only-sites` may be reading the store of the whole genome.
         if regions.is_some() { hash(&key) } else { key }
     }
