@@ -374,7 +374,7 @@ impl MetaState {
         sparing.added.files.retain(|file| !spared.contains(&file.name));
         sparing.edit.remove.retain(|file| !spared.contains(file));
         let entry = self.entry(name)?;
-        let withdrawals = entry.withdrawals_after(edit, self.last_job);
+        let withdrawals = entry.withdrawals_after(edit, self.last_job, self.replays(6));
         withdrawals.admit(&mut sparing.added.files, entry, edit.consent.as_ref());
         Ok(sparing)
     }
@@ -409,7 +409,7 @@ impl MetaState {
     pub(super) fn edit(&mut self, edit: &DatasetEdit) {
         let Dataset { name, files: added, .. } = &edit.added;
         let (is_of_an_old_log, keeps_wanted_copies) = (self.replays(5), !self.replays(6));
-        let ends_adoption = self.replays(6);
+        let (ends_adoption, is_version_6) = (self.replays(6), self.replays(6));
         let Some(entry) = self.datasets.get_mut(name) else { return };
         let (Ok(false), Ok(displaced)) =
             (entry.has_had(&edit.token, edit.request), edit.displaced(entry))
@@ -417,7 +417,7 @@ impl MetaState {
             return;
         };
         let was_lazy = entry.note_first_files();
-        entry.withdrawals = entry.withdrawals_after(edit, self.last_job);
+        entry.withdrawals = entry.withdrawals_after(edit, self.last_job, is_version_6);
         let places = entry.places_named(displaced);
         entry.adoption.take_if(|_| ends_adoption);
         entry.narrow_adoption(places.iter().copied());

@@ -5,7 +5,7 @@
 
 use crate::cohort::may_write;
 use crate::{Entry, JobRecord, MetaState, dataset_names};
-use sluice_protocol::{Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy};
+use sluice_protocol::{AlikeJobs, Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl JobRecord {
@@ -31,6 +31,11 @@ impl JobRecord {
     /// Whether its names are to be reckoned with, even without its output.
     fn has_named_files(&self) -> bool {
         self.is_committed() && (self.has_sheet() || self.stands_for_dataset())
+    }
+
+    /// Whether it has committed under a release that did not record sheets.
+    fn may_have_had_sheet(&self) -> bool {
+        self.is_committed() && self.spec.program.labels.names == NamedBy::Unrecorded
     }
 }
 
@@ -95,15 +100,22 @@ impl MetaState {
         &self,
         entry: &Entry,
         is_trusted: impl Fn(&JobRecord) -> bool,
-    ) -> Vec<Vec<JobId>> {
-        let mut by_options = BTreeMap::<_, Vec<_>>::new();
+    ) -> Vec<AlikeJobs> {
+        let (id, mut by_options) = (entry.id(), BTreeMap::new());
+        // A job over only some regions may have had the sheet too.
+        let is_owners = |record: &JobRecord| {
+            record.counted.as_ref().is_some_and(|counted| counted.id == id)
+                && may_write(&record.spec, &entry.owner)
+        };
         for (&job, record) in &self.jobs {
-            if record.spec.program.labels.names == NamedBy::Unrecorded
+            if record.may_have_had_sheet()
                 && Some(job) > entry.withdrawals.no_sheet_until
-                && record.has_named_files()
-                && is_trusted(record)
+                && (is_trusted(record) || is_owners(record))
             {
-                by_options.entry(record.fingerprint.request).or_default().push(job);
+                let program = &record.spec.program;
+                let (kind, is_subset) = (program.kind.clone(), program.labels.is_subset);
+                let alike = by_options.entry(record.fingerprint.request);
+                alike.or_insert(AlikeJobs { kind, is_subset, jobs: Vec::new() }).jobs.push(job);
             }
         }
         by_options.into_values().collect()
@@ -119,6 +131,12 @@ impl MetaState {
             latest.extend(present.map(|id| ((id, is_by_headers), *job)));
         }
         let remembered = ids.iter().filter_map(|id| Some(self.remembered_sheet(id)?.0));
-        latest.into_values().chain(Vec::from_iter(remembered))
+        let mut old = BTreeMap::new();
+        for (job, record) in self.jobs.iter().filter(|(_, record)| record.may_have_had_sheet()) {
+            let (program, counted) = (&record.spec.program, record.counted.iter());
+            let present = counted.map(|counted| &counted.id).filter(|id| ids.contains(*id));
+            old.extend(present.map(|id| ((id, &program.kind, program.labels.is_subset), *job)));
+        }
+        latest.into_values().chain(old.into_values()).chain(Vec::from_iter(remembered))
     }
 }

@@ -44,6 +44,9 @@ pub(crate) struct Withdrawal {
     /// The last job that was accepted before it.
     pub last_job: JobId,
     pub files: Vec<TracedFile>,
+    /// Whether the files that it dropped were also traced under the others who were absent. Version 6 did not do that.
+    #[serde(with = "since::OptionalField::<7>")]
+    traces_absent: bool,
 }
 
 type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
@@ -64,6 +67,9 @@ pub struct ConsentChange {
     /// See [`Withdrawals::no_sheet_until`].
     #[serde(with = "since::OptionalField::<7>")]
     no_sheet_until: Option<JobId>,
+    /// See [`Withdrawal::traces_absent`].
+    #[serde(with = "since::OptionalField::<7>")]
+    traces_absent: bool,
 }
 
 impl ConsentChange {
@@ -153,8 +159,11 @@ impl Withdrawals {
     fn apply(&mut self, change: &ConsentChange, last_job: JobId) {
         self.no_sheet_until = self.no_sheet_until.max(change.no_sheet_until);
         for (label, files) in &change.withdrawn {
-            let withdrawal =
-                self.current.entry(*label).or_insert(Withdrawal { last_job, files: Vec::new() });
+            let withdrawal = self.current.entry(*label).or_insert(Withdrawal {
+                last_job,
+                files: Vec::new(),
+                traces_absent: change.traces_absent,
+            });
             withdrawal.files.extend(files.iter().cloned());
         }
         let mut wanted = BTreeSet::new();
@@ -167,6 +176,24 @@ impl Withdrawals {
         for file in self.current.values_mut().flat_map(|withdrawal| &mut withdrawal.files) {
             file.is_dropped &= !file.contents.iter().any(|content| wanted.contains(content));
         }
+    }
+
+    /// The labels with whom version 6 has dropped this file, while another that it declares was absent who is back now.
+    fn wrongly_barring(&self, file: &DataFile) -> Vec<u64> {
+        let declared = Vec::from_iter(file.labels.declared.iter().map(|label| name_hash(label)));
+        let bars = |Withdrawal { last_job, files, traces_absent }: &Withdrawal| {
+            let was_absent = |(label, jobs): &(u64, RangeInclusive<JobId>)| {
+                declared.contains(label)
+                    && !self.current.contains_key(label)
+                    && jobs.start().0 <= last_job.0 + 1
+                    && last_job <= jobs.end()
+            };
+            let is_it = |traced: &TracedFile| {
+                traced.is_dropped && traced.contents.contains(&file.identity())
+            };
+            !traces_absent && files.iter().any(is_it) && self.ended.iter().any(was_absent)
+        };
+        declared.iter().copied().filter(|label| self.current.get(label).is_some_and(bars)).collect()
     }
 
     /// Leaves out those of some new files that were dropped, and marks the others. A file that `entry`
@@ -253,6 +280,7 @@ impl Entry {
             readmitted: Vec::new(),
             taken: Default::default(),
             no_sheet_until: None,
+            traces_absent: true,
         };
         let marked = match consent {
             Consent::Withdraw {
@@ -322,10 +350,26 @@ impl Entry {
     }
 
     /// Its withdrawals, once this edit has been made after that job.
-    pub(crate) fn withdrawals_after(&self, edit: &DatasetEdit, last_job: u64) -> Arc<Withdrawals> {
+    pub(crate) fn withdrawals_after(
+        &self,
+        edit: &DatasetEdit,
+        last_job: u64,
+        is_old_log: bool,
+    ) -> Arc<Withdrawals> {
         let mut withdrawals = self.withdrawals.clone();
         if let Some(change) = &edit.consent {
             Arc::make_mut(&mut withdrawals).apply(change, JobId(last_job));
+        } else if !is_old_log && !withdrawals.ended.is_empty() {
+            for file in &edit.added.files {
+                for label in self.withdrawals.wrongly_barring(file) {
+                    let withdrawal = Arc::make_mut(&mut withdrawals).current.get_mut(&label);
+                    for traced in
+                        withdrawal.into_iter().flat_map(|withdrawal| &mut withdrawal.files)
+                    {
+                        traced.is_dropped &= !traced.contents.contains(&file.identity());
+                    }
+                }
+            }
         }
         withdrawals
     }
@@ -474,7 +518,14 @@ impl MetaState {
             token: format!("recalled-{:x}", request.id().0),
             request,
             absences: Default::default(),
-            consent: Some(ConsentChange { state, withdrawn, readmitted, taken, no_sheet_until }),
+            consent: Some(ConsentChange {
+                state,
+                withdrawn,
+                readmitted,
+                taken,
+                no_sheet_until,
+                traces_absent: true,
+            }),
         };
         if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
             self.reprieve_recalled(name);
@@ -482,7 +533,7 @@ impl MetaState {
             self.reprieve_recalled(name);
         } else if let Some(entry) = self.datasets.get_mut(name) {
             // Its files cannot be edited, but every job still leaves her out.
-            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job);
+            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job, false);
         }
     }
 
@@ -500,4 +551,61 @@ impl MetaState {
             .filter(|file| present.get(&file.name).is_none_or(|other| other.hash != file.hash));
         self.note_removed(&Vec::from_iter(left_out.cloned()));
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_file_that_version_6_dropped_in_her_absence_is_let_in_once_she_is_readmitted() {
+    let file = |name: &str, declared: &[&str]| {
+        let copies = Location::Adopted(vec![("w".into(), Default::default())]);
+        let mut file =
+            DataFile::new(name.into(), 1, Some(ContentHash::of(name.as_bytes())), copies);
+        file.labels.declared = declared.iter().map(|label| label.to_string()).collect();
+        file
+    };
+    let cohort =
+        |files| Dataset { name: "cohort".into(), files, copies: sluice_protocol::Copies::Default };
+    let (mut meta, (owner, token, absences)) = (MetaState::default(), Default::default());
+    meta.apply(&Change::Add {
+        dataset: cohort(vec![file("other", &[])]).into(),
+        owner,
+        token,
+        absences,
+    });
+    let mut edit = |token: &str, remove: &[&str]| {
+        let entry = &meta.datasets["cohort"];
+        let names = || remove.iter().map(|name| name.to_string());
+        let consent = match token.split_once(' ').unwrap() {
+            ("withdraw", label) => Some(Consent::Withdraw {
+                state: entry.state(),
+                labels: [(label.into(), names().collect())].into(),
+                dropped: names().collect(),
+                taken: Default::default(),
+                has_no_old_sheet: false,
+                sheet_lines: Default::default(),
+            }),
+            ("readmit", label) => Some(Consent::Readmit([label.into()].into())),
+            _ => None,
+        };
+        let added =
+            cohort(Vec::from_iter(consent.is_none().then(|| file("pair", &["Ann", "Bob"]))));
+        let consent = consent.map(|consent| ConsentChange {
+            traces_absent: false,
+            ..entry.plan_consent(&consent, |files| entry.file_keys(files)).unwrap().0
+        });
+        let edit = Edit { remove: names().collect(), replace: true };
+        let (token, (owner, request, absences)) = (token.into(), Default::default());
+        let mut edit = DatasetEdit { added, owner, edit, token, request, absences, consent };
+        let anns =
+            edit.consent.as_mut().and_then(|change| change.withdrawn.get_mut(&name_hash("Ann")));
+        anns.into_iter().for_each(Vec::clear);
+        meta.apply(&Change::Edit(edit.into()));
+        meta.datasets["cohort"].dataset.files.get(1).map(|file| file.labels.withdrawn.to_vec())
+    };
+    edit("withdraw Ann", &[]);
+    assert_eq!(edit("add first", &[]), Some(vec![]));
+    edit("withdraw Bob", &["pair"]);
+    assert_eq!(edit("add early", &[]), None);
+    edit("readmit Ann", &[]);
+    assert_eq!(edit("add again", &[]), Some(vec![name_hash("Bob")]));
 }

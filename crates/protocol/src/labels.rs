@@ -192,8 +192,8 @@ pub struct Descendants {
     /// The last [trusted](Descendant::is_trusted) job that has overruled the files' own labels, or may have.
     pub latest_sheet: Option<LatestSheet>,
     /// The trusted jobs of an earlier release, which has not recorded whether they had a sheet. Those with the same
-    /// options are together, oldest first.
-    pub unrecorded: Vec<Vec<JobId>>,
+    /// options are together.
+    pub unrecorded: Vec<AlikeJobs>,
     /// The hashes of its withdrawn labels.
     pub withdrawn: BTreeSet<u64>,
     /// The outputs and the unfinished jobs that the caller may read, oldest first. Whoever may edit the data
@@ -201,6 +201,17 @@ pub struct Descendants {
     pub jobs: Vec<Descendant>,
     /// How many further outputs, of other users, have no record of their input.
     pub untraced: u32,
+}
+
+/// Jobs that had the same options. Their outputs may be gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AlikeJobs {
+    /// Their [kind](crate::Program::kind).
+    pub kind: String,
+    /// See [`LabelRules::is_subset`].
+    pub is_subset: bool,
+    /// The oldest comes first.
+    pub jobs: Vec<JobId>,
 }
 
 /// A job with a sample sheet. It may have yet to end, or its output may be gone.

@@ -244,7 +244,10 @@ impl Client {
         let has_sheet = leading.is_some_and(|job| matches!(job.names, NamedBy::Sheet(_)))
             || files.iter().any(|file| file.is_renamed);
         let missed_sheet = witnesses.sheet.filter(|_| leading.is_none()).map(|sheet| sheet.job);
-        let missed_sheet = missed_sheet.or(witnesses.unheard(&heard).filter(|_| !has_sheet));
+        let missed_sheet = match missed_sheet {
+            None if !has_sheet => self.last_unheard(&witnesses, &heard, registry).await?,
+            missed_sheet => missed_sheet,
+        };
         match missed_sheet {
             Some(_) => files.iter_mut().for_each(|file| file.is_unknown = true),
             None => find_unknown(&mut files, labels, has_sheet),
@@ -262,6 +265,25 @@ impl Client {
             files,
             missed_sheet,
         }))
+    }
+
+    /// The last [unheard](Witnesses::unheard) job, except for those that are known to have named nobody.
+    async fn last_unheard(
+        &mut self,
+        witnesses: &Witnesses<'_>,
+        heard: &BTreeSet<JobId>,
+        registry: &Registry,
+    ) -> Result<Option<JobId>> {
+        let mut last = None;
+        for (alike, output) in witnesses.unheard(heard) {
+            let has_names = match output {
+                _ if registry.labels_format(&alike.kind).is_none() => false,
+                Some(output) => self.first_with_names(vec![output], registry).await?.is_some(),
+                None => true,
+            };
+            last = last.max(alike.jobs.last().copied().filter(|_| has_names));
+        }
+        Ok(last)
     }
 
     /// A header may have the right labels on the wrong records. So a withdrawal keeps what the sheet has said.

@@ -3,14 +3,14 @@
 //! The newest one with the data set's latest sample sheet *leads*. No other takes its place, so removing an output
 //! never changes whose a file is. The others are heard too, and can only dispute what it says.
 
-use sluice_protocol::{Descendant, Descendants, JobId, LatestSheet, NamedBy};
+use sluice_protocol::{AlikeJobs, Descendant, Descendants, JobId, LatestSheet, NamedBy};
 use std::collections::{BTreeSet, HashSet};
 
 pub(super) struct Witnesses<'a> {
     /// The newest comes first.
     outputs: Vec<&'a Descendant>,
     pub sheet: Option<LatestSheet>,
-    unrecorded: &'a [Vec<JobId>],
+    unrecorded: &'a [AlikeJobs],
 }
 
 impl<'a> Witnesses<'a> {
@@ -28,10 +28,18 @@ impl<'a> Witnesses<'a> {
         }
     }
 
-    /// The last job of an earlier release that may have had a sheet, which none of these outputs can show.
-    pub fn unheard(&self, heard: &BTreeSet<JobId>) -> Option<JobId> {
-        let is_unheard = |alike: &&Vec<JobId>| !alike.iter().any(|job| heard.contains(job));
-        self.unrecorded.iter().filter(is_unheard).flatten().max().copied()
+    /// The jobs of an earlier release that may have had a sheet, which none of these outputs can show. Each comes
+    /// with an output of theirs that does not stand for the data set, if one is left.
+    pub fn unheard(&self, heard: &BTreeSet<JobId>) -> Vec<(&'a AlikeJobs, Option<&'a Descendant>)> {
+        let is_unheard = |alike: &&AlikeJobs| match alike.is_subset {
+            true => heard.is_empty(),
+            false => !alike.jobs.iter().any(|job| heard.contains(job)),
+        };
+        let with_output = |alike: &'a AlikeJobs| {
+            let mut others = self.outputs.iter().copied().filter(|job| !job.stands_for_dataset);
+            (alike, others.find(|job| alike.jobs.binary_search(&job.job).is_ok()))
+        };
+        self.unrecorded.iter().filter(is_unheard).map(with_output).collect()
     }
 
     /// Those that could lead, the best first.

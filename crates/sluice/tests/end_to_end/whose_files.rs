@@ -283,6 +283,24 @@ fn a_job_from_before_the_upgrade_may_have_had_a_sheet_until_that_is_settled() {
 }
 
 #[tokio::test]
+async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
+    let (sandbox, _) = swapped();
+    sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --regions c:1-9000 data:twin"));
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let mut client = Client::new(&contact).unwrap();
+    let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
+    // Version 6 said nothing of the sheet.
+    (program.labels, program.on_demand) = Default::default();
+    let inputs = vec![sluice_protocol::Input::Dataset("cohort".into())];
+    client.submit(&sluice_protocol::JobSpec::new("old", program, inputs)).await.unwrap();
+    sandbox.ok("wait 2");
+    sandbox.ok("data rm job-2");
+    sandbox.fails("data withdraw cohort S1", "job 2 may have renamed them");
+    sandbox.fails(&format!("{ADA} data withdraw cohort S1"), "job 2 may have renamed them");
+}
+
+#[tokio::test]
 #[should_panic = "the sheet is shared"]
 async fn a_share_of_some_samples_does_not_name_the_others() {
     let (sandbox, run) = swapped();
