@@ -143,15 +143,26 @@ impl Withdrawals {
         })
     }
 
-    /// The names and contents of those of them that are not known to have had anybody else.
-    fn former_files_of_only(&self, label: u64, has_sheet: bool) -> Vec<(u64, ContentHash)> {
+    /// The names and contents of those of them that are not known to have had anybody else, and the former names
+    /// of her dropped files. What the data set has `kept` under any name is somebody else's.
+    fn former_files_of_only(
+        &self,
+        label: u64,
+        has_sheet: bool,
+        kept: impl Fn(&ContentHash) -> bool,
+    ) -> Vec<(u64, ContentHash)> {
         let Some(Withdrawal { files, .. }) = self.current.get(&label) else { return Vec::new() };
         let only_hers = self.former_files_of(label, has_sheet).filter(|(declared, file)| {
             let is_shared = files.iter().any(|hers| hers.name == file.name && !hers.is_dropped);
             let are_all_out = declared.iter().all(|label| self.current.contains_key(label));
             !is_shared && (declared.len() == 1 || are_all_out)
         });
+        let renamed = self.former.iter().filter(|(_, file)| {
+            files.iter().any(|hers| hers.is_dropped && hers.contents == file.contents)
+        });
         let pairs = only_hers
+            .chain(renamed)
+            .filter(|(_, file)| !file.contents.iter().any(&kept))
             .flat_map(|(_, file)| file.contents.iter().map(|content| (file.name, *content)));
         pairs.collect()
     }
@@ -454,12 +465,18 @@ impl MetaState {
         let id = entry.id();
         let is_trusted = |job: &crate::JobRecord| job.spoken_for().any(|other| *other == id);
         let has_sheet = LazyCell::new(|| self.latest_sheet(&id, is_trusted).is_some());
-        let facts = Vec::from_iter(changed.map(|&label| Fact::Consent {
-            owner: entry.owner.clone(),
-            dataset: id.clone(),
-            label,
-            files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
-            former: entry.withdrawals.former_files_of_only(label, *has_sheet),
+        let kept =
+            LazyCell::new(|| BTreeSet::from_iter(entry.dataset.files.iter().flat_map(contents)));
+        let facts = Vec::from_iter(changed.map(|&label| {
+            Fact::Consent {
+                owner: entry.owner.clone(),
+                dataset: id.clone(),
+                label,
+                files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
+                former: entry
+                    .withdrawals
+                    .former_files_of_only(label, *has_sheet, |content| kept.contains(content)),
+            }
         }));
         self.remember(facts);
     }

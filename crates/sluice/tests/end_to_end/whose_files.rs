@@ -195,6 +195,23 @@ fn a_sheet_outlasts_a_restore() {
 }
 
 #[test]
+fn a_restore_drops_her_file_and_not_the_one_that_had_its_name() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    ["a", "b"].iter().for_each(|name| write_file(&sandbox, name, &["X"]));
+    sandbox.ok("data put cohort cohort/a.sam cohort/b.sam");
+    sandbox.ok("admin backup before");
+    sandbox.shell("cp cohort/a.sam b.sam; cp cohort/b.sam a.sam");
+    sandbox.ok("data add cohort --replace a.sam b.sam");
+    sandbox.write("sheet", "sample,file\nAnn,a.sam\nBob,b.sam\n");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet data:cohort"));
+    assert_eq!(dropped(&sandbox, "Ann"), json!(["a.sam"]));
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    let listed = sandbox.ok("data ls cohort").to_string();
+    assert!(listed.contains("a.sam") && !listed.contains("b.sam"), "{listed}");
+    sandbox.shell("sluice data get cohort -o back; cmp back/a.sam cohort/a.sam");
+}
+
+#[test]
 fn a_file_is_dropped_if_the_sheet_gives_her_all_of_its_read_groups() {
     for delivery in ["", "--deliver changes -o night"] {
         let sandbox = three_files();
