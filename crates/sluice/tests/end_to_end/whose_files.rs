@@ -6,6 +6,7 @@ use crate::sandbox::{Sandbox, VARIANTS, until};
 use serde_json::{Value, json};
 use sluice::local_cluster::Signal;
 use sluice_client::{Client, Contact};
+use sluice_protocol::{Consent, Input, JobSpec, Reply, Request};
 
 /// The sheet says that the tubes of S1 and S2 were swapped. Returns the command that counts them without it.
 fn swapped() -> (Sandbox, String) {
@@ -299,9 +300,11 @@ fn a_job_from_before_the_upgrade_may_have_had_a_sheet_until_that_is_settled() {
     assert_eq!(dropped(&sandbox, "S002"), json!(["S002.bam"]));
 }
 
-#[tokio::test]
-async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
+/// Job 2 has counted some regions of these data sets with the sheet, and its output is gone.
+async fn with_an_unrecorded_sheet(datasets: &[&str]) -> Sandbox {
     let (sandbox, _) = swapped();
+    sandbox.ok("data drop cohort four.sam");
+    sandbox.ok("data put controls cohort/four.sam");
     sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
     sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --regions c:1-9000 data:twin"));
     let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
@@ -309,10 +312,52 @@ async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
     let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
     // Version 6 said nothing of the sheet.
     (program.labels, program.on_demand) = Default::default();
-    let inputs = vec![sluice_protocol::Input::Dataset("cohort".into())];
-    client.submit(&sluice_protocol::JobSpec::new("old", program, inputs)).await.unwrap();
+    let inputs = datasets.iter().map(|&name| Input::Dataset(name.into())).collect();
+    client.submit(&JobSpec::new("old", program, inputs)).await.unwrap();
     sandbox.ok("wait 2");
     sandbox.ok("data rm job-2");
+    sandbox
+}
+
+#[tokio::test]
+#[should_panic = "another's file is dropped"]
+async fn a_job_over_two_data_sets_may_have_had_a_sheet_before_the_upgrade_too() {
+    let sandbox = with_an_unrecorded_sheet(&["cohort", "controls"]).await;
+    let left =
+        sandbox.shell("sluice data withdraw cohort S1 >/dev/null || true; sluice data ls cohort");
+    assert!(left.contains("one.sam"), "another's file is dropped");
+}
+
+#[tokio::test]
+#[should_panic = "she is counted as her relative"]
+async fn a_withdrawal_by_version_6_outlasts_a_job_without_the_sheet_that_undid_a_swap() {
+    let sandbox = three_files();
+    sandbox.write("sheet", "sample,file,read_group\nS3,mixed.sam,0\nS2,mixed.sam,1\n");
+    sandbox.ok("data put cohort cohort/mixed.sam");
+    let run = format!("run {VARIANTS} data:cohort");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let mut client = Client::new(&contact).unwrap();
+    let page = client.ask(Request::FilePage { name: "cohort".into(), job: None, from: 0 }).await;
+    let Ok(Reply::FilePage(page)) = page else { panic!("{page:?}") };
+    // Version 6 kept none of her lines.
+    let (dropped, taken, has_no_old_sheet, sheet_lines) = Default::default();
+    let (state, labels) = (page.state, [("S2".into(), vec!["mixed.sam".into()])].into());
+    let consent =
+        Consent::Withdraw { state, labels, dropped, taken, has_no_old_sheet, sheet_lines };
+    client
+        .change(Request::Consent { name: "cohort".into(), token: "old".into(), consent })
+        .await
+        .unwrap();
+    sandbox.shell("sed -i /S2/d sheet");
+    sandbox.fails(&format!("{run} --sample-sheet sheet"), "cannot tell which reads are hers");
+    sandbox.shell(&format!("sluice {run} -o bare || true"));
+    assert!(!sandbox.path("bare").exists(), "she is counted as her relative");
+}
+
+#[tokio::test]
+async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
+    let sandbox = with_an_unrecorded_sheet(&["cohort"]).await;
     sandbox.fails("data withdraw cohort S1", "job 2 may have renamed them");
     sandbox.fails(&format!("{ADA} data withdraw cohort S1"), "job 2 may have renamed them");
 }
