@@ -140,3 +140,40 @@ impl MetaState {
         latest.into_values().chain(old.into_values()).chain(Vec::from_iter(remembered))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Ending};
+    use sluice_protocol::{Copies, DataFile, Dataset, Input, Location, Program};
+
+    /// Whether a job of version 6 over these data sets is suspected of having had a sheet for the first.
+    fn is_suspected(names: &[&str]) -> bool {
+        let mut meta = MetaState { replayed: Some(6), ..MetaState::default() };
+        for &name in names {
+            let copies = Location::Adopted(vec![("w".into(), Default::default())]);
+            let files = vec![DataFile::new(name.into(), 1, Some(crate::hash_of(&name)), copies)];
+            let dataset = Dataset { name: name.into(), files, copies: Copies::Default }.into();
+            let (owner, token, absences) = Default::default();
+            meta.apply(&Change::Add { dataset, owner, token, absences });
+        }
+        let inputs = names.iter().map(|&name| Input::Dataset(name.into())).collect();
+        let spec = JobSpec::new("old", Program::new("variants", ""), inputs).into();
+        meta.apply(&Change::Submit { spec, unix_ms: 0 });
+        meta.end(JobId(1), &Ending::Committed(Vec::new()), &Default::default(), 0, &None);
+        assert!(meta.jobs[&JobId(1)].is_committed());
+        let is_trusted = |job: &JobRecord| job.spoken_for().next().is_some();
+        !meta.possible_old_sheets(&meta.datasets[names[0]], is_trusted).is_empty()
+    }
+
+    #[test]
+    fn an_old_job_that_does_not_stand_for_its_data_set_may_have_had_a_sheet() {
+        assert!(is_suspected(&["cohort"]));
+    }
+
+    #[test]
+    #[should_panic = "the headers are believed"]
+    fn an_old_job_over_two_data_sets_may_have_had_a_sheet() {
+        assert!(is_suspected(&["cohort", "controls"]), "the headers are believed");
+    }
+}
