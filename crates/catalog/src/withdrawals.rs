@@ -616,7 +616,7 @@ fn a_file_that_version_6_dropped_in_her_absence_is_let_in_once_she_is_readmitted
         let anns =
             edit.consent.as_mut().and_then(|change| change.withdrawn.get_mut(&name_hash("Ann")));
         anns.into_iter().for_each(Vec::clear);
-        meta.apply(&Change::Edit(edit.into()));
+        meta.edit_with_receipt(&edit);
         meta.datasets["cohort"].dataset.files.get(1).map(|file| file.labels.withdrawn.to_vec())
     };
     edit("withdraw Ann", &[]);
