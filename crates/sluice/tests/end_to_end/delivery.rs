@@ -42,8 +42,7 @@ fn parts_are_rendered_while_the_job_runs_and_that_work_may_be_lost() {
     // The client is stopped before any part exists, so it cannot have begun the delivery.
     sandbox.signal("worker", Signal::STOP);
     let mut run = sandbox.start(&format!("run {VARIANTS} --reducers 3 -o out cohort/*.bam"));
-    run.until_it_says("is submitted");
-    run.until_it_says("s] ");
+    run.until_it_says("is submitted\n[");
     run.signal(Signal::STOP);
     sandbox.signal("worker", Signal::CONT);
     until("the job is committed", || sandbox.status(1).state == JobState::Committed);
