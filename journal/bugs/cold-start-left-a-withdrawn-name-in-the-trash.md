@@ -12,3 +12,4 @@ The first fix cut it only on stores that an unfinished job read. That was left a
 **Test.** `a_try_that_names_the_withdrawn_goes_with_its_night_or_after_a_cold_start_with_its_output` and `a_version_that_a_backup_has_only_begun_does_not_go_with_its_baseline`. They replace `a_version_from_before_a_cold_start_does_not_go_with_its_baseline`, which asserted the leak.
 
 **A review of the fix** found that a night also fails by itself after a rollback, once a worker tells that its changes were delivered. That destroyed the lost history's output. Such news now counts like a restore, here and for batches that were being added. `what_a_rolled_back_night_has_made_outlasts_its_failure` shows it.
+Without a delivery, no worker knows that the night has committed, so a rollback looks like a restart. That is a known issue; to close it, workers must remember commits too.

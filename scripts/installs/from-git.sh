@@ -12,6 +12,9 @@ case ${1-} in
 install)
     # This shows that the commit has all that an installation needs. The same code is optimized for the tests and for
     # `make dist`, and a third time would cost a minute of 32 cores.
+    # Cargo takes the crates of an earlier commit for those of this one.
+    [[ -e $into/build/$commit ]] || rm -rf "$into/build"
+    mkdir -p "$into/build/$commit"
     cd /
     CARGO_PROFILE_RELEASE_OPT_LEVEL=0 cargo install --locked --git "file://$root" --rev "$commit" sluice \
         --root "$into" --target-dir "$into/build"

@@ -251,7 +251,7 @@ impl MetaState {
                 }
                 Fact::Consent { .. }
                 | Fact::Sheet { .. }
-                | Fact::StandInAgain
+                | Fact::StandInAgain(_)
                 | Fact::PathsRead => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();

@@ -140,6 +140,10 @@ impl StandInBlobs {
     }
 }
 
+fn made_again(id: BlobId) -> Fact {
+    Fact::StandInAgain(id.0 as u16 & 0xfff)
+}
+
 /// Adds entries, at the cost of older ones if there are too many.
 fn remember<T>(all: &mut BTreeMap<BlobId, T>, new: BTreeMap<BlobId, T>) {
     let excess = (all.len() + new.len()).saturating_sub(MAX_FORMER);
@@ -170,19 +174,18 @@ impl MetaState {
     }
 
     /// If a worker's memos show that a lost history has made stand-ins of removed content, those may be its last
-    /// copies. The removals from before then no longer name any, just as after a restore.
+    /// copies. Its removals from before then no longer name any, just as after a restore.
     pub(crate) fn spare_stand_ins_made_again(&mut self, held: &[Memo]) {
-        if self.memos.forgotten(held).iter().any(|memo| memo.fact == Fact::StandInAgain) {
-            self.stand_in_blobs.given_up.retain(|_, epoch| *epoch == self.id_offset);
-        }
+        let lost =
+            BTreeSet::from_iter(self.memos.forgotten(held).into_iter().map(|memo| memo.fact));
+        let given_up = &mut self.stand_in_blobs.given_up;
+        given_up.retain(|id, epoch| *epoch == self.id_offset || !lost.contains(&made_again(*id)));
     }
 
     pub(crate) fn change_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
-        let was_given_up =
-            |new: &StandIn| self.stand_in_blobs.given_up_in(StandIn::id_of(new.hash)).is_some();
-        if !self.replays(6) && added.iter().any(was_given_up) {
-            self.remember([Fact::StandInAgain]);
-        }
+        let ids = added.iter().map(|new| StandIn::id_of(new.hash)).filter(|_| !self.replays(6));
+        let again = ids.filter(|id| self.stand_in_blobs.given_up_in(*id).is_some());
+        self.remember(BTreeSet::from_iter(again.map(made_again)));
         let blobs = &mut self.stand_in_blobs;
         let leaving = || self.stand_ins.iter().filter(|stand_in| dropped.contains(&stand_in.blob));
         leaving().for_each(|stand_in| _ = blobs.holders.remove(&stand_in.blob));
@@ -216,4 +219,13 @@ fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
     meta.replay(6, &changes.map(|(added, dropped)| crate::Change::StandIns { added, dropped }));
     assert_eq!(meta.stand_in_blobs.id_by_content(blob), Some(StandIn::id_of(hash)));
     assert_eq!(meta.stand_in_blobs.given_up_in(StandIn::id_of(hash)), Some(0));
+}
+
+#[cfg(test)]
+#[test]
+fn a_lost_historys_stand_in_voids_the_removal_of_only_its_own_content() {
+    let (mut meta, ids) = (MetaState::default(), [BlobId(1), BlobId(2)]);
+    meta.stand_in_blobs.given_up = ids.map(|id| (id, 7)).into();
+    meta.spare_stand_ins_made_again(&[Memo { id: (7, 1), fact: made_again(ids[0]) }]);
+    assert_eq!(ids.map(|id| meta.stand_in_blobs.given_up_in(id)), [None, Some(7)]);
 }

@@ -74,8 +74,9 @@ pub enum Fact {
         /// The sheet's hash.
         sheet: u64,
     },
-    /// A stand-in has been made of content that had been removed before.
-    StandInAgain,
+    /// A stand-in has been made of content that had been removed before. These are the last 12 bits of its id, so
+    /// that there are only so many such memos.
+    StandInAgain(u16),
     /// A job over files' paths has ended, which was accepted before a label was withdrawn.
     PathsRead,
 }

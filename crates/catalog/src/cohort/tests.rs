@@ -484,3 +484,13 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
     let store = &meta.stores[&store];
     assert_eq!((store.unneeded().len(), store.to_carve().count()), (0, 1));
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the lost history's output is deleted"]
+fn a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation() {
+    let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+    meta.apply(&COLD_START);
+    meta.apply(&end(JobId(2), Ending::Cancelled));
+    assert!(!is_unlinked(&meta), "the lost history's output is deleted");
+}

@@ -280,9 +280,17 @@ impl Cluster {
     ) -> BTreeSet<BlobId> {
         if blobs.range(StandIn::IDS).next().is_some() {
             let files = self.meta.datasets.values().flat_map(Entry::kept_files);
-            let adopted = files.filter(|file| !file.proved_copies().is_empty());
-            for hash in adopted.filter_map(|file| file.hash) {
-                blobs.remove(&StandIn::id_of(hash));
+            for file in files.filter(|file| file.adopted_copies().next().is_some()) {
+                let counts = |copy: &(String, _)| {
+                    self.workers.find(&copy.0).is_some_and(|id| self.counts_copy(id, file, copy))
+                };
+                match file.hash {
+                    Some(hash) => _ = blobs.remove(&StandIn::id_of(hash)),
+                    None if file.unproved.copies.is_empty()
+                        || file.adopted_copies().any(counts) => {}
+                    // Any may be the last copy of a file that a lost history has hashed.
+                    None => blobs.retain(|blob| !StandIn::IDS.contains(blob)),
+                }
             }
         }
         blobs

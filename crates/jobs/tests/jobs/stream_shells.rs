@@ -270,7 +270,11 @@ g() { cat absent | (cat; echo more) & wait; }; g
 cat absent | while read -r n; do if true; then echo $n; fi; done | (cat) & wait; echo end
 n=f; cat $n | wc -l; n=absent; cat $n | wc -l & wait"#;
     check(lines, &[IN_SH[0], IN_BASH[1]], has_failed);
-    check("perl -e 'close STDOUT; sleep 1; exit 3' & echo end", &IN_BASH[..1], has_failed);
+    check(
+        "perl -e 'close STDOUT; sleep 1; exit 3' & echo end",
+        &[IN_SH[0], IN_BASH[0]],
+        has_failed,
+    );
     check("perl -e 'sleep 1; exit 3' | sort & echo end", &[IN_SH[0], IN_BASH[0]], has_failed);
 }
 
@@ -327,7 +331,7 @@ fn a_script_for_sh_never_gets_the_result_of_bash() {
 unset LC_ALL; export LC_CTYPE=C.UTF-8; case é in ?) echo one ;; *) echo two ;; esac
 echo a | perl -ne 'print $_'; echo "$(echo b | perl -ne 'print $_')" "\$_" '${a/b/c}' '$((--x))'
 set -e; case $- in *e*) echo strict ;; esac; x=; echo ${x:-1} ${x:+2} ${x#*/} $((1 - -1)); [ ! -z == ]
-echo a >g.$$-1; cat g.*
+echo a >g.$$-1; cat g.*; echo $((`wc --lines <f` + 1))
 let() { echo mine; }; let; echo a b | { IFS=' ' read -r a b; echo $b; }"#;
     check(same, &IN_SH[..1], is_same);
     let doubtful = r#"x=3; echo $((--x))

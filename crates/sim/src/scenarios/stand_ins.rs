@@ -5,7 +5,7 @@ use crate::client::spec;
 use crate::consensus::LeaderFault;
 use crate::world::{OPERATOR, World, ms};
 use rand::Rng;
-use sluice_coordinator::{Change, MetaState};
+use sluice_coordinator::{Change, MetaState, StandIn};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -442,4 +442,42 @@ fn a_removal_after_a_restore_spares_the_stand_ins_of_a_newer_data_set() {
     world.operate(Request::Remove(COHORT.into()));
     world.wait_a_minute();
     assert!(!world.with_stand_in().is_empty(), "the last copies are deleted");
+}
+
+#[test]
+fn a_purge_spares_the_stand_ins_of_a_file_that_the_backup_has_yet_to_hash() {
+    let mut world = with_only_stand_ins();
+    let mut backup = world.quorum.meta.clone();
+    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+    let mut dataset = (*backup.datasets[COHORT].dataset).clone();
+    for file in &mut dataset.files {
+        file.unproved.copies = file.proved_copies().to_vec();
+        (file.hash, file.location) = (None, sluice_protocol::Location::Adopted(Vec::new()));
+    }
+    let (dataset, (owner, absences)) = (dataset.into(), Default::default());
+    backup.apply(&Change::Remove(COHORT.into()));
+    backup.apply(&Change::Add { dataset, owner, token: "lazy".into(), absences });
+    (0..2).for_each(|worker| world.start(worker));
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    world.wait_a_minute();
+    world.operate(Request::Purge);
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 2);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the last copies stay set aside"]
+fn a_backup_with_a_stand_in_of_version_6_takes_back_its_successors() {
+    let mut world = with_only_stand_ins();
+    let mut backup = world.quorum.meta.clone();
+    let new = backup.stand_ins.iter().next().unwrap().blob;
+    let old = StandIn::new(StandIn::IDS.end, &backup.datasets[COHORT].dataset.files[0]);
+    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+    backup.apply(&Change::StandIns { added: Vec::from_iter(old), dropped: Default::default() });
+    (0..2).for_each(|worker| world.start(worker));
+    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+    world.wait_a_minute();
+    let is_back = world.quorum.meta.stand_ins.iter().any(|stand_in| stand_in.blob == new);
+    assert!(is_back, "the last copies stay set aside");
 }

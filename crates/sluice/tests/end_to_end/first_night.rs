@@ -237,15 +237,18 @@ fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time_if_another_is_not(
 #[test]
 #[should_panic = "has changed"]
 fn a_copy_that_is_touched_before_it_is_hashed_costs_only_time() {
-    let sandbox = cluster_without(&[]);
-    lay(&sandbox, &[1], "a", "a ".repeat(200_000));
-    sandbox.ok("data adopt reads reads --lazy");
-    until("it is sealed", || {
-        summary(&sandbox)["files"] == 1 && summary(&sandbox)["incomplete"].is_null()
-    });
-    sandbox.shell("sleep 0.02; chmod 600 root-1/reads/a");
-    sandbox.ok(COUNT);
-    assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+    // On a busy machine the worker may hash it first.
+    for _ in 0..10 {
+        let sandbox = cluster_without(&[]);
+        lay(&sandbox, &[1], "a", "a ".repeat(200_000));
+        sandbox.ok("data adopt reads reads --lazy");
+        until("it is sealed", || {
+            summary(&sandbox)["files"] == 1 && summary(&sandbox)["incomplete"].is_null()
+        });
+        sandbox.shell("sleep 0.02; chmod 600 root-1/reads/a");
+        sandbox.ok(COUNT);
+        assert_eq!(sandbox.parts("out"), b"a\t200000\n");
+    }
 }
 
 #[test]

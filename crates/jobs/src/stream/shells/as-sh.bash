@@ -23,7 +23,7 @@ if [[ -e /sluice/dash ]]; then
     __sluice_commands+='(\[\[|let|declare|typeset|source|mapfile|readarray|shopt|pushd|popd|dirs|disown|caller|compgen|enable|'
     __sluice_commands+='printf -v|(local|type|exec) -[[:alpha:]]+|export -[fn])( |$))'
     __sluice_expansions='\$(\{?(_|-|E?UID|LINENO|PIPESTATUS|FUNCNAME|SHELLOPTS|BASH(PID|OPTS|_SOURCE|_SUBSHELL|_VERSINFO))([^[:alnum:]_]|$)|'
-    __sluice_expansions+='\{(![[:alnum:]_]|#?([[:alnum:]_]+|[@*])([[/^,@]|:[^-=?+]))|\(\(([^()$]|\$[[:alnum:]_]|\([^()]*\))*(--|\+\+|\*\*|,|[0-9]#))'
+    __sluice_expansions+='\{(![[:alnum:]_]|#?([[:alnum:]_]+|[@*])([[/^,@]|:[^-=?+]))|\(\(([^()$`]|\$[[:alnum:]_]|\([^()]*\))*(--|\+\+|\*\*|,|[0-9]#))'
     declare -A __sluice_portable=()
 
     # Runs before each command, so it also sees those from `eval` and `.`, and none that the script passes over.

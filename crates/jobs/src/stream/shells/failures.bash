@@ -197,7 +197,7 @@ __sluice_outlast_jobs() {
     for __job in "${!__sluice_jobs[@]}"; do
         while [[ /proc/$__job/fd/1 -ef /proc/$$/fd/1 ]]; do /bin/sleep 0.05; done
         # Many programs close their output just before they end.
-        for __file in {1..100}; do
+        for ((__file = 0; __file < 100; __file++)); do
             [[ -e /proc/$__job/exe && ! -e /proc/$__job/fd/1 ]] && /bin/sleep 0.05 || break
         done
     done
