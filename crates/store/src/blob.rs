@@ -8,7 +8,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use tempfile::{NamedTempFile, TempPath};
+use std::sync::Arc;
+use tempfile::NamedTempFile;
 
 /// How much a blob may grow between checks of the free space.
 pub const CHECK_ROOM_EVERY_BYTES: u64 = 4 << 20;
@@ -19,6 +20,7 @@ pub struct Draft {
     volume: Volume,
     id: BlobId,
     file: NamedTempFile,
+    drafting: Arc<()>,
 }
 
 impl Draft {
@@ -27,13 +29,19 @@ impl Draft {
         let volume = store.place_blob(id);
         volume.check_disk()?;
         volume.check_room(0)?;
+        let drafting = volume.0.drafting.clone();
         let create =
             || tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(volume.folder());
         let file = create().or_else(|error| match error.kind() {
             std::io::ErrorKind::NotFound => volume.begin_anew().and_then(|()| create()),
             _ => Err(error),
         });
-        Ok(Draft { volume: volume.clone(), id, file: file.map_err(|error| volume.failing(error))? })
+        Ok(Draft {
+            volume: volume.clone(),
+            id,
+            file: file.map_err(|error| volume.failing(error))?,
+            drafting,
+        })
     }
 
     /// The file, which is to be filled by a [`checked::Writer`] with the blob's id as its label.
@@ -49,8 +57,8 @@ impl Draft {
         self.file.as_file()
     }
 
-    pub(crate) fn into_path(self) -> TempPath {
-        self.file.into_temp_path()
+    pub(crate) fn keep_as_joined(self) {
+        self.volume.keep_joined(self.id, self.file.into_temp_path());
     }
 
     /// Makes the blob durable, then visible.
@@ -59,7 +67,7 @@ impl Draft {
     }
 
     fn commit_in_steps(self, halfway: impl FnOnce()) -> Result<(), Failure> {
-        let Draft { volume, id, file } = self;
+        let Draft { volume, id, file, drafting: _drafting } = self;
         let (file, path) = file.into_parts();
         file.sync_data().map_err(|error| volume.failing(error))?;
         halfway();
@@ -110,7 +118,7 @@ impl BlobWriter {
 
     /// Makes visible a blob that is only to be sent on, and so need not outlast a crash.
     pub fn publish_unsynced(self) -> Result<(u64, ContentHash), Failure> {
-        self.finish(|Draft { volume, id, file }| {
+        self.finish(|Draft { volume, id, file, drafting: _drafting }| {
             volume
                 .publish_unsynced(id, file.into_temp_path())
                 .map_err(|error| volume.failing(error))

@@ -202,7 +202,7 @@ impl Joiner {
         let (volume, id) = (&self.volume, self.id);
         if !self.is_whole() {
             self.write(&self.wanted)?;
-            volume.keep_joined(id, self.draft.into_path());
+            self.draft.keep_as_joined();
             return Err(Failure::Retryable(format!(
                 "the copies of blob {id} do not make it whole"
             )));

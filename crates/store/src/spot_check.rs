@@ -28,12 +28,19 @@ impl Volume {
         first
     }
 
-    /// Stops listing the blobs whose files are no longer in their folder.
+    /// Stops listing the blobs whose files are no longer in their folder. It also deletes the drafts that were
+    /// dropped while the disk was away.
     pub fn look_for_missing(&self) {
         let listed = self.blobs();
         let entries = fs::read_dir(self.folder()).into_iter().flatten().map_while(Result::ok);
-        let found: HashSet<u64> =
-            entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+        let (drafts, others): (Vec<_>, Vec<_>) = entries
+            .filter_map(|entry| entry.file_name().into_string().ok())
+            .partition(|name| name.starts_with(crate::volume::TEMPORARY_PREFIX));
+        // A draft that begins from now on is not in this listing.
+        if std::sync::Arc::strong_count(&self.0.drafting) == 1 {
+            drafts.iter().for_each(|name| _ = fs::remove_file(self.folder().join(name)));
+        }
+        let found: HashSet<u64> = others.iter().filter_map(|name| name.parse().ok()).collect();
         for id in listed.into_iter().filter(|id| !found.contains(&id.0)) {
             self.turns_out_lost(id);
         }

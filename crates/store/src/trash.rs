@@ -258,6 +258,7 @@ impl Volume {
 
     /// It stays in the trash until it is durable in the store.
     fn take_back(&self, file: Trashed) -> io::Result<()> {
+        let _drafting = self.0.drafting.clone();
         let link = |to: &Path| fs::hard_link(self.trash_path(&file), to);
         let linked =
             tempfile::Builder::new().prefix(TEMPORARY_PREFIX).make_in(self.folder(), link)?;

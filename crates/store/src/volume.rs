@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     /// Blobs that have their name but are not yet durable. Held for every rename and unlink, so
     /// that deleting an old copy cannot take a new one with it.
     pub publishing: Mutex<Vec<BlobId>>,
+    /// Whoever has a temporary file among the blobs holds a clone of this.
+    pub drafting: Arc<()>,
     make_room: OnceLock<Box<MakeRoom>>,
     /// The blob that each thread is reading, and for how many seconds it has waited.
     pub reads: Mutex<HashMap<ThreadId, (BlobId, u32)>>,
@@ -85,6 +87,7 @@ impl Volume {
             synced_layouts: AtomicU64::new(0),
             index: Mutex::new(index),
             publishing: Mutex::default(),
+            drafting: Arc::default(),
             make_room: OnceLock::new(),
             reads: Mutex::default(),
         }));

@@ -42,3 +42,20 @@ fn the_room_of_several_disks_is_known_without_asking_any() {
     top.close().unwrap();
     assert!(before.1 > 0 && (store.free_bytes(), store.disk_bytes()) == before);
 }
+
+#[test]
+fn a_draft_that_was_dropped_while_its_disk_was_away_is_deleted() {
+    let top = tempfile::tempdir().unwrap();
+    let [disk, away] = ["disk", "away"].map(|name| top.path().join(name));
+    let store = Store::open_all(std::slice::from_ref(&disk)).unwrap();
+    let draft = sluice_store::Draft::create(&store, sluice_protocol::BlobId(1)).unwrap();
+    let path = draft.path().to_owned();
+    store.volumes()[0].look_for_missing();
+    assert!(path.exists(), "a draft in use is deleted");
+    fs::rename(&disk, &away).unwrap();
+    drop(draft);
+    fs::rename(&away, &disk).unwrap();
+    assert!(path.exists());
+    store.volumes()[0].look_for_missing();
+    assert!(!path.exists());
+}

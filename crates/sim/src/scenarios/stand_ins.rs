@@ -49,6 +49,23 @@ fn with_only_stand_ins() -> World {
 }
 
 impl World {
+    /// For two minutes, a disk has only the room that blobs of this size leave on it. The fault comes early.
+    fn run_with_full_disks(&mut self, blob_bytes: u64, fault: impl Fn(&mut World)) {
+        let held =
+            |world: &mut World, node| world.worker(node).disk.blobs.len() as u64 * blob_bytes;
+        let sizes = Vec::from_iter((2..WORKERS).map(|node| (node, held(self, node) + 1)));
+        for step in 0..1200 {
+            for &(node, size) in &sizes {
+                let room = size.saturating_sub(held(self, node));
+                self.worker(node).used_bytes = crate::worker::FREE_BYTES - room;
+            }
+            if step == 20 {
+                fault(self);
+            }
+            self.run(ms(100), |_| false);
+        }
+    }
+
     fn wait_a_minute(&mut self) {
         self.run(ms(60_000), |_| false);
     }
@@ -342,20 +359,10 @@ fn third_copies_give_their_room_up_to_second_ones() {
     };
     assert_eq!(fewest(&world), Some(3));
 
-    // From now on a disk has only the room that blobs leave on it.
-    let held = |world: &mut World, node| world.worker(node).disk.blobs.len() as u64 * BLOCK_BYTES;
-    let sizes = Vec::from_iter((2..WORKERS).map(|node| (node, held(&mut world, node) + 1)));
-    for step in 0..1200 {
-        for &(node, size) in &sizes {
-            let room = size.saturating_sub(held(&mut world, node));
-            world.worker(node).used_bytes = crate::worker::FREE_BYTES - room;
-        }
-        if step == 20 {
-            (0..2).for_each(|node| world.destroy(node));
-            assert_eq!(fewest(&world), Some(1));
-        }
-        world.run(ms(100), |_| false);
-    }
+    world.run_with_full_disks(BLOCK_BYTES, |world| {
+        (0..2).for_each(|node| world.destroy(node));
+        assert_eq!(fewest(world), Some(1));
+    });
     assert_eq!(fewest(&world), Some(2));
 }
 
@@ -457,7 +464,6 @@ fn a_purge_spares_the_stand_ins_of_a_file_that_the_backup_has_yet_to_hash() {
     let (dataset, (owner, absences)) = (dataset.into(), Default::default());
     backup.apply(&Change::Remove(COHORT.into()));
     backup.apply(&Change::Add { dataset, owner, token: "lazy".into(), absences });
-    (0..2).for_each(|worker| world.start(worker));
     world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
     world.wait_a_minute();
     world.operate(Request::Purge);
@@ -480,4 +486,18 @@ fn a_backup_with_a_stand_in_of_version_6_takes_back_its_successors() {
     world.wait_a_minute();
     let is_back = world.quorum.meta.stand_ins.iter().any(|stand_in| stand_in.blob == new);
     assert!(is_back, "the last copies stay set aside");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "third copies keep its room"]
+fn third_copies_give_their_room_up_to_a_stand_in() {
+    const BLOCK_BYTES: u64 = 10_000;
+    let mut world = adopted_with_length(0, &[0, 1], BLOCK_BYTES);
+    let request = crate::client::put("reads", vec![("f0".into(), 200 * BLOCK_BYTES)], BLOCK_BYTES);
+    let uploader = world.add_client("ada", request);
+    assert_eq!(world.refusal(uploader), None);
+    world.wait_a_minute();
+    world.run_with_full_disks(BLOCK_BYTES, |world| world.destroy(0));
+    assert!(!world.with_stand_in().is_empty(), "third copies keep its room");
 }

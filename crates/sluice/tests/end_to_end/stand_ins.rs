@@ -313,6 +313,18 @@ fn an_emptied_copy_fails_a_night_only_if_the_file_has_no_other() {
 }
 
 #[test]
+fn an_emptied_copy_fails_no_night_while_the_other_holder_is_down() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    sandbox.ok("data adopt reads reads");
+    let night = format!("run {VARIANTS} --overwrite --deliver changes -o changes data:reads");
+    sandbox.ok(&night);
+    sandbox.signal("worker-2", Signal::KILL);
+    until("it is down", || sandbox.nodes().workers.iter().any(|worker| !worker.up));
+    sandbox.write("root-1/reads/a.sam", "");
+    sandbox.ok(&night);
+}
+
+#[test]
 fn a_drain_waits_for_a_disk_that_is_away_but_not_for_an_archived_file() {
     let sandbox = cluster(&["x", "y", "z"]);
     sandbox.ok("data adopt reads reads");

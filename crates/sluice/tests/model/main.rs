@@ -305,6 +305,15 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let (genotypes, story) = (pick(rng, &GENOTYPES), format!("seed {seed}"));
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
+    // The flag changes how the job counts, so it is given only where the job asks for it.
+    let plain = expected.command.replace("--allow-unshifted-reads", "");
+    if plain != expected.command {
+        let answer =
+            sandbox.start(&format!("{plain} --cluster= --allow-duplicates case/reads")).ends();
+        if !answer["error"].to_string().contains("--allow-unshifted-reads") {
+            expected.command = plain;
+        }
+    }
 
     let mut input_bytes = 0;
     for format in ["vcf", "parquet"] {

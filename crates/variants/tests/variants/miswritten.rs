@@ -50,6 +50,8 @@ fn a_header_with_its_contigs_in_another_order_is_refused() {
         "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n",
     );
     bench.shell(r#"tail -1 ref.fa | awk '{ printf "short\t1\t.\t%.1s\t%s\t.\t.\t.\n", $0, /^A/ ? "C" : "A" }' >> sites.vcf"#);
+    bench.shell("REF_PATH=/nonexistent samtools view -O cram,no_ref=1,multi_seq_per_slice=0 -o swapped.cram swapped.bam");
+    bench.refuses("--regions long:1-9", &["swapped.cram"], &["another order"]);
     for prepare in ["true", "samtools index swapped.bam"] {
         bench.shell(prepare);
         for options in

@@ -25,8 +25,8 @@ pub(super) struct RewriteCheck {
     /// The names of the adopted files that no holder has said to have.
     unfound: BTreeSet<String>,
     rewritten: Vec<(NodeId, String)>,
-    /// The names of the files that have stand-ins.
-    with_stand_ins: BTreeSet<String>,
+    /// The names of the files that have stand-ins, or holders that are down.
+    with_unasked_copies: BTreeSet<String>,
     /// The carved members that it asks about, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
@@ -71,7 +71,7 @@ impl RewriteCheck {
                                 self.unfound.remove(&file);
                                 self.carved_with_files.extend(self.carved.remove(&file))
                             }
-                            Finding::Emptied if !self.with_stand_ins.contains(&file) => {
+                            Finding::Emptied if !self.with_unasked_copies.contains(&file) => {
                                 self.rewritten.push((worker, file))
                             }
                             _ => {}
@@ -132,8 +132,13 @@ impl RewriteCheck {
         for file in files {
             let is_sought = is_first && file.adopted_copies().next().is_some();
             self.unfound.extend(is_sought.then(|| file.name.clone()));
-            self.with_stand_ins
-                .extend(cluster.stand_in_holders(file).first().map(|_| file.name.clone()));
+            let is_up =
+                |name| cluster.workers().find(name).is_some_and(|id| cluster.workers()[id].up);
+            if !cluster.stand_in_holders(file).is_empty()
+                || !file.adopted_copies().all(|(holder, _)| is_up(holder))
+            {
+                self.with_unasked_copies.insert(file.name.clone());
+            }
             let carved = stored.and_then(|(store, _)| {
                 store.member_of(file).filter(|member| store.carved().contains(*member))
             });

@@ -166,8 +166,8 @@ impl<'a> SliceCounter<'a> {
         let Range { start, end } = span.positions();
         let positions = start.min(listed.length)..if end < listed.length { end } else { u64::MAX };
         let contig = self.reference.contig_id(&listed.name);
-        listed.is_far_past_the_end(start)
-            || contig.is_none_or(|contig| regions.overlaps(contig, positions))
+        // Reads that lie past that end show a wrong header, wherever the regions are.
+        end >= listed.length || contig.is_none_or(|contig| regions.overlaps(contig, positions))
     }
 
     /// What a slice's MD5 covers of the reference.

@@ -1,0 +1,11 @@
+# Third copies leave no room for a stand-in
+
+**Found by** a review of the fix for nearly full disks.
+
+**How it showed.** An adopted file lost a copy, and stayed at one while other blobs had three.
+
+**Cause.** A stand-in without room is only put off. It may take half of what is free, and nothing gives way to it.
+
+**Fix.** None yet. Third copies should be given up for it, as for a second copy.
+
+**Test.** `third_copies_give_their_room_up_to_a_stand_in`, which is expected to fail.
