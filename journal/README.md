@@ -140,6 +140,10 @@ These ten, in this order, explain most of the design. They use today's names and
 - [Tests that were made strict again](strict-tests.md)
 
 **Correctness in version 7**
+- [Checking the first fixes of version 7](checking-the-first-fixes.md)
+- [Rights fail closed](rights-fail-closed.md)
+- [Two limits of the rights that stay](rights-that-cannot-be-taken-back.md)
+- [Two things that no program can tell](unseen-disks-and-writers.md)
 - [Timing a cut while third copies share the switch](timing-a-cut.md)
 - [How a restored store finds its batches](batches-after-a-restore.md)
 - [Changes that add up](changes-that-add-up.md)

@@ -9,6 +9,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A CRAM slice without any checksum took any reference](cram-without-any-checksum.md)
 - [A Parquet answer dropped the frequencies](parquet-answer-drops-frequencies.md)
 - [A `bgzip` that was killed before its first block left a file that passed](bgzip-killed-before-its-first-block.md)
+- [A `sh` script got the result of bash](sh-script-gets-the-result-of-bash.md)
 - [A `stream` job committed after its disk had refused room](refused-room-went-unseen.md)
 - [A `stream` reducer that hung was said to make progress](watching-counts-as-progress.md)
 - [A `stream` script's sum over a value that is no number was committed](arithmetic-errors-gave-short-sums.md)
@@ -20,9 +21,12 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A base outlived a mended index](base-outlives-a-mended-index.md)
 - [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
 - [A change of leader left a store unfilled](leader-change-ends-a-fill.md)
+- [A clean sample beside a thinner one was called contaminated](clean-sample-beside-a-thinner-one.md)
 - [A clean sample that was counted alone was called contaminated](lone-sample-is-called-contaminated.md)
 - [A client on a slow link lost every transfer while others waited](slow-client-on-a-busy-cluster.md)
 - [A client that was cut off from the leader found none](client-cut-from-the-leader.md)
+- [A client's dead route stopped the scheduler](a-dead-route-stopped-the-scheduler.md)
+- [A client's dead route was tried again and again](clients-dead-route-was-tried-for-ever.md)
 - [A client's slow storage failed its upload, and the firewall was blamed](slow-client-disk-fails-upload.md)
 - [A cloned scheduler made the winner delete confirmed blobs](clone-deletes-confirmed-blobs.md)
 - [A cold start left a withdrawn name in the trash](cold-start-left-a-withdrawn-name-in-the-trash.md)
@@ -36,6 +40,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A count of 0 failed a sound `stream` script](count-of-nothing-failed-a-script.md)
 - [A crawling copy kept the port that its replacement needed](job-waits-for-a-crawling-disk.md)
 - [A crawling port emptied its queue after the margin](crawling-port-outlasts-the-margin.md)
+- [A crowd of workers never got in](crowd-of-workers-never-got-in.md)
 - [A cut that leaves a valid file: no fix is possible](cuts-that-leave-a-valid-file.md)
 - [A damaged copy of a reference on S3 gave false variants](damaged-copy-of-an-s3-object.md)
 - [A damaged copy on a full disk was never replaced](damaged-copy-on-a-full-disk.md)
@@ -45,6 +50,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A data disk that vanished or hung got its files no stand-ins](a-lost-data-disk-went-unnoticed.md)
 - [A data set without hashes vouched for a rotten copy in one that has them](one-data-set-vouches-for-another.md)
 - [A data set's own `_SUCCESS` was emptied on S3](s3-data-set-file-named-success.md)
+- [A decimal comma made a list of groups](decimal-commas-made-lists-of-groups.md)
 - [A delivered file had zeros in place of one worker's parts](delivery-with-a-hole.md)
 - [A delivery could not be stopped](delivery-cannot-be-stopped.md)
 - [A delivery from slow disks takes another round](delivery-from-slow-disks-takes-another-round.md)
@@ -52,26 +58,33 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A disk that died under a flush was waited for](disk-dies-under-a-flush.md)
 - [A disk that was never mounted passed for an empty subfolder](empty-subfolder-passes-for-no-input.md)
 - [A download waited 120 s for each transfer that it had asked of a dead disk](download-waits-for-a-dead-disk.md)
+- [A draft outlived its disk's absence](a-draft-outlived-its-disks-absence.md)
 - [A drain did not end if the workers had tens of thousands of adopted files](drain-never-ends-with-many-files.md)
 - [A drain fails the running job whose file only that worker can read](drain-fails-the-job-that-needs-its-root.md)
 - [A drain left an adopted file in one rack](a-drain-left-adopted-copies-in-one-rack.md)
 - [A drain relied on an adopted copy that had rotted](drain-relies-on-a-rotten-copy.md)
 - [A drain relied on copies of blobs that nobody had read](drain-relies-on-rotten-blobs.md)
+- [A drain waited for an archived file](drain-waits-for-an-archived-file.md)
 - [A drained worker that still runs stands in for its replacement](drained-worker-stands-in-for-its-replacement.md)
+- [A drop after a restore destroyed a newer night](a-drop-after-a-restore-destroyed-a-newer-batch.md)
 - [A failed adoption kept a stand-in for good](a-failed-adoption-kept-a-stand-in.md)
 - [A failed command in a `stream` script did not always fail the job](failures-that-errexit-skips.md)
 - [A failed join left a file behind](failed-join-leaves-a-file.md)
+- [A failure in a background pipeline committed a short answer](failure-in-a-background-pipeline-commits.md)
 - [A false hash poisoned another user's base](false-hash-poisons-anothers-base.md)
 - [A file from a killed bgzip was taken for whole](killed-bgzip-is-taken-whole.md)
+- [A file of which only stand-ins were left could not be got back](file-with-only-stand-ins-cannot-be-got.md)
 - [A file that all workers had in place of the client's was counted](no-worker-has-the-clients-file.md)
 - [A file that could not be split was never mapped if no worker reached all of its blocks](unsplittable-file-across-a-cut.md)
 - [A file that gives its length as 0 was stored and counted as empty](file-without-a-length-is-stored-empty.md)
 - [A file that reached a job twice through adoption was counted twice](adopted-file-counted-twice.md)
 - [A file that was added again after a restore was deleted by another restore](file-added-after-a-restore-is-deleted.md)
+- [A file that was added beside a dead disk stayed at one copy](file-added-beside-a-dead-disk.md)
 - [A file that was moved or restored after its adoption was counted twice](moved-file-counted-twice.md)
 - [A file that was rewritten under a job gave a mixture](shared-file-rewritten-under-a-job.md)
 - [A file was read with the header of a namesake](header-of-a-namesake.md)
 - [A file whose length was given too small was cut short](length-given-too-small.md)
+- [A file's last copy stayed in the trash](last-stand-in-stays-in-the-trash.md)
 - [A file's name forged lines of the log](forged-lines-in-log-and-listing.md)
 - [A finished wave could be lost with the leader](finished-wave-was-not-yet-logged.md)
 - [A first night committed before its copies were compared](first-night-commits-before-copies-are-compared.md)
@@ -81,7 +94,9 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A forgotten worker's damaged copy stopped every night](a-forgotten-workers-damaged-copy-stopped-nights.md)
 - [A former holder, or the last rack, got no stand-in](stand-ins-found-no-target.md)
 - [A full audit log of different entries slowed every scheduler](full-audit-log-slows-every-scheduler.md)
+- [A header with exchanged contigs gave false rows with regions](reordered-header-with-regions.md)
 - [A header with its contigs in another order gave false rows](header-with-its-contigs-in-another-order.md)
+- [A holder that returned empty counted for three more seconds](emptied-holder-counts-for-three-seconds.md)
 - [A hung disk was taken for sound again while the other disks stalled](stall-of-sound-disks-clears-a-hung-one.md)
 - [A job committed while its large options were on one machine](commit-with-one-copy-of-the-options.md)
 - [A job could keep repair from ever getting a slot](a-job-starved-repair-of-ports.md)
@@ -97,6 +112,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A job moved to the side that lacked its mount](job-moves-to-the-side-without-the-mount.md)
 - [A job stood still for minutes after disks had stalled](job-stands-still-after-slow-disks.md)
 - [A job that was run again deleted its committed parts](rollback-deletes-committed-parts.md)
+- [A job waited for an adopted file that had been deleted](job-waited-for-a-deleted-adopted-file.md)
 - [A job waited for ever if no worker reached all the others](partial-partition-waits-for-ever.md)
 - [A job waited for its base's last holder, which hung](base-with-one-hung-holder.md)
 - [A job was refused when an upgraded client repeated it](upgraded-client-cannot-repeat-a-job.md)
@@ -108,10 +124,12 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A join took noise over a sound chunk whose hash was damaged](join-prefers-noise-to-a-sound-chunk.md)
 - [A kept run that did not join up failed its job](kept-run-that-does-not-join.md)
 - [A killed client's uploads stayed on S3 for ever](killed-client-leaves-s3-upload.md)
+- [A large block of Spark's never arrived beside another user](preempted-loan-never-arrived.md)
 - [A large cohort of deep amplicons was refused by chance](large-cohort-of-amplicons-is-refused-by-chance.md)
 - [A large piece of an index hung a delivery](large-index-piece-hangs-delivery.md)
 - [A late deletion on S3 hit the next delivery's object](s3-late-deletion-hits-the-same-bytes.md)
 - [A late mount failed a job that had only just begun](late-mount-fails-a-new-job.md)
+- [A later leader deleted a clone's blob](later-leader-deletes-a-clones-blob.md)
 - [A later status hid a failure in a `stream` script](later-status-hid-a-failure.md)
 - [A lazy adoption of a relative path left no note, so `--overwrite` replaced its files](relative-lazy-adoption-leaves-no-note.md)
 - [A lazy adoption often left no note, so `--overwrite` still replaced its files](lazy-adoption-leaves-no-note.md)
@@ -137,12 +155,16 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A new worker counted as up, but did nothing until its membership was synced](worker-is-idle-until-its-membership-is-synced.md)
 - [A night committed while an old batch had too few copies](night-commits-on-a-single-copy.md)
 - [A night counted the old content of a rewritten file](night-counts-the-old-content-of-a-rewritten-file.md)
+- [A night counted the old target of a link](night-counts-the-old-target-of-a-link.md)
 - [A night hung if its baseline lay in a store with other homes](baseline-in-another-store-hangs.md)
 - [A night on a store was not told that copies differ](night-was-not-told-that-copies-differ.md)
 - [A night that ends with status 1 counts as delivered](failed-night-counts-as-delivered.md)
+- [A night waited for its baseline's list of samples](a-night-waited-for-its-baselines-ledger.md)
+- [A night with mostly new files failed on an archived one](a-large-night-failed-on-an-archived-file.md)
 - [A node that was restarted at once found its folder in use](restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](region-list-swallows-numbered-contig.md)
 - [A page of zeros in a text file gave a wrong answer](page-of-zeros-in-text.md)
+- [A panic in one job would have stopped each leader in turn](panic-in-a-job-stopped-each-leader.md)
 - [A partial copy of an output on S3 passed as whole, and a whole output was refused](partial-copy-of-an-s3-output-passes-as-whole.md)
 - [A partial partition took time that grew with the square of the workers](partial-partition-stalls-a-job.md)
 - [A pause in writing kept transfers from ever ending](a-pause-in-writing-breaks-transfers.md)
@@ -155,55 +177,81 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A pooled output outlives a withdrawal](pooled-output-outlives-a-withdrawal.md)
 - [A power cut emptied a worker's memory of mounts](memory-of-mounts-is-not-synced.md)
 - [A power cut emptied the settings of a new cluster](power-cut-empties-settings.md)
+- [A purge after a restore deleted a file's last stand-ins](purge-deletes-the-last-stand-ins.md)
+- [A purge deleted the stand-ins of a lazily adopted file](a-purge-deleted-the-stand-ins-of-a-lazy-file.md)
+- [A question misses an indel that reads show beyond a store's regions](unshifted-indel-beyond-a-stores-regions.md)
 - [A quotation mark in a sample sheet swallowed the next line](quotation-mark-swallows-a-line.md)
+- [A reader's job failed because one holder lacked its disk](a-readers-job-failed-for-a-late-mount.md)
+- [A readmission after the upgrade leaves a file out](readmission-after-the-upgrade-leaves-a-file-out.md)
 - [A readmission and a withdrawal erased a third person's pileups](readmission-and-withdrawal-erase-a-relatives-pileups.md)
+- [A readmission passed for a change](readmission-passed-for-a-change.md)
+- [A readmitted person cannot withdraw again](readmitted-person-cannot-withdraw-again.md)
 - [A readmitted person was listed as changed](readmitted-person-was-listed-as-changed.md)
 - [A readmitted person's file is left out](readmitted-persons-file-is-left-out.md)
 - [A reduce that hung was waited for, though others could have done it](hung-reduce-is-waited-for.md)
 - [A reference whose uploaded copies were lost was never sent again](reference-whose-copies-are-lost-is-not-sent-again.md)
 - [A refused first night left its data set](first-night-leaves-its-data-set.md)
 - [A region beyond its contig had no carriers](region-beyond-its-contig-is-answered.md)
+- [A removal after a restore erased a file that had come back](a-removal-after-a-restore-erased-a-file-that-came-back.md)
 - [A removed output left its options after a restart](removed-options-stay-after-a-restart.md)
 - [A removed whole output stops all later nights](removed-whole-output-stops-all-nights.md)
 - [A repeated overwrite deleted the output that it had replaced](repeated-overwrite-deletes-the-output-before.md)
 - [A repeated read group gave reads to another sample](cram-repeated-read-group.md)
 - [A repeated removal deleted a new data set](repeated-rm-deletes-new-data-set.md)
+- [A repeated upload brought back a removed data set](token-brought-back-a-removed-data-set.md)
 - [A repeated upload was confirmed by copies that were gone](repeated-upload-relies-on-lost-copies.md)
 - [A repeated upload was confirmed though its blocks were lost](repeated-upload-after-restore-stores-nothing.md)
 - [A repeated upload was refused after one of its files was dropped](repeated-upload-after-a-drop-is-refused.md)
+- [A repeated withdrawal erased her relatives' pileups](a-repeated-withdrawal-erased-the-relatives.md)
 - [A replaced scheduler voted again](replaced-scheduler-votes-again.md)
 - [A replacement was shown as up before it had caught up](replaced-scheduler-was-shown-as-up.md)
 - [A report of a refused write passed for a quotation](stream-refusal-passes-for-a-quotation.md)
 - [A request over the limit on memory was not refused](heavy-request-ends-its-session.md)
 - [A restart made a rotten adopted copy count again](restart-forgot-rot.md)
+- [A restore brings back a withdrawn person's replaced file](restore-brings-back-her-replaced-file.md)
+- [A restore can delete the stand-ins of a newer data set](restore-deletes-a-newer-data-sets-stand-ins.md)
 - [A restore deleted the options of a newer output](restore-deletes-options-of-newer-output.md)
 - [A restore deleted the stand-ins of a file that had been adopted again](a-restore-deleted-the-stand-ins-of-a-file-adopted-again.md)
 - [A restore deleted the stand-ins that were newer than its backup](a-restore-deleted-stand-ins.md)
+- [A restore drops the former owner of her file's name](restore-drops-the-former-owner-of-her-files-name.md)
 - [A restore forgets racks, and a worker that has come back](restore-forgets-racks.md)
 - [A restore forgot a check with `--reuse none`](restore-forgets-a-reread.md)
+- [A restore forgot an erasure that a worker had missed](a-restore-forgot-an-erasure.md)
 - [A restore gave back adopted files that an operator had taken away](removed-adoption-returns-with-a-restore.md)
 - [A restore let a revoked credential back in](restore-readmits-revoked-credential.md)
+- [A restore lost the pileups of a withdrawn person's relatives](a-restore-lost-carved-pileups.md)
 - [A restore retired a worker again](restore-retires-a-worker-again.md)
 - [A restore undoes a withdrawal](restore-undoes-a-withdrawal.md)
 - [A restored version had no copies after its batch was rewritten](restore-loses-an-output-that-nobody-removed.md)
 - [A resumed upload committed blobs that counted as removed](resumed-upload-commits-removed-blobs.md)
 - [A resumed upload was confirmed by copies that were gone](resumed-upload-relies-on-lost-copies.md)
 - [A resumed upload was confirmed without its blocks](resumed-upload-confirmed-without-blocks.md)
+- [A revocation is confirmed by no worker](revocation-is-confirmed-by-no-worker.md)
 - [A revocation went to another cluster](revoke-goes-to-another-cluster.md)
 - [A revocation without an answer was undone by `renew`](own-revocation-is-undone-by-renew.md)
+- [A revoked analyst is served after a rollback](revoked-analyst-is-served-after-a-rollback.md)
 - [A revoked credential was served just after a restore](revoked-credential-just-after-a-restore.md)
+- [A revoked operator's jobs run on](revoked-operators-jobs-run-on.md)
+- [A revoked user's jobs run on](revoked-users-jobs-run-on.md)
 - [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)
+- [A rollback deleted the stand-ins of a file that had been adopted again](rollback-deletes-stand-ins-of-a-file-adopted-again.md)
 - [A rollback expired outputs that were to be kept](rollback-expires-outputs.md)
+- [A rollback kept a withdrawn person's stand-in](a-rollback-kept-a-withdrawn-persons-stand-in.md)
 - [A row that was commented out was applied](commented-out-row-is-applied.md)
 - [A row was taken for a comment](row-is-taken-for-a-comment.md)
 - [A running job lost its reference](reference-replaced-under-a-job.md)
 - [A sample of unknown sex was called as a woman](unknown-sex-is-called-female.md)
+- [A sample sheet from before the upgrade is forgotten, and another person's upload is deleted](sheet-from-before-the-upgrade-is-forgotten.md)
 - [A sandbox outlived its killed worker](sandbox-outlives-a-killed-worker.md)
 - [A scheduler exited when its disk was full](scheduler-exits-on-a-full-disk.md)
 - [A scheduler with an empty folder lets a revoked scheduler in](new-scheduler-lets-a-revoked-one-in.md)
 - [A scheduler's folder could be read by every user of its machine](scheduler-folder-is-public.md)
 - [A second damaged log replaced the first](second-damaged-log-replaces-the-first.md)
+- [A second overwrite deleted input that had been read through FUSE](overwrite-deletes-input-behind-fuse.md)
+- [A second restart counts an empty worker](second-restart-counts-an-empty-worker.md)
+- [A shared amplicon counted twice once its reads had errors](amplicon-with-errors-counts-twice.md)
 - [A shared folder was called empty while the workers restarted](shared-folder-was-called-empty.md)
+- [A shared job's status names its input files](shared-job-names-its-input.md)
 - [A shared path outside one worker's roots failed the job](shared-path-outside-one-workers-roots.md)
 - [A sheet's line for a missing read group was dropped](sheet-line-for-a-missing-group.md)
 - [A sheet's path missed a data set's file](sheet-path-misses-data-set-file.md)
@@ -214,6 +262,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A site that was not shifted left was called 0/0](unshifted-site-is-called-reference.md)
 - [A skipped transfer read its bytes twice](skipped-transfer-reads-twice.md)
 - [A small reference that could not be saved failed its task](small-cache-fails-tasks.md)
+- [A sound check before `&&` failed a `stream` job](sound-check-before-and-fails-a-stream-job.md)
 - [A sparse CRAM was decoded with the wrong reference](sparse-cram-other-reference.md)
 - [A split was raced only once](two-hung-tries-of-one-split.md)
 - [A split went back for ever to a worker that could not fetch it](remote-read-across-a-cut-for-ever.md)
@@ -239,20 +288,31 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A test in a script for `sh` took the other branch](sh-tests-differed-from-dash.md)
 - [A test of resuming failed by chance](test-of-resuming-fails-by-chance.md)
 - [A test of reuse after a first night needed a quiet machine](test-of-reuse-needs-a-quiet-machine.md)
+- [A test stopped its client too early](a-test-stopped-its-client-too-early.md)
+- [A thin cohort was called `0/0` beside its unshifted row](low-pass-cohort-called-reference.md)
 - [A token ignored `--reuse none`](token-ignores-reuse-none.md)
 - [A transfer could start over for ever](transfer-starts-over-for-ever.md)
+- [A truncated file was adopted when a worker left](a-truncated-file-was-adopted-when-a-worker-left.md)
+- [A version is not fetched from full disks](version-is-not-fetched-from-full-disks.md)
 - [A wait on another machine failed a sound job](wait-elsewhere-fails-the-job.md)
 - [A wait through the dashboard's link failed after two seconds](dashboard-link-cannot-wait.md)
 - [A whole output with new options hid a withdrawal from the changes](whole-output-hid-a-withdrawal-from-changes.md)
+- [A wiped worker's adopted copies counted for three more seconds](a-wiped-workers-adopted-copies-counted-on.md)
+- [A withdrawal across the upgrade erased a relative's pileups](a-withdrawal-across-the-upgrade-erased-a-relative.md)
 - [A withdrawal could take her relatives' pileups from three copies to two](carved-batch-lacks-its-third-copy.md)
 - [A withdrawal deletes another person's file](withdrawal-deletes-another-persons-file.md)
 - [A withdrawal drops an adopted file with another's reads that the filters had hidden](withdrawal-drops-reads-that-the-filters-hid.md)
+- [A withdrawal during a night passed for a change](later-withdrawal-passed-for-a-change.md)
 - [A withdrawal erased the last pileups of the others in her file](withdrawal-erases-a-relatives-last-pileups.md)
 - [A withdrawal is made, and the command says that nothing has changed](withdrawal-is-made-but-called-unchanged.md)
 - [A withdrawal just after the upgrade stops the nights](withdrawal-after-the-upgrade-stops-the-nights.md)
+- [A withdrawal keeps a file that is all hers](withdrawal-keeps-a-file-that-is-all-hers.md)
 - [A withdrawal misses the sheet of a running job, or of one that a restore has lost](withdrawal-misses-a-running-or-lost-sheet.md)
+- [A withdrawal on full disks is never saved](withdrawal-on-full-disks-is-never-saved.md)
+- [A withdrawal that a restore repeated destroyed a newer output](a-repeated-withdrawal-destroyed-a-newer-output.md)
 - [A withdrawal waits for an output that no worker has](withdrawal-waits-for-a-lost-output.md)
 - [A withdrawn file's blocks stay if it is uploaded under another file's name](withdrawn-upload-stays-under-anothers-name.md)
+- [A withdrawn person's reads replace a relative's after a swap](withdrawn-persons-reads-replace-a-relatives-after-a-swap.md)
 - [A withdrawn person's relative was listed as changed a night late](relative-was-listed-as-changed-a-night-late.md)
 - [A worker replaced a user's file named `withdrawals`](worker-replaces-a-file-named-withdrawals.md)
 - [A worker that had missed a revocation ended the wait for the rights](stale-worker-ends-the-wait-for-rights.md)
@@ -277,6 +337,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [After a readmission, withdrawing the other person of a file marks nothing](withdrawal-after-a-readmission-marks-nothing.md)
 - [After a rollback, the loss of a night's baseline destroyed that night](removed-baseline-destroys-a-newer-night.md)
 - [After the .deb, the installer no longer upgraded its own program](deb-after-installer-keeps-the-old-program.md)
+- [An abandoned upload outlived her withdrawal](an-abandoned-upload-outlived-her-withdrawal.md)
 - [An adopted file that gives its length as 0 was counted as empty](file-without-a-length-is-adopted-empty.md)
 - [An adopted file that rotted was counted as it was](adopted-file-rots-unnoticed.md)
 - [An adoption did not name a retired worker](adoption-does-not-name-a-retired-worker.md)
@@ -287,8 +348,11 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An adoption took the name of another's reference](adoption-takes-anothers-reference-name.md)
 - [An adoption waited for a disk that nothing named](adoption-waits-for-an-unnamed-disk.md)
 - [An allele with a wrong `REF` got another's row](wrong-ref-gets-anothers-row.md)
+- [An earlier job by path keeps her pileups](earlier-job-by-path-keeps-her-pileups.md)
 - [An edit ended the comparison of lazily adopted copies](edit-ended-the-comparison-of-copies.md)
 - [An empty cluster overwrote the real logs](empty-cluster-overwrites-real-log.md)
+- [An erasure after a restore destroyed the newer nights](an-erasure-after-a-restore-destroyed-newer-nights.md)
+- [An erasure after a restore skipped the trash](an-erasure-after-a-restore-skipped-the-trash.md)
 - [An erasure was called done while a disk was out](erasure-is-called-done-while-a-disk-is-out.md)
 - [An error in reading a folder's permissions opened the output that replaced it](unread-permissions-of-an-output-folder.md)
 - [An expiry, a recount or a restore had a store unlink its batches](expired-version-is-deleted-for-good.md)
@@ -297,6 +361,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An index of other reads was believed](index-of-other-reads.md)
 - [An index was believed of a file on which it had not been proved](index-of-the-clients-copy.md)
 - [An old disk overruled a restored cluster](old-disk-overrules-restored-cluster.md)
+- [An older `--since` with new options swallowed a withdrawal](since-with-other-options-swallows-a-withdrawal.md)
 - [An older copy under a vanished mount was adopted in its place](older-copy-under-a-mount.md)
 - [An open quotation swallowed the rows after it](open-quotation-swallows-short-rows.md)
 - [An output folder lost its private mode and its group](replaced-output-folder-loses-its-mode.md)
@@ -306,6 +371,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An overwrite that was undone deleted another command's output](undone-overwrite-deletes-a-later-output.md)
 - [An unshared folder is called private, and is read](unshared-folder-is-read-below.md)
 - [An upload asked a dead disk for a block's second copy, for ever](upload-waits-for-a-dead-disk.md)
+- [An upload hung behind a rack that was cut off](upload-hung-behind-a-cut-off-rack.md)
+- [An upload insists on its holder's neighbour](an-upload-insists-on-its-holders-neighbour.md)
 - [An upload that version 4 had edited is refused when it is repeated](old-upload-is-not-repeated.md)
 - [An upload waited 120 s for one worker's syncs](upload-waits-for-slow-disk.md)
 - [An upload waited for a crawling disk to read its copy](proof-waits-for-a-slow-disk.md)
@@ -314,28 +381,34 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [An upload with an adoption's token stored nothing](put-with-adoptions-token-stores-nothing.md)
 - [An uploaded file was counted twice beside the file that it came from](upload-counted-beside-its-source.md)
 - [Another file with the same times was taken for the old one](another-file-with-the-same-times.md)
+- [Another person's withdrawal made an expiry final](anothers-withdrawal-made-an-expiry-final.md)
+- [Barcodes that a spreadsheet had rounded merged two people](rounded-barcodes-merged-two-people.md)
 - [Blobs that were deleted under a worker went on counting](deleted-blobs-went-on-counting.md)
 - [CRAM that was written with `embed_ref=2` gave wrong rows](cram-that-lacks-its-consensus.md)
 - [CRAM under a false `M5`: no fix is possible](cram-under-a-false-m5.md)
 - [CRAM's mate flags were not derived](cram-mate-flags-not-derived.md)
 - [Commands that started together with one reference on S3 failed each other](two-commands-spoil-a-cached-s3-reference.md)
+- [Comments were taken for titles](comments-were-taken-for-titles.md)
 - [Conditional completions failed on stores other than the one in the tests](conditional-completion-on-other-stores.md)
 - [Contigs with odd names lost their rows](odd-contig-names.md)
 - [Copies across a known cut starved repair](a-known-cut-starved-repair.md)
 - [Copies of two schedulers' folders made a second quorum](copied-schedulers-made-a-second-quorum.md)
 - [Copies that were damaged in different chunks were not joined](copies-damaged-in-different-chunks.md)
+- [Copies were all sent to the same room](copies-were-all-sent-to-the-same-room.md)
 - [Counting mates once refused CRAM 3.1](mates-need-the-codec-for-names.md)
 - [Counts of a damaged copy were kept under the sound file's hash](restored-file-keeps-damaged-counts.md)
 - [Damage inside a part was published](damage-inside-a-part-is-published.md)
 - [Damaged copies of a stand-in were not joined](damaged-stand-ins-were-not-joined.md)
 - [Data from before version 6 never got a third copy](old-data-got-no-third-copy.md)
 - [Different files at one path were mixed](different-files-at-one-path.md)
+- [Draining a lost worker undoes a revocation](draining-a-lost-worker-undoes-a-revocation.md)
 - [Eight seconds of 503 from S3 failed a job](short-s3-outage.md)
 - [Empty blocks and long skips took quadratic time](empty-blocks-spin-the-guesser.md)
 - [Emptying the folder of kept runs ended reuse](emptied-kept-folder-ends-reuse.md)
 - [Every stream job hung where another filter refuses fallocate](stream-hangs-where-fallocate-is-refused.md)
 - [Failed jobs were forgotten at once when 10,000 outputs were kept](new-jobs-forgotten-once-outputs-fill-the-table.md)
 - [Four adoptions blocked all others](four-adoptions-block-all-others.md)
+- [Four more kinds of copy counted twice](four-more-copies-count-twice.md)
 - [Four of five schedulers waited for ever for the one that was gone](five-schedulers-wait-for-the-one-that-is-gone.md)
 - [HTTP requests were not slowed down](http-requests-are-not-paced.md)
 - [In Python a job stood for another cluster's](python-job-of-another-cluster.md)
@@ -351,6 +424,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Many reducers dropped every worker](many-reducers-drop-every-worker.md)
 - [Mates that did not overlap lost bases](mates-that-do-not-overlap-lose-bases.md)
 - [Mates without names were confused between two files of one name](nameless-mates-of-namesakes.md)
+- [Men were diploid on the X of NCBI's reference](men-were-diploid-on-an-accession.md)
 - [Missing names in a sheet merged two people](missing-names-merge-two-people.md)
 - [Names went raw into tables with tabs](names-are-raw-in-tsv.md)
 - [No `changes.tsv` says that a sample has left](changes-miss-a-withdrawal.md)
@@ -365,6 +439,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One bad machine used up all tries](one-bad-machine-uses-all-tries.md)
 - [One deleted scratch file failed a job](one-lost-scratch-file-fails-a-staged-job.md)
 - [One disk of an abandoned restore overruled the cluster](abandoned-restore-overruled-the-cluster.md)
+- [One emptied copy failed every night](one-emptied-copy-fails-every-night.md)
 - [One error in reading the old folder let `--overwrite` delete the job's input](overwrite-guard-opens-on-a-read-error.md)
 - [One expired scheduler ended a waiting `run`](expired-scheduler-ended-a-run.md)
 - [One failed `stat` published an output on S3 without one of its files](s3-output-lacks-a-file-after-a-stat-error.md)
@@ -373,6 +448,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [One full disk blocked an erasure](full-disk-blocks-an-erasure.md)
 - [One job had every worker quarantined](one-job-quarantines-every-worker.md)
 - [One job that expanded its input had all large jobs of its kind refused](one-odd-job-has-others-refused.md)
+- [One job with an older `--since` swallowed a withdrawal](one-off-since-swallows-a-withdrawal.md)
 - [One outdated copy failed every job](old-copy-on-one-worker.md)
 - [One read error deleted the last copy](read-error-deletes-last-copy.md)
 - [One request took gigabytes](one-request-takes-gigabytes.md)
@@ -388,6 +464,8 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Only the last 256 jobs were told that a copy differs](only-the-last-readers-are-warned.md)
 - [Packed files were passed over, or read as text](packed-files-pass-for-text-or-for-no-input.md)
 - [Packet sizes could confirm a guess at another user's names](compression-leaks-names.md)
+- [Pileups by path stay on a disk that was out](pileups-by-path-stay-on-a-disk-that-was-out.md)
+- [Pileups that were kept by a file's path outlive her erasure](pileups-kept-by-path-outlive-an-erasure.md)
 - [Proofs of indexes that a clock ended changed a command's repeat](proofs-by-the-clock-change-a-repeat.md)
 - [Python did not say that workers' files were left out](python-hides-absent-workers.md)
 - [Python took Sluice's own mark for a part of an output](python-takes-a-mark-for-a-part.md)
@@ -410,37 +488,47 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Some options came to nothing without a word](options-that-come-to-nothing.md)
 - [Some wrong keys for S3 were waited for](wrong-s3-key-waits.md)
 - [Stand-ins and third copies waited for an idle cluster](copies-waited-for-an-idle-cluster.md)
+- [Stand-ins of version 6 are not taken back](stand-ins-of-version-6-are-not-taken-back.md)
 - [Stand-ins were deleted on the strength of copies that nobody had read](stand-ins-were-deleted-for-unread-copies.md)
 - [Stand-ins were still sent after their removal](stand-ins-were-sent-after-their-removal.md)
 - [Tables of groups were misread](groups-are-misread.md)
+- [Tables that were lined up with spaces were misread](tables-lined-up-with-spaces-were-misread.md)
 - [Tasks made the hidden folder again after Ctrl-C had removed it](interrupted-tasks-remake-the-hidden-folder.md)
 - [Ten analysts can use up the leader's time](ten-analysts-use-up-the-leader.md)
 - [Tests missed the moment between a wave's exchanges](tests-miss-the-moment-between-the-exchanges.md)
 - [The Python client took failures for successes in a process that ignores SIGCHLD](python-takes-failure-for-success.md)
 - [The audit log called a read refused](audit-calls-a-read-refused.md)
 - [The audit report could lack a refusal that had just been sent](audit-report-lacks-the-last-refusal.md)
+- [The charts of a night began at its last step](charts-of-a-night-begin-at-its-last-step.md)
 - [The check of sexes took PLINK's codes for ploidies](sex-check-takes-codes-for-ploidy.md)
 - [The chunks of an upload to S3 differed in length](s3-chunks-differ-in-length.md)
 - [The copies on a read-only disk counted after it had died](read-only-disk-went-on-counting.md)
 - [The copies on a worker's only disk counted after it had died](dead-only-disk-went-on-counting.md)
 - [The coverage of an exome was refused](coverage-of-an-exome-is-refused.md)
+- [The dashboard showed lost data as healthy](dashboard-shows-lost-data-as-healthy.md)
+- [The dashboard showed old figures as live](dashboard-shows-old-figures-as-live.md)
 - [The drain of a stand-in's holder never ended](the-drain-of-a-stand-ins-holder-never-ended.md)
 - [The guards against unseen refused writes can harm a sound stream program](guards-of-the-disk-harm-sound-stream-programs.md)
 - [The holder of the last adopted copy was shown as drained](drained-with-last-adopted-copy.md)
 - [The installer dropped a worker's second disk](installer-dropped-a-second-disk.md)
+- [The lab's meter saw overlaps where there were none](meter-saw-transfers-that-were-none.md)
 - [The leader took its own delay for a session's silence](decoding-counts-as-silence.md)
 - [The leader's metrics failed until a worker had joined](metrics-fail-without-a-worker.md)
 - [The new limits on stream programs gave short answers](stream-limits-gave-short-answers.md)
 - [The newest removals can be forgotten first](newest-removals-are-forgotten.md)
+- [The old sheet of a panel is forgotten](old-sheet-of-a-panel-is-forgotten.md)
+- [The old targets of some links still count](old-targets-of-links-still-count.md)
 - [The operator's guide prescribed a rolling upgrade that cannot work](guide-prescribes-a-rolling-upgrade.md)
 - [The output that an overwrite had put aside was counted as input](previous-output-is-counted-as-input.md)
 - [The repeat of an adopting edit was refused](repeated-adopting-edit-is-refused.md)
 - [The repeat of an upload was told too soon that its file was lost](upload-called-lost-too-soon.md)
 - [The report did not name a disk that the job had gone round](report-names-no-disk-that-was-gone-round.md)
+- [The report gave an all-clear for a check that was not made](report-gives-an-all-clear-for-a-check-not-made.md)
 - [The same reads counted twice unless two files agreed in all of them](the-same-reads-count-twice-in-part.md)
 - [The share of positions with a depth of at least 0 was below 1](share-at-depth-zero.md)
 - [The signals of batch systems and limits left the hidden folder behind](other-signals-leave-the-hidden-folder.md)
 - [The simulator missed faults that are mixed or that last](simulator-missed-mixed-and-lasting-faults.md)
+- [The stand-in of a rewritten file was counted](a-stand-in-of-a-rewritten-file-was-counted.md)
 - [The tests' S3 server sometimes did not start](tests-s3-server-loses-its-port.md)
 - [The tests' scripted leader took news of a slow sync for an answer](scripted-leader-takes-a-slow-sync-for-an-answer.md)
 - [The threads that render grew with the square of the cores](rendering-threads-grow-with-the-square.md)
@@ -449,6 +537,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [The trash was emptied before the kept pileups](trash-went-before-kept-pileups.md)
 - [The upload of a reference was given up for good](reference-upload-is-given-up.md)
 - [There was no reserve below eight places](no-reserve-below-eight-places.md)
+- [Third copies leave no room for a stand-in](third-copies-leave-no-room-for-a-stand-in.md)
 - [Third copies left no room for second ones](third-copies-left-no-room-for-second-ones.md)
 - [Titles after a `#` were ignored](titles-after-a-hash-are-ignored.md)
 - [Tokens were forgotten too soon](forgotten-tokens.md)
@@ -459,6 +548,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [Two quorums confirmed changes after `--presume-lost`](two-quorums-after-presume-lost.md)
 - [Two short outages counted as one long one](two-short-outages-count-as-one-long.md)
 - [Two short outages during one long split counted as one](two-outages-during-one-long-split.md)
+- [Two ways in which a failed delivery lost a sample](failed-delivery-loses-a-sample.md)
 - [Under the shipped unit, an unmounted `/home` passed for mounted](folder-bound-to-itself-passes-for-mounted.md)
 - [Upkeep took a batch from three copies to two](rewritten-batch-loses-its-third-copy.md)
 - [Waiting loans wedged the leader](waiting-loans-wedge-the-leader.md)
@@ -480,6 +570,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [`--overwrite` still replaced some earlier outputs that were in use](overwrite-misses-earlier-outputs.md)
 - [`--reuse none` did not retire older bases](reuse-none-does-not-retire-bases.md)
 - [`--reuse none` spared the pileups of a lost history](reread-spares-runs-of-a-lost-history.md)
+- [`--sample-stats` said nothing of regions that were not counted](sample-stats-of-uncounted-regions.md)
 - [`cluster down` deleted a user's `.pem` files](down-deletes-a-users-pem.md)
 - [`cluster down` deleted a user's files in a node's subfolders](down-deletes-a-users-file-in-scratch.md)
 - [`cluster up` advised deleting the data](cluster-up-advises-deleting-the-data.md)
