@@ -432,3 +432,16 @@ fn a_worker_that_joins_again_is_asked_about_its_adopted_copies_at_once() {
         happen(leader, now, Event::Closed(worker));
     }
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "she has ended the wait"]
+fn an_operator_whose_revocation_may_be_lost_cannot_end_the_wait() {
+    let (mut leader, now) = with_one_of(&["stale", "b", "c"]);
+    for absent in ["b", "c"] {
+        let drain = Request::Configure(Setting::Drain(absent.into(), true));
+        is_served(&mut leader, now, Role::Operator, drain);
+    }
+    let is_served = is_served(&mut leader, now, Role::Operator, Request::Datasets);
+    assert!(!is_served, "she has ended the wait");
+}

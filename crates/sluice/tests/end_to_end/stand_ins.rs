@@ -324,6 +324,18 @@ fn an_emptied_copy_fails_no_night_while_the_other_holder_is_down() {
     sandbox.ok(&night);
 }
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a.sam has changed"]
+fn a_copy_that_is_cut_short_fails_no_night_while_another_is_sound() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    sandbox.ok("data adopt reads reads");
+    let night = format!("run {VARIANTS} --overwrite --deliver changes -o changes data:reads");
+    sandbox.ok(&night);
+    sandbox.shell("truncate --size -9 root-1/reads/a.sam");
+    sandbox.ok(&night);
+}
+
 #[test]
 fn a_drain_waits_for_a_disk_that_is_away_but_not_for_an_archived_file() {
     let sandbox = cluster(&["x", "y", "z"]);
