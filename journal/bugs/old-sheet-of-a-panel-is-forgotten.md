@@ -9,3 +9,5 @@
 **Test.** `a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too`.
 
 **Cost.** More data sets need `--names-of` once after the upgrade. A job that had several inputs is still not suspected, since version 6 did not record which data sets it had counted.
+
+**A review of the fix** found that `--names-of` a job of version 6 with `--count-mates-once` went by the headers, and dropped another's file. That is refused now. It was checked with the programs of both versions, and has no test in the suites.

@@ -13,3 +13,5 @@
 **Cost.** Each index that was proved before is proved once more.
 
 **A review of the fix** found that a CRAM slice that only ends past its contig was still skipped. It is read now, and the same test shows that.
+
+A second review found that this failed a job for a contig outside its regions that differs from the reference's. Such slices are skipped again: `a_cram_files_contig_outside_the_regions_may_differ_from_the_references`.

@@ -9,3 +9,6 @@
 **Test.** `a_job_without_her_lines_fails_only_if_the_header_gives_her_reads_to_another`.
 
 **Cost.** The withdrawal reads the options of the job that names the files. Version 7 stores her lines in the catalog and the memos, and sends them with each job. A withdrawal by version 6 has no such record. After one, a sheet that gives her header's group to a relative fails without her lines, but a job with no sheet still goes by the header.
+
+**A review of the fix** found that her line for a whole file barred sound pooled jobs, which is mended. It also found two triggers that stay open. Her lines are known by the file's content, so a replaced file loses them:
+`a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another`. And they come only from the latest job, so one without a sheet hides the sheet of version 6.

@@ -217,6 +217,16 @@ impl Client {
         }
         let (state, mut files) = self.named_files(name, output.as_ref(), withdrawn).await?;
         let has_counted = |files: &[NamedFile]| files.iter().any(|file| file.is_counted);
+        // An output of version 6 whose files cannot be matched says nothing of its sheet.
+        if let Some(job) = chosen.and(leading).filter(|job| job.names == NamedBy::Unrecorded)
+            && !has_counted(&files)
+        {
+            return Err(Error::Local(format!(
+                "job-{} cannot tell whose the files are; run a new job over all of data:{name}, \
+                 with any sample sheet, and give that as --names-of",
+                job.job
+            )));
+        }
         let mut heard =
             BTreeSet::from_iter(leading.filter(|_| has_counted(&files)).map(|job| job.job));
 

@@ -301,6 +301,7 @@ yes | head -n 1 & sh -c 'sleep 1; kill -PIPE $$' & wait %% || echo $?; wait
 mkfifo p; cat p | sort & exec 3>p; echo a >&3
 sleep 20 >/dev/null 2>&1 & echo end
 tail --pid=$$ -f /dev/null & echo end
+me="$$"; tail --pid=$me -f /dev/null & echo end
 sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
     check(lines, &[IN_SH[0], IN_BASH[0]], is_same);
 }
@@ -309,6 +310,7 @@ sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
 fn a_check_or_a_tested_list_may_fail() {
     let lines = r#"gzip -t f && echo packed; sort -C f && echo sorted; echo end
 gzip -qt <f 2>/dev/null && echo packed; echo end
+printf 'b\na\n' >g; sort -t';' -C g && echo sorted; echo end
 cat absent && awk '{ n++; m++ }' f || echo other; echo end
 cat absent && { echo a; echo b; } || echo other; echo end
 if awk '{ n++; m++ }' f && cat absent && true; then echo yes; else echo no; fi

@@ -88,6 +88,8 @@ impl LeftOut {
                     && !(is_anothers || corrects && (group.is_in_sheet || is_all_in_sheet))
             };
             must_be_out.extend((0..names.len()).filter(|group| is_hers(&names[*group])));
+            // No header can say whose the reads without a group are.
+            groups[0] |= is_hers(&names[0]) && !names[0].is_in_sheet;
             // That the file is called after her says nothing of its groups.
             let mut telling = names.iter().skip(usize::from(names[0].given == names[0].own));
             if telling.any(|names| name_hash(names.given) == withdrawn) {

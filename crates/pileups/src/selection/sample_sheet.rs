@@ -213,7 +213,7 @@ fn names_nobody(cell: &str) -> bool {
 /// Whether it is like `2.04512E+11`, which many barcodes become.
 fn is_rounded(cell: &str) -> bool {
     cell.contains(['E', 'e'])
-        && (cell.contains('+') || cell.contains(['.', ',']) && !cell.contains(".E"))
+        && (cell.contains('+') || cell.contains(['.', ',']) && !cell.to_uppercase().contains(".E"))
         && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 

@@ -375,7 +375,7 @@ impl Titles {
         {
             return Err(
                 "it has fewer cells than there are titles, and spaces do not tell which is \
-                        missing; use tabs or commas"
+                        missing; use tabs or commas, or put a space after the # of a comment"
                     .into(),
             );
         }

@@ -238,6 +238,7 @@ fn a_job_without_her_lines_fails_only_if_the_header_gives_her_reads_to_another()
         ("S2,mixed.sam,1", "S3,mixed.sam,", true),
         ("S2,mixed.sam,0", "S3,mixed.sam,1", false),
         ("S2,mixed.sam,0", "S3,mixed.sam,", false),
+        ("S2,mixed.sam,", "S3,mixed.sam,1", false),
     ] {
         let sandbox = three_files();
         sandbox.write("sheet", format!("sample,file,read_group\n{hers}\n{others}\n"));
@@ -365,4 +366,19 @@ async fn a_share_of_some_samples_does_not_name_the_others() {
     let options: sluice_variants::Variants =
         serde_json::from_str(&program.unwrap().options).unwrap();
     assert!(!format!("{options:?}").contains("four.sam"), "the sheet is shared");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "her reads are counted"]
+fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
+    let sandbox = three_files();
+    sandbox.write("sheet", "sample,file,read_group\nS2,mixed.sam,1\nS3,mixed.sam,0\n");
+    sandbox.ok("data put cohort cohort/mixed.sam");
+    let run = format!("run {VARIANTS} data:cohort");
+    sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    sandbox.ok("data withdraw cohort S2");
+    sandbox.shell("sed -i '1a @CO\tagain' cohort/mixed.sam");
+    sandbox.ok("data add cohort --replace cohort/mixed.sam");
+    assert!(!sandbox.start(&run).ends()["error"].is_null(), "her reads are counted");
 }

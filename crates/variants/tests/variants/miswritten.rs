@@ -38,6 +38,16 @@ fn write_cram(bench: &Bench, options: &str) {
 }
 
 #[test]
+fn a_cram_files_contig_outside_the_regions_may_differ_from_the_references() {
+    let bench = bench!();
+    write_reads(&bench, [(2950, false)].into_iter());
+    write_cram(&bench, "multi_seq_per_slice=0");
+    bench.shell("sed -i '2s/$/AC/' ref.fa; rm -f ref.fa.fai");
+    assert!(bench.run("--regions short", &["s.cram"]).unwrap().rows().is_empty());
+    bench.refuses("", &["s.cram"], &["long"]);
+}
+
+#[test]
 fn a_header_with_its_contigs_in_another_order_is_refused() {
     let bench = bench!();
     write_reads(&bench, tiles());

@@ -22,7 +22,9 @@ __sluice_is_answer() {
     [[ $__words == *@('2> /dev/null'|'&> /dev/null'|'> /dev/null 2>&1')* &&
         $__words == @(@(ls|stat|touch|mkdir|rmdir|rm|cd)' '|*' --'@(version|help)' ')* ]] && return 0
     # A program that is asked only to check a file.
-    if [[ $__words != *@(' | '|';'|'&&')* ]]; then
+    local __bare=$__words
+    __sluice_drop_quotations __bare
+    if [[ $__bare != *@(' | '|';'|'&&')* ]]; then
         [[ $1 == [12] && "$__words " == @(gzip|gunzip|pigz|bgzip|bzip2|xz|zstd)?(' '*)' '@(-*([qv])t*([qv])|--test)' '* ]] && return 0
         [[ $1 == 1 && "$__words " == @(sort|md5sum|sha+([0-9])sum)?(' '*)' '@(-*([nru])[cC]*([nru])|--check)' '* ]] && return 0
         [[ $1 -lt 126 && $__words == 'samtools quickcheck '* || "$1 $__words" == '1 jq -e '* ]] && return 0
@@ -186,7 +188,7 @@ __sluice_outlast_jobs() {
     [[ ${#__sluice_jobs[@]} != 0 && $BASHPID == "$$" && $__sluice_lax != *x* && -p /dev/stdout ]] || return 0
     [[ $(</proc/$PPID/comm) == "$(</proc/1/comm)" && $__sluice_script != *'exec'*([ 1])'>'* ]] || return 0
     # A job may be watching for the script's end.
-    local - __file __job __watching=$'(kill|--pid|ps |/proc/)[^;\n]*\\$\\$|PPID|=\\$\\$'
+    local - __file __job __watching=$'(kill|--pid|ps |/proc/)[^;\n]*\\$\\{?\\$|PPID|BASHPID|="?\\$\\{?\\$'
     [[ ! $__sluice_script =~ $__watching ]] || return 0
     set +f
     # A job may be waiting for the end of a pipe that the script has open.

@@ -167,7 +167,9 @@ impl<'a> SliceCounter<'a> {
         let positions = start.min(listed.length)..if end < listed.length { end } else { u64::MAX };
         let contig = self.reference.contig_id(&listed.name);
         // Reads that lie past that end show a wrong header, wherever the regions are.
-        end >= listed.length || contig.is_none_or(|contig| regions.overlaps(contig, positions))
+        listed.is_far_past_the_end(start)
+            || end >= listed.length && matches!(listed.in_reference(self.reference), Ok(Ok(_)))
+            || contig.is_none_or(|contig| regions.overlaps(contig, positions))
     }
 
     /// What a slice's MD5 covers of the reference.
