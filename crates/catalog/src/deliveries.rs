@@ -225,6 +225,11 @@ impl MetaState {
         {
             amended = since.and_then(|since| self.amend([since, other, job], amended, members));
             if amended.is_none() {
+                // To count from before her last changes would make an aside, and the next night would ask again.
+                let last = self.nights(&spec.user, name).rfind(|(later, record)| {
+                    *later < job && record.is_settled() && record.tells_changes()
+                });
+                let other = last.map_or(other, |(last, _)| last.max(other));
                 return Err(Refusal::invalid(format!(
                     "it is not known whether you have applied the output of job {other}, and some of \
                      its changes may have been undone since; give --since {other} if you have, or \

@@ -394,3 +394,16 @@ fn an_older_since_with_other_options_swallows_no_withdrawal() {
     assert_eq!(changes(&sandbox, &format!("{strict} --since 2")), "job-2 S4 withdrawn");
     assert_eq!(changes(&sandbox, &strict), "job-4");
 }
+
+#[test]
+fn a_night_that_asks_names_no_job_from_before_her_last_changes() {
+    let (sandbox, night) = after_a_night();
+    let run = format!("run {night}");
+    sandbox.ok("data add cohort cohort/S4.sam");
+    changes(&sandbox, &format!("{run} --min-alt-reads 4 --since 1"));
+    sandbox.ok("data drop cohort S4.sam");
+    changes(&sandbox, &format!("{run} --min-alt-reads 5 --since 2"));
+    sandbox.fails(&run, "give --since 3 if you have");
+    assert_eq!(changes(&sandbox, &format!("{run} --since 3")), "job-3");
+    assert_eq!(changes(&sandbox, &run), "job-5");
+}
