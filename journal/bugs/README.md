@@ -20,6 +20,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A base kept the counts of a changed copy](base-forgets-a-changed-copy.md)
 - [A base outlived a mended index](base-outlives-a-mended-index.md)
 - [A borrower could use held slots against other users](borrower-abuses-held-slots.md)
+- [A cancelled job's part stays in the trash](a-cancelled-jobs-part-stays-in-the-trash.md)
 - [A change of leader left a store unfilled](leader-change-ends-a-fill.md)
 - [A clean sample beside a thinner one was called contaminated](clean-sample-beside-a-thinner-one.md)
 - [A clean sample that was counted alone was called contaminated](lone-sample-is-called-contaminated.md)
@@ -161,6 +162,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A night that ends with status 1 counts as delivered](failed-night-counts-as-delivered.md)
 - [A night waited for its baseline's list of samples](a-night-waited-for-its-baselines-ledger.md)
 - [A night with mostly new files failed on an archived one](a-large-night-failed-on-an-archived-file.md)
+- [A night's advice made the next one ask again](a-nights-advice-made-the-next-one-ask-again.md)
 - [A node that was restarted at once found its folder in use](restart-meets-a-dying-predecessor.md)
 - [A numbered contig was read as digits of a position](region-list-swallows-numbered-contig.md)
 - [A page of zeros in a text file gave a wrong answer](page-of-zeros-in-text.md)
@@ -231,6 +233,7 @@ Each page is as it was written. [Rules](../README.md#all-entries) have since rep
 - [A revocation without an answer was undone by `renew`](own-revocation-is-undone-by-renew.md)
 - [A revoked analyst is served after a rollback](revoked-analyst-is-served-after-a-rollback.md)
 - [A revoked credential was served just after a restore](revoked-credential-just-after-a-restore.md)
+- [A revoked operator can end the wait after a restore](a-revoked-operator-ends-the-wait.md)
 - [A revoked operator's jobs run on](revoked-operators-jobs-run-on.md)
 - [A revoked user's jobs run on](revoked-users-jobs-run-on.md)
 - [A right that was withdrawn after a restore from version 4 returns with a later restore](withdrawal-under-another-secret-is-lost.md)

@@ -301,6 +301,7 @@ yes | head -n 1 & sh -c 'sleep 1; kill -PIPE $$' & wait %% || echo $?; wait
 mkfifo p; cat p | sort & exec 3>p; echo a >&3
 sleep 20 >/dev/null 2>&1 & echo end
 tail --pid=$$ -f /dev/null & echo end
+w() { tail --pid=$1 -f /dev/null; }; w $$ & echo end
 me="$$"; tail --pid=$me -f /dev/null & echo end
 sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
     check(lines, &[IN_SH[0], IN_BASH[0]], is_same);

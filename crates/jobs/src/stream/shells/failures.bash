@@ -188,7 +188,7 @@ __sluice_outlast_jobs() {
     [[ ${#__sluice_jobs[@]} != 0 && $BASHPID == "$$" && $__sluice_lax != *x* && -p /dev/stdout ]] || return 0
     [[ $(</proc/$PPID/comm) == "$(</proc/1/comm)" && $__sluice_script != *'exec'*([ 1])'>'* ]] || return 0
     # A job may be watching for the script's end.
-    local - __file __job __watching=$'(kill|--pid|ps |/proc/)[^;\n]*\\$\\{?\\$|PPID|BASHPID|="?\\$\\{?\\$'
+    local - __file __job __watching=$'(kill|--pid|ps |/proc/)[^;\n]*\\$\\{?\\$|PPID|BASHPID|[= ]"?\\$\\{?\\$'
     [[ ! $__sluice_script =~ $__watching ]] || return 0
     set +f
     # A job may be waiting for the end of a pipe that the script has open.
