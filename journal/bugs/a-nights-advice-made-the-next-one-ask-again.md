@@ -6,6 +6,6 @@
 
 **Cause.** It named the last job that it might undo. If she had later changes with other options, to count from that one made an aside.
 
-**Fix.** It names no job from before her last changes. If she has not applied that one, it asks for the last that she has.
+**Fix.** It still says which job it might undo, but advises none from before her last changes. If she has not applied that one, it asks for the last that she has.
 
 **Test.** `a_night_that_asks_names_no_job_from_before_her_last_changes`.

@@ -229,11 +229,11 @@ impl MetaState {
                 let last = self.nights(&spec.user, name).rfind(|(later, record)| {
                     *later < job && record.is_settled() && record.tells_changes()
                 });
-                let other = last.map_or(other, |(last, _)| last.max(other));
+                let last = last.map_or(other, |(last, _)| last.max(other));
                 return Err(Refusal::invalid(format!(
                     "it is not known whether you have applied the output of job {other}, and some of \
-                     its changes may have been undone since; give --since {other} if you have, or \
-                     else the last job that you have applied, such as --since {}",
+                     its changes may have been undone since; give --since {last} if you have applied \
+                     job {last}, or else the last job that you have applied (at the earliest, --since {})",
                     since.map_or("none".into(), |job| job.to_string())
                 )));
             }
