@@ -34,11 +34,13 @@ Those are single runs on a busy machine. Programs are not slowed: the mapper `ca
 
 ## What is not seen
 
-A program that exists and fails can go unseen before `&&`, if the text comes from `eval` or standard input, or the command has a here-document or is in backticks.
-So can `$(<absent)` among arguments, anything under `bash --posix`, and a job that outlasts a script which another one has called. The output is then that of a plain shell.
-Such an inner script cannot be made to wait: its caller may be the one to feed the job.
+A program that exists and fails can go unseen in these places. The output is then that of a plain shell.
 
-A script for `sh` still gets bash's status of a failed builtin (1 for `cd`, where dash has 2), and bash's words from builtins such as `export -p`.
-[Other differences](bugs/sh-script-gets-the-result-of-bash.md) are matched or refused.
+- Before `&&`, in text that the script does not contain: a script on standard input, or what `eval` puts together. No trap is told that text.
+- `$(<absent)` among arguments, and anything under `bash --posix`, which reads no `BASH_ENV`.
+- [A job that is never waited for](bugs/job-outlasts-its-script.md), if it fails in the moment before an `exec` or during an EXIT trap that calls `exit`, or if the script has such a trap and uses `kill`.
+  The same goes for the start of a background pipeline that has failed before an `exec`, or whose rest outlasts a subshell by over a second.
+
+A script for `sh` gets the words of bash's complaints. [Other differences](bugs/sh-script-gets-the-result-of-bash.md) that we know of are matched or refused.
 
 A review found three mistakes in the handling of checks and background jobs. `sort f | uniq -c | tool` passed for the check `sort -c`. A job that watched for the script's end waited for ever, since the script waited for it. And `$$-1` was read as `$-`. Each has a line in `stream_shells.rs`.

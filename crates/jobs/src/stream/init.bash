@@ -17,13 +17,11 @@ echo
 read -r || exit
 exec 9<&-
 
-# When this script ends, the kernel kills everything in the sandbox, so `cat` stays until every process
-# has closed the output. The remaining arguments are variables for the command.
-set -o pipefail
+# When this script ends, the kernel kills everything in the sandbox, so the reaper stays until every process
+# has closed the output. It must be the first that is started. The remaining arguments are variables for the command.
 exec {running}< <(
-    { /usr/bin/env "${@:7}" /bin/bash -c "$command" | /bin/cat; } \
-        <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&- 8>&-
-    exit
+    exec /sluice/reaper "${@:7}" /bin/bash -c "$command" \
+        7>&1 <&"$input" >&"$output" {input}<&- {output}>&- {verdict}>&- 8>&-
 )
 
 fail() { echo "$1" >&"$verdict"; exit 1; }

@@ -12,6 +12,9 @@ mod allocations;
 mod limits;
 mod machine;
 mod memory;
+#[cfg(test)]
+#[expect(dead_code, reason = "the build script compiles it, and it is here to be linted")]
+mod reaper;
 mod refusals;
 mod sandbox;
 mod script;

@@ -14,6 +14,7 @@ use super::memory::Scale;
 use super::shells::{self, Shells};
 use super::watch::{Verdict, Watch, Writes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, Signal, getrlimit, kill_process_group,
@@ -21,9 +22,10 @@ use rustix::process::{
 };
 use serde::Deserialize;
 use sluice_mapreduce::WATCH_THREAD;
-use std::fs::DirEntry;
+use std::fs::{DirEntry, File};
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
@@ -57,6 +59,8 @@ const START_TIMEOUT: Timespec = Timespec { tv_sec: 60, tv_nsec: 0 };
 /// The shell script that is process 1 of the sandbox. It prints a line to say that the sandbox is made,
 /// and waits for a line in answer.
 const INIT: &str = include_str!("init.bash");
+/// The program by which it runs the command, from `reaper.rs`.
+const REAPER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/reaper"));
 /// Where it has opened the list of shared memory for the [`Scale`].
 const SEGMENTS_FD: i32 = 9;
 
@@ -108,7 +112,16 @@ impl Sandbox {
         let (filter, mut filter_writer) = io::pipe()?;
         filter_writer.write_all(&limits::filter())?;
         drop(filter_writer);
+        let reaper = File::from(memfd_create("reaper", MemfdFlags::CLOEXEC)?);
+        reaper.write_all_at(REAPER, 0)?;
         let mut bwrap = bubblewrap(mounts);
+        bwrap.args([
+            "--perms",
+            "0500",
+            "--file",
+            &reaper.as_raw_fd().to_string(),
+            "/sluice/reaper",
+        ]);
         bwrap.args(["--info-fd", &info_writer.as_raw_fd().to_string()]);
         bwrap.args(["--seccomp", &filter.as_raw_fd().to_string()]);
         // Under this name, the time that process 1 spends in looking is not taken for progress.
@@ -133,12 +146,13 @@ impl Sandbox {
                 unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
             }
             heed_all_signals();
+            fcntl_setfd(&reaper, FdFlags::empty())?;
             fcntl_setfd(&filter, FdFlags::empty())?;
             fcntl_setfd(&verdict_writer, FdFlags::empty())?;
             Ok(fcntl_setfd(&info_writer, FdFlags::empty())?)
         };
-        // SAFETY: between fork and exec, the closure only makes system calls, the last three of
-        // which let bubblewrap inherit the pipes. It neither allocates nor locks.
+        // SAFETY: between fork and exec, the closure only makes system calls, the last four of
+        // which let bubblewrap inherit its files. It neither allocates nor locks.
         unsafe { bwrap.pre_exec(prepare) };
         let (mut child, watch, judge) = spawn(bwrap, shares, room.clone())?;
         let mut sandbox = Sandbox {

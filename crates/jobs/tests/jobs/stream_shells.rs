@@ -278,19 +278,83 @@ n=f; cat $n | wc -l; n=absent; cat $n | wc -l & wait"#;
     check("perl -e 'sleep 1; exit 3' | sort & echo end", &[IN_SH[0], IN_BASH[0]], has_failed);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "Ok(\"end\\n\")"]
-fn a_job_that_outlasts_an_inner_script_is_judged() {
-    let line = "perl -e 'sleep 1 while kill 0, $ARGV[0]; exit 3' $$ & echo end";
-    check(line, &IN_BASH[1..], has_failed);
+fn a_job_that_outlasts_its_script_is_judged() {
+    let lines = r#"LATE $$ & echo end
+LATE $$ | sort & echo end
+cat absent | tail -s 0.05 --pid=$$ -f /dev/null & echo end
+cat absent & echo end
+cat absent | sort & echo end
+(cat absent | sort &); echo end
+(LATE $$ &); echo end
+trap 'rm f' EXIT; LATE $$ & echo end
+trap 'rm f; exit 0' EXIT; LATE $$ & echo end
+trap 'echo >p; while [ -e /proc/$! ]; do :; done' EXIT; mkfifo p; grep x p & echo end
+LATE $$ & exec echo end
+perl -e 'sleep 1 while kill 0, $ARGV[0]; kill SEGV, $$' $$ & echo end
+mkfifo p; sh -c 'gzip -d <p &'; echo plain >p; echo end"#;
+    let late = "perl -e 'select $a, $a, $a, 0.05 while -e qq(/proc/@ARGV); exit 3'";
+    check(&lines.replace("LATE", late), &[IN_SH[0], IN_BASH[1]], has_failed);
+}
+
+#[test]
+fn a_sound_job_may_outlast_its_script() {
+    let lines = r#"mkfifo p; sh -c 'sort <p &'; echo a >p
+p=$(sh -c 'sleep 60 >/dev/null & echo $!'); kill $p; while [ -e /proc/$p ]; do :; done; echo end
+sh -c 'yes &' | head -n 1
+for n in $(seq 20); do sh -c 'yes | head -n 1 &'; done
+for n in $(seq 20); do sh -c "echo $n | cat &"; done
+sh -c 'sort f >/dev/null & exit 3' || echo $?
+set -m; tail --pid=$$ -f /dev/null & echo end
+trap 'echo $?; [ -e absent ]' EXIT; tail --pid=$$ -f /dev/null & echo end
+perl -e 'fork or exec "false"; sleep 1'; echo end"#;
+    check(lines, &[IN_SH[1], IN_BASH[1]], is_same);
+}
+
+#[test]
+fn a_failure_before_and_is_seen_in_text_that_is_read_late() {
+    let untested = r#"eval 'cat absent && echo more'; echo end
+c='cat absent && echo more'; eval "$c"; echo end
+g() { eval "$@"; }; g 'cat absent && echo more; echo end'
+echo `cat absent >g && echo more; echo end`"#;
+    check(untested, &[IN_SH[0], IN_BASH[1]], has_failed);
+    let tested = r#"eval 'cat absent && echo more || echo other'; echo end
+echo `cat absent && echo more || echo other`
+n=0; eval "echo $((n += 1)) $(echo a >>g)"; cat g; echo $n"#;
+    check(tested, &[IN_SH[0], IN_BASH[1]], is_same);
 }
 
 /// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "Ok(\"1\\n\")"]
-fn a_failed_builtin_has_the_status_that_dash_gives_it() {
-    check("dash -c 'cd absent || echo $?'", &IN_SH[..1], is_same_or_advised);
+#[should_panic = "Ok(\"end\\n\")"]
+fn a_failure_before_and_is_seen_in_a_script_from_standard_input() {
+    check("echo 'cat absent && echo more; echo end' | bash", &IN_BASH[..1], has_failed);
+}
+
+#[test]
+fn a_builtin_has_the_status_and_the_words_that_dash_gives_it() {
+    let same = r#"cd absent || echo $?; cd /usr && pwd; cd - >/dev/null; ls f
+command -v nosuchtool || echo $?; command -v cat; command -V nosuchtool || echo $?
+type nosuchtool || echo $?; g() { :; }; type sort echo cd g
+umask 999 || echo $?; ulimit -n many || echo $?; umask 027; umask
+cat <absent || [ $? -ne 0 ]; d=.; grep x <f >"$d/g" || echo $?; grep ' < x ' f || echo $?
+x=1; [ -v x ] || echo $?; test -a f || echo $?; [ ! -o errexit ] || echo $?; [ -v = -v ] && echo same
+export A="it's"; export -p >g; unset A; . ./g; echo "$A"; set >&2
+command echo 'a\tb'; command printf '\x41\n'
+UID=7; for EUID in 8; do echo $UID $EUID; done
+old=$(set +o); set -f; eval "$old"; echo f*"#;
+    check(same, &IN_SH, is_same);
+    let doubtful = "a=1; set | grep ^a=\nreadonly a=1; readonly -p\nset -o\nkill -l\nulimit -a\n\
+        export A=1; export -p | grep ' A='\n        cat <absent || echo $?\nd=no; echo a >\"$d/g\" || echo $?";
+    check(doubtful, &IN_SH[..1], is_same_or_advised);
+    check("cd absent; echo end\ncd absent && ls; echo end", &IN_SH[..1], has_failed);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "No such file or directory"]
+fn a_complaint_of_the_shell_has_the_words_of_dash() {
+    check("cd absent 2>&1 || true", &IN_SH[..1], is_same_or_advised);
 }
 
 #[test]

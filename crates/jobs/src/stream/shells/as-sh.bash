@@ -9,6 +9,8 @@ if [[ -e /sluice/dash ]]; then
     # To dash, these are names like any other.
     unset BASH BASH_VERSION RANDOM SRANDOM SECONDS EPOCHSECONDS EPOCHREALTIME GROUPS HISTCMD DIRSTACK \
         HOSTNAME HOSTTYPE MACHTYPE OSTYPE OPTERR SHLVL
+    [[ $UID ]] || unset UID
+    [[ $EUID ]] || unset EUID
     [[ ${SHELL@a} == *x* ]] || unset SHELL
     [[ ${TERM@a} == *x* ]] || unset TERM
 
@@ -22,24 +24,76 @@ if [[ -e /sluice/dash ]]; then
     __sluice_commands='^([[:alnum:]_]+=[^ "'\''(`]* |IFS=[^r]* )*(\(\(|[[:alnum:]_]+(\+|\[[^ ]*\])=|read( -r)*( -r?[^rp -]|$| <)|'
     __sluice_commands+='(\[\[|let|declare|typeset|source|mapfile|readarray|shopt|pushd|popd|dirs|disown|caller|compgen|enable|'
     __sluice_commands+='printf -v|(local|type|exec) -[[:alpha:]]+|export -[fn])( |$))'
-    __sluice_expansions='\$(\{?(_|-|E?UID|LINENO|PIPESTATUS|FUNCNAME|SHELLOPTS|BASH(PID|OPTS|_SOURCE|_SUBSHELL|_VERSINFO))([^[:alnum:]_]|$)|'
+    __sluice_expansions='\$(\{?(_|-|LINENO|PIPESTATUS|FUNCNAME|SHELLOPTS|BASH(PID|OPTS|_SOURCE|_SUBSHELL|_VERSINFO))([^[:alnum:]_]|$)|'
     __sluice_expansions+='\{(![[:alnum:]_]|#?([[:alnum:]_]+|[@*])([[/^,@]|:[^-=?+]))|\(\(([^()$`]|\$[[:alnum:]_]|\([^()]*\))*(--|\+\+|\*\*|,|[0-9]#))'
+    # These list the shell's own state, in its own words.
+    __sluice_lists='^(set( -o)?|(export|readonly)( -p)?|alias|hash|jobs( -l)?|times|kill -l|ulimit -[HS]?a)( [12]?>.*)?$'
     declare -A __sluice_portable=()
+    __sluice_covered=
 
     # Runs before each command, so it also sees those from `eval` and `.`, and none that the script passes over.
     __sluice_keep_to_dash() {
         [[ ${LC_ALL-} == C ]] || __sluice_forget_locale LANG LC_CTYPE LC_COLLATE LC_ALL
         [[ $BASH_COMMAND != *'$(('* ]] || __sluice_demand_numbers
+        [[ ! $__sluice_covered ]] || { unset -f "$__sluice_covered"; __sluice_covered=; }
+        [[ "$BASH_COMMAND " != @(cd|type|umask|ulimit|'command '@(-[vV]|echo|printf))' '* ]] ||
+            declare -F "${BASH_COMMAND%% *}" >/dev/null || __sluice_cover "${BASH_COMMAND%% *}"
+        [[ $BASH_COMMAND != *'$?'* || $1 != 1 ]] || __sluice_demand_files
         [[ ! ${__sluice_portable[/$BASH_COMMAND]-} ]] || return 0
         local __rest=$BASH_COMMAND __head= __form
         __sluice_portable[/$__rest]=yes
         [[ ! $__rest =~ $__sluice_commands ]] || declare -F -- "${__rest%% *}" >/dev/null || __sluice_refuse "$__rest"
+        [[ ! $__rest =~ $__sluice_lists || $__rest == *' '@('1>&2'|'> /dev/'@(null|stderr))* || ($__rest == export* && $__sluice_script$__sluice_last != *export*([ p-])'|'*) ]] ||
+            __sluice_refuse "$__rest"
         case $__rest in 'for '*) __rest+='; do :; done' ;; 'case $- in '* | 'case "$-" in '*) return 0 ;; 'case '*) __rest+=' esac' ;; esac
         # A broken substitution in its place is a syntax error, unless that place is quoted.
         while [[ $__rest =~ $__sluice_expansions ]]; do
             __form=$BASH_REMATCH __head+=${__rest%%"$__form"*} __rest=${__form:1}${__rest#*"$__form"}
             [[ $__head == *[\\$] ]] || /sluice/dash -nc "$__head\$(;)\$$__rest" || __sluice_refuse "$BASH_COMMAND"
             __head+=\$
+        done
+    }
+
+    # Puts a function in the place of the builtin $1, for one command.
+    __sluice_cover() {
+        __sluice_covered=$1
+        eval "$1() { { local - && set +x; } 2>/dev/null; __sluice_builtin $1 \"\$@\"; }"
+    }
+
+    # Runs a builtin, with the words and the status that dash has for it.
+    __sluice_builtin() {
+        local __sluice_status=0 __name
+        unset -f "$1" && __sluice_covered=
+        case "$1 ${2-}" in
+        'command echo' | 'command printf') "__sluice_$2" "${@:3}" || __sluice_status=$? ;;
+        'command -v') builtin "${@:1:3}" || __sluice_status=127 ;;
+        'command -V' | 'type '*)
+            [[ $1 == type ]] || set -- type "${3-}"
+            for __name in "${@:2}"; do
+                if [[ $__name != @(echo|printf|test|\[|wait) ]] && declare -F -- "$__name" >/dev/null; then
+                    builtin echo "$__name is a shell function"
+                else
+                    PATH=${PATH-} /sluice/dash -c 'type "$1"' "$0" "$__name" || __sluice_status=$?
+                fi
+            done
+            ;;
+        *) builtin "$@" || __sluice_status=2 ;;
+        esac
+        return "$__sluice_status"
+    }
+
+    # The script is about to read a status of 1. If a redirection has failed, dash would have 2.
+    __sluice_demand_files() {
+        [[ $BASH_COMMAND != @('exit '*|'return '*|*' 1>&2'|*'$?'?(\")' '@(-eq|-ne|-gt|=|!=)' '?(\")0*) ]] || return 0
+        local - __rest=$__sluice_last __file __way __form='^(.*) [0-9]?(<|>>?) (("[^"`(=?]*"|[[:alnum:]_./${}-])+)$'
+        set +u
+        while __rest=${__rest% 2>&1} && [[ $__rest =~ $__form ]]; do
+            __rest=${BASH_REMATCH[1]} __way=${BASH_REMATCH[2]}
+            eval "__file=${BASH_REMATCH[3]}"
+            [[ ${BASH_REMATCH[3]} != *'$'?(\{)[0-9@*]* && $__file != /dev/* ]] || continue
+            [[ $__file == */* ]] || __file=./$__file
+            [[ ($__way == '<' && -r $__file) || ($__way != '<' && ! -d $__file && (-w $__file || (! -e $__file && -w ${__file%/*}/))) ]] ||
+                __sluice_refuse "$__sluice_last; $BASH_COMMAND"
         done
     }
 
@@ -97,18 +151,18 @@ if [[ -e /sluice/dash ]]; then
         done
     }
 
-    # Only dash reads a number before a carriage return, and finds no file newer than a missing one.
+    # Only dash reads a number before a carriage return, and finds no file newer than a missing one. It also knows fewer tests.
     __sluice_test() {
         local IFS=' '
         [[ $* != *' == '* ]] || /sluice/dash -c '"$@" 2>/dev/null; [ $? != 2 ]' "$0" "$@" || __sluice_refuse "$*"
-        if [[ $* == *' -'[no]'t '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
+        if [[ $* == *' -'@([no]t|[aovNR])' '* || $* == *' -'@(eq|ne|[lg][te])' '* ]]; then /sluice/dash -c '"$@"' "$0" "$@"; else builtin "$@"; fi
     }
 
     # Each command costs a run of the DEBUG trap, so the usual cases take few.
     echo() { case $* in -* | *\\*) __sluice_echo "$@" ;; *) builtin echo "$@" ;; esac }
     printf() { case ${1-} in -- | *\\[!nt]* | *%[!sd]*) __sluice_printf "$@" ;; *) builtin printf "$@" ;; esac }
-    test() { case $* in *$'\r'* | *-[no]t* | *==*) __sluice_test test "$@" ;; *) builtin test "$@" ;; esac }
-    [() { case $* in *$'\r'* | *-[no]t* | *==*) __sluice_test [ "$@" ;; *) builtin [ "$@" ;; esac }
+    test() { case $* in *$'\r'* | *-[no]t* | *==* | *-[vNR]' '* | -[ao]* | *[\!\(ao]' -'[ao]*) __sluice_test test "$@" ;; *) builtin test "$@" ;; esac }
+    [() { case $* in *$'\r'* | *-[no]t* | *==* | *-[vNR]' '* | -[ao]* | *[\!\(ao]' -'[ao]*) __sluice_test [ "$@" ;; *) builtin [ "$@" ;; esac }
 
     # Under `set -x`, the trace of these functions would otherwise follow `echo ... 2>&1` into the output.
     __sluice_hide_from_trace() {

@@ -29,7 +29,7 @@ __sluice_is_answer() {
         [[ $1 == 1 && "$__words " == @(sort|md5sum|sha+([0-9])sum)?(' '*)' '@(-*([nru])[cC]*([nru])|--check)' '* ]] && return 0
         [[ $1 -lt 126 && $__words == 'samtools quickcheck '* || "$1 $__words" == '1 jq -e '* ]] && return 0
     fi
-    [[ $1 == 1 ]] || return 1
+    [[ $1 == 1 || "$1 $__words" == '127 '@(type|'command -'[vV])' '* ]] || return 1
     case ${__words%% *} in
     '[' | '[[' | '(('* | test | let | false | read | return | command | type | hash | kill | shift | getopts) ;;
     *grep | rg | cmp | diff | expr | which) ;;
@@ -124,6 +124,19 @@ __sluice_find() {
     __sluice_places[$__key]=$__sluice_where
 }
 
+# Whether the command $1 stands only before an untested `&&` in the script as it was written. Bash does not print
+# what is in quotations or backticks in its own way, and it moves a here-document.
+__sluice_is_written_before_and() {
+    local __rest=${__sluice_script//[[:blank:]]/} __command=${1%%$'\n'*} __before
+    __rest=${__rest//\\$'\n'/} __command=${__command//[[:blank:]]/}
+    [[ $__command && $__rest == *"$__command"* ]] || return 1
+    while [[ $__rest == *"$__command"* ]]; do
+        __before=${__rest%%"$__command"*} __rest=${__rest:${#__before}+${#__command}}
+        [[ ${__rest%%$'\n'*} == '&&'*[!\&\{\(\|] && ${__rest%%$'\n'*} != *'||'* &&
+            ${__before##*$'\n'} != *@(if|while|until|!)* && $__before != *[\&\|]$'\n' ]] || return 1
+    done
+}
+
 # Judges the status $1 of the last command at the depth of calls $2. ERR is silent before `&&`, and all
 # through a block that is tested.
 __sluice_judge_command() {
@@ -143,6 +156,12 @@ __sluice_judge_command() {
     [[ $__sluice_where == *[bp]* || $__sluice_last != @(@(echo|printf|local)' '*'$(('*|+([![:space:]])=?(\")'$(('*'))'?(\")) ]] ||
         __sluice_fail "$1" "$__sluice_last"
     [[ $__is_answer || $__sluice_where != *c* ]] || __sluice_fail "$1" "$__command && ..."
+    if [[ ! $__is_answer$__sluice_where ]] && __sluice_is_written_before_and "$__command"; then
+        # The status of a text's last list is that of `eval`, which the script may test.
+        __sluice_find "$BASH_COMMAND"
+        [[ $__command$__sluice_outer != *@('<<'|'`')* && ($__sluice_where || $BASH_COMMAND == "$__command") ]] || __sluice_fail "$1" "$__command && ..."
+        return 0
+    fi
     # A tested function may pass the status on by hand.
     [[ $BASHPID != "$$" || $BASH_COMMAND != @('return '|?('local ')+([[:word:]])=)?(\")'$?'?(\") ]] || return 0
     [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
@@ -171,11 +190,11 @@ __sluice_judge_pipeline() {
     done
 }
 
-# Judges the background jobs that have "ended". With "ending", "all" or a job's number, it waits for those instead.
+# Judges the background jobs that have "ended". With "all" or a job's number, it waits for those instead.
 __sluice_reap() {
     local __job __status
     for __job in "${!__sluice_jobs[@]}"; do
-        [[ $1 == @(all|"$__job") || ($1 == ended && ! -e /proc/$__job) || ($1 == ending && ! -e /proc/$__job/exe) ]] || continue
+        [[ $1 == @(all|"$__job") || ($1 == ended && ! -e /proc/$__job) ]] || continue
         builtin wait "$__job" && __status=0 || __status=$?
         [[ $__status == @(0|141) || $__sluice_lax == *e* || ($__status -gt 128 && $__sluice_lax == *k*) ]] ||
             __sluice_fail "$__status" "${__sluice_jobs[__job]} &"
@@ -183,27 +202,49 @@ __sluice_reap() {
     done
 }
 
-# The sandbox lasts while a job holds its output, so the outermost script may stay as long to judge that job.
-__sluice_outlast_jobs() {
-    [[ ${#__sluice_jobs[@]} != 0 && $BASHPID == "$$" && $__sluice_lax != *x* && -p /dev/stdout ]] || return 0
-    [[ $(</proc/$PPID/comm) == "$(</proc/1/comm)" && $__sluice_script != *'exec'*([ 1])'>'* ]] || return 0
-    # A job may be watching for the script's end.
-    local - __file __job __watching=$'(kill|--pid|ps |/proc/)[^;\n]*\\$\\{?\\$|PPID|BASHPID|[= ]"?\\$\\{?\\$'
-    [[ ! $__sluice_script =~ $__watching ]] || return 0
-    set +f
-    # A job may be waiting for the end of a pipe that the script has open.
-    for __file in /proc/$$/fd/*; do
-        __file=${__file##*/}
-        ((__file < 3 || __file == 255)) || exec {__file}>&-
+# Leaves the jobs to the reaper, in case this shell is gone before them. Bash would take the status of one that
+# ended in its last moment, and drop it. So with "exit" they are stopped, and let go on when the shell is gone.
+__sluice_leave_jobs() {
+    [[ ${#__sluice_jobs[@]} != 0 ]] || return 0
+    local IFS=' ' __line __job __left=() __state __looks __gone __runs= __unended=()
+    # A subshell can have no job control, and learns of a pipeline only at its end.
+    for ((__looks = 0; __looks < 50 && BASHPID != $$; __looks++)); do
+        [[ ${__sluice_piped[${!:-0}]-} && -e /proc/$!/exe ]] && /bin/sleep 0.02 || break
     done
-    for __job in "${!__sluice_jobs[@]}"; do
-        while [[ /proc/$__job/fd/1 -ef /proc/$$/fd/1 ]]; do /bin/sleep 0.05; done
-        # Many programs close their output just before they end.
-        for ((__file = 0; __file < 100; __file++)); do
-            [[ -e /proc/$__job/exe && ! -e /proc/$__job/fd/1 ]] && /bin/sleep 0.05 || break
+    while IFS= read -r __line; do
+        [[ $__line == @('['+([0-9])']'[-+\ ]|'    ')+( )+([0-9])' '* ]] || continue
+        read -r __job __line <<<"${__line#'['*']'?}"
+        [[ ! -e /proc/$__job ]] || __left[__job]=${__line##*'  '}
+    done <<<"$(builtin jobs -l)"
+    if [[ ${1-} == exit && ${#__left[@]} != 0 && ! -o monitor ]]; then
+        exec {__gone}> >(trap '' HUP INT TERM; read -r; builtin kill -CONT "${!__left[@]}")
+        # Only with job control does bash notice, and then tell the status of each program in a pipeline.
+        set -m
+        builtin kill -STOP "${!__left[@]}"
+        for __job in "${!__left[@]}"; do
+            # One that is already ending does not stop.
+            for ((__looks = 0; __looks < 100; __looks++)); do
+                read -r __state <"/proc/$__job/stat" && [[ ${__state##*') '} == [DRXZ]* ]] && __state=$(/bin/sleep 0.005) || break
+            done
         done
-    done
-    __sluice_reap ending
+        __state=$(/bin/sleep 0.005)
+        set +m
+    fi
+    [[ $__sluice_lax != *e* && ($__sluice_lax != *x* || $__sluice_script != *kill*) ]] || return 0
+    # Bash has the statuses of those programs of a pipeline that have ended before the others.
+    while [[ ${#__left[@]} != 0 ]] && IFS= read -r __line; do
+        [[ $__line != '['* ]] || __state= __runs=
+        read -r __job __line <<<"${__line#'['*']'?}"
+        [[ $__job == [1-9]*([0-9]) ]] || continue
+        [[ $__line != @('Exit '|'Done('|Segm|Abort|Bus|Illegal|Float)* || $__line == ?????14[13]* ]] || __state=${__line%%'  '*}
+        [[ ${__runs:=${__left[__job]-}} ]] || continue
+        [[ ! $__state || $__sluice_lax == *p* ]] || __sluice_fail "${__state//[!0-9]/}" "$__runs" " or its pipeline, which had \"$__state\""
+        __unended[__job]=yes
+    done <<<"$(builtin jobs -l)"
+    for __job in "${!__left[@]}"; do
+        [[ $__sluice_lax != *p* || ${__sluice_jobs[__job]+known} ]] && builtin printf '%s %.300s\n' "$__job" "${__left[__job]}"
+    done >>/proc/2/fd/9
+    for __job in "${!__sluice_jobs[@]}"; do [[ -e /proc/$__job || ${__unended[__job]-} ]] || __sluice_reap "$__job"; done
 }
 
 # The last job that `wait` names gives its status to the script. A bare `wait` drops them all.
@@ -236,6 +277,7 @@ command_not_found_handle() {
 
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
 __sluice_look() {
+    [[ ! -v __sluice_is_over ]] || return 0
     local IFS=' ' __is_new=
     set -- "${*:2}" "$1"
     if [[ $__sluice_lax == *B* ]]; then
@@ -248,7 +290,7 @@ __sluice_look() {
     if [[ $__sluice_pid != "$BASHPID" ]]; then
         __is_new=yes __sluice_pid=$BASHPID __sluice_jobs=() __sluice_newest=${!-} __sluice_outer=$__sluice_last
         __sluice_first=$BASH_COMMAND && unset __sluice_is_ending
-        trap -- "${__sluice_traps[EXIT]}" EXIT
+        trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
     fi
     [[ ! -v __sluice_is_ending || $BASHPID == "$$" ]] || __sluice_failed=
     if [[ $__sluice_failed && $BASH_COMMAND != @("$__sluice_seen"|exit|'exit $?'|': __sluice_end') ]]; then
@@ -278,7 +320,7 @@ __sluice_look() {
             [[ ${3:--} != - ]] || set --
             [[ $__name$# != ERR4 ]] || __sluice_lax+=t
             [[ $__name$# != EXIT4 ]] || __sluice_lax+=x
-            trap -- "${__sluice_traps[$__name]}"$'\n'"${3-}" "$__name"
+            trap -- "${__sluice_traps[$__name]}"$'\n'"${3-}"$'\n'"${__sluice_traps[after $__name]-}" "$__name"
         done
     fi
     # A job keeps the option that it began with, and nothing else tells of a pipeline in the background.
@@ -292,6 +334,7 @@ __sluice_look() {
         builtin echo 'failed since it lists its traps or sets one for DEBUG or RETURN, which only a lenient shell may' >/proc/1/fd/8
         builtin kill -KILL 0
         ;;
+    'exec '[![:digit:]\<\>\&\{]*) __sluice_leave_jobs ;;
     'kill '*) __sluice_lax=${__sluice_lax//k/}k ;;
     'set '*)
         [[ ! ${__sluice_is_dash-} || $BASH_COMMAND != *' -'@(*([a-z])x*|*([a-z])'o xtrace'*) ]] || __sluice_hide_from_trace
@@ -308,12 +351,12 @@ __sluice_look() {
 # Runs before each command, with PIPESTATUS and then `$_`, which is thereby restored.
 __sluice_step() {
     [[ ${BASH_SOURCE[1]-} != /sluice/scripts/* ]] || return 0
-    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap)' '* ]] ||
+    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec)' '* ]] ||
         __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
     case ${__sluice_is_dash-}:$BASH_COMMAND in
     # RETURN names the last command of our function for a test.
-    'yes:builtin [ '* | 'yes:builtin test '* | 'yes:builtin "$@"' | yes:/sluice/dash*) return 0 ;;
-    yes:*) __sluice_keep_to_dash || : ;;
+    'yes:builtin [ '* | 'yes:builtin test '* | 'yes:builtin "$@"' | yes:/sluice/dash* | 'yes:return "$__sluice_status"' | yes:__sluice_builtin*) return 0 ;;
+    yes:*) __sluice_keep_to_dash "${*: -2:1}" || : ;;
     esac
     __sluice_last=$BASH_COMMAND __sluice_depth=${#FUNCNAME[@]} __sluice_file=${BASH_SOURCE[1]-} \
         __sluice_recent[++__sluice_steps % 32]=$BASH_COMMAND __sluice_at_depth[__sluice_depth]=$BASH_COMMAND
@@ -325,7 +368,7 @@ __sluice_error() {
     [[ ${BASH_SOURCE[1]-} == /sluice/scripts/* ]] && return "$1"
     [[ ($1 == 141 || $__sluice_lax == *e*) && $__sluice_lax != *t* ]] && return "$1"
     # A subshell may end with a search that finds nothing, or with a count of 0.
-    [[ $BASHPID == "$$" || "$1 $__sluice_last" == '1 '@(?([efz])grep|expr|diff|which|'command -v')' '* ]] ||
+    [[ $BASHPID == "$$" || "$1 $__sluice_last" == @('1 '@(?([efz])grep|expr|diff|which)|@(1|127)' command -v')' '* ]] ||
         __sluice_fail "$1" "$__sluice_last"
     __sluice_failed=$1 __sluice_culprit=$__sluice_last __sluice_seen=$BASH_COMMAND __sluice_usual=
     return "$1"
@@ -344,7 +387,8 @@ __sluice_exit() {
         __sluice_is_answer "$1" "$__command" || __sluice_fail "$1" "$__command"
     fi
     __sluice_reap ended
-    [[ $1 != 0 ]] || __sluice_outlast_jobs
+    # The script's own trap may not return.
+    [[ $__sluice_lax != *x* ]] || __sluice_leave_jobs
     return "$1"
 }
 
@@ -373,10 +417,11 @@ fi
 # DEBUG runs before the first command of the EXIT trap too, but after its redirection.
 declare -A __sluice_traps=(
     [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null${__sluice_is_ending=}'
+    [after EXIT]='{ __sluice_leave_jobs exit || :; } 2>/dev/null${__sluice_is_over=}'
     [ERR]='{ __sluice_error "$?" "$_" && : "$_"; } 2>/dev/null'
 )
 set -o errtrace -o functrace
-trap -- "${__sluice_traps[EXIT]}" EXIT
+trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
 trap -- "${__sluice_traps[ERR]}" ERR
 # A function's last pipeline leaves one status to its caller. This makes DEBUG look before that.
 trap '{ : "$_"; } 2>/dev/null' RETURN

@@ -25,12 +25,12 @@ refuse() {
 # Both shells accept these, with different meanings. To tell whether one stands outside all quotations and
 # comments, dash is asked to parse the script with a syntax error in that place.
 if [[ -e /sluice/dash ]]; then
-    for __sluice_form in "\$'" '$"' '$[' '&>' '[^' 'command echo' 'command printf'; do
+    for __sluice_form in "\$'" '$"' '$[' '&>' '[^'; do
         [[ $__sluice_text == *"$__sluice_form"* ]] && /sluice/dash -n <<<"$__sluice_text" || continue
         /sluice/dash -n <<<"${__sluice_text//"$__sluice_form"/_ ( ( ; ) ) "$__sluice_form"}" && [[ $__sluice_text != *'${'+([[:word:]])[#%]*([!\}])'[^'* ]] && continue
         refuse "$__sluice_form"
     done 2>/dev/null
-    for __sluice_form in UID EUID LINENO BASHPID FUNCNAME PIPESTATUS; do
+    for __sluice_form in LINENO BASHPID FUNCNAME PIPESTATUS; do
         [[ $__sluice_text == *"$__sluice_form"* ]] || continue
         [[ $__sluice_text =~ (^|[^[:alnum:]_])($__sluice_form=|(read|for)\ ([^\;$'\n']*\ )?$__sluice_form[^[:alnum:]_]) &&
             $__sluice_text =~ \$\{?$__sluice_form ]] && refuse "a variable $__sluice_form"
@@ -42,4 +42,8 @@ if [[ -e /sluice/dash ]]; then
         /sluice/dash -n <<<"${__sluice_text//[0-9][0-9][<>]/ ( ( ; ) ) }" || refuse 'a file descriptor above 9'
     fi 2>/dev/null
 fi
-BASH_ENV=/sluice/scripts/as-sh.bash exec /sluice/bash "${__sluice_arguments[@]}"
+# Bash makes UID and EUID readonly, unless it inherits them.
+__sluice_names=
+[[ ${UID@a} == *x* ]] || __sluice_names+=' UID='
+[[ ${EUID@a} == *x* ]] || __sluice_names+=' EUID='
+exec /usr/bin/env BASH_ENV=/sluice/scripts/as-sh.bash $__sluice_names /sluice/bash "${__sluice_arguments[@]}"
