@@ -24,6 +24,7 @@ mod rules;
 mod sam;
 #[path = "../sandbox/mod.rs"]
 mod sandbox;
+mod unshifted;
 
 use cohort::{Genome, SAMPLES, pick};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -31,7 +32,7 @@ use rules::Table;
 use sam::SamFile;
 use sandbox::Sandbox;
 use sluice_protocol::JobReport;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -148,15 +149,10 @@ fn explore_on(
     tally
 }
 
-/// The reads have their indels anywhere.
-const GENOTYPES: [&str; 2] = ["", "--genotypes --allow-unshifted-reads"];
-
-/// Whether the job is refused for files that give a sample the same reads.
+/// Whether a job is refused for some cause.
 #[derive(Clone, Copy, PartialEq)]
-enum Repeats {
-    None,
-    /// The files agree only within the regions, or only in having no reads there. Pileups that were
-    /// kept of whole files are compared as wholes. Or they are equal, but may give no counts.
+enum Refused {
+    Never,
     InSomePlans,
     InAnyPlan,
 }
@@ -169,7 +165,16 @@ struct Expected<'a> {
     counters: BTreeMap<String, u64>,
     /// Whether the options leave some reads out of the counters.
     is_partial: bool,
-    repeats: Repeats,
+    /// For files that give a sample the same reads. It depends on the plan if they agree only within the regions,
+    /// or only in having no reads there, since pileups that were kept of whole files are compared as wholes. Or if
+    /// they are equal, but may give no counts.
+    repeats: Refused,
+    /// The files that have only some reads in common. A job that samples those is refused, and must name such a pair.
+    sharing: BTreeSet<[String; 2]>,
+    /// For reads that show a given indel further right.
+    unshifted: Refused,
+    /// Whether the last job was refused for those, and was then told to allow them.
+    allows_unshifted: bool,
     /// How much the last job that was refused for them had taken from kept pileups.
     refused_reused_bytes: u64,
     /// Why a night was refused until it was given `--since none`.
@@ -211,14 +216,14 @@ impl<'a> Expected<'a> {
         let repeats = match [options, &whole]
             .map(|of| refusals::has_repeated_reads(&genome.contigs, files, of))
         {
-            [false, false]
-                if !refusals::has_equal_files(files)
-                    && !refusals::share_a_read(&genome.contigs, files, &whole) =>
-            {
-                Repeats::None
-            }
-            [true, true] => Repeats::InAnyPlan,
-            _ => Repeats::InSomePlans,
+            [false, false] if !refusals::has_equal_files(files) => Refused::Never,
+            [true, true] => Refused::InAnyPlan,
+            _ => Refused::InSomePlans,
+        };
+        let sharing = refusals::sharing_reads(&genome.contigs, files, &whole);
+        let unshifted = match genotypes.is_empty() || options.sites.is_empty() {
+            true => Refused::Never,
+            false => unshifted::verdict(&genome.contigs, files, options),
         };
         let options = options::command_line(options, genome, sandbox);
         let command = format!("run variants {options} {genotypes} --overwrite -o case/out");
@@ -230,6 +235,9 @@ impl<'a> Expected<'a> {
             counters,
             is_partial,
             repeats,
+            sharing,
+            unshifted,
+            allows_unshifted: false,
             refused_reused_bytes: 0,
             question: None,
             command,
@@ -241,26 +249,39 @@ impl<'a> Expected<'a> {
     /// Runs a command until its job commits. Checks its refusals and its counters. On a cluster, it has a number.
     fn commit(&mut self, command: &str) -> (Option<u64>, JobReport) {
         let what = format!("{}: sluice {command}", self.story);
-        let mut answer = self.sandbox.start(command).ends();
-        let is_refused =
-            answer["error"].as_str().is_some_and(|error| error.contains("--allow-duplicates"));
-        let asks = answer["error"].as_str().is_some_and(|error| error.contains("give --since"));
-        assert!(
-            is_refused || asks || self.repeats != Repeats::InAnyPlan,
-            "{what}: it was not refused"
-        );
-        if is_refused && self.repeats != Repeats::None {
-            self.refused_reused_bytes = answer["report"]["reused_bytes"].as_u64().unwrap_or(0);
-            answer = self.sandbox.start(&format!("{command} --allow-duplicates")).ends();
-        }
-        // A night that cannot tell what its user has asks her. The caller judges whether it had cause to.
-        if let Some(error) = answer["error"].as_str().filter(|error| error.contains("give --since"))
+        let (mut allows_repeats, mut allows_unshifted) = (false, false);
+        let may_ask = command.contains("--deliver changes") && !command.contains("--since");
+        self.question = None;
+        let mut answer = loop {
+            let mut line = command.to_owned();
+            line.extend(allows_repeats.then_some(" --allow-duplicates"));
+            line.extend(allows_unshifted.then_some(" --allow-unshifted-reads"));
+            line.extend(self.question.as_ref().map(|_| " --since none"));
+            let answer = self.sandbox.start(&line).ends();
+            let Some(error) = answer["error"].as_str() else { break answer };
+            let are_named = |files: &[String; 2]| files.iter().all(|name| error.contains(name));
+            if !allows_repeats && error.contains("--allow-duplicates") {
+                let has_cause =
+                    self.repeats != Refused::Never || self.sharing.iter().any(are_named);
+                assert!(has_cause, "{what}: {error}");
+                self.refused_reused_bytes = answer["report"]["reused_bytes"].as_u64().unwrap_or(0);
+                allows_repeats = true;
+            } else if !allows_unshifted && error.contains("--allow-unshifted-reads") {
+                assert!(self.unshifted != Refused::Never, "{what}: {error}");
+                // With other options it may have no cause to ask.
+                (allows_unshifted, self.question) = (true, None);
+            } else {
+                // A night that cannot tell what its user has asks her. The caller judges whether it had cause to.
+                let is_first = self.question.replace(error.into()).is_none();
+                assert!(may_ask && is_first && error.contains("give --since"), "{what}: {answer}");
+            }
+        };
+        for (due, was_refused) in
+            [(self.repeats, allows_repeats), (self.unshifted, allows_unshifted)]
         {
-            self.question = Some(error.into());
-            let flag = if self.repeats == Repeats::None { "" } else { "--allow-duplicates" };
-            answer = self.sandbox.start(&format!("{command} --since none {flag}")).ends();
+            assert!(was_refused || due != Refused::InAnyPlan, "{what}: it was not refused");
         }
-        assert!(answer["error"].is_null(), "{what}: {answer}");
+        self.allows_unshifted = allows_unshifted;
         let mut report: JobReport = serde_json::from_value(answer["report"].take()).unwrap();
         // Pileups of whole files cannot give the counters of regions.
         if !(self.is_partial && report.reused_bytes > 0 && report.counters.is_empty()) {
@@ -302,18 +323,10 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     };
     let files = Vec::from_iter(stems.iter().map(write));
     let options = options::random(&genome, &files, rng);
-    let (genotypes, story) = (pick(rng, &GENOTYPES), format!("seed {seed}"));
+    let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
-    // The flag changes how the job counts, so it is given only where the job asks for it.
-    let plain = expected.command.replace("--allow-unshifted-reads", "");
-    if plain != expected.command {
-        let answer =
-            sandbox.start(&format!("{plain} --cluster= --allow-duplicates case/reads")).ends();
-        if !answer["error"].to_string().contains("--allow-unshifted-reads") {
-            expected.command = plain;
-        }
-    }
+    tally.add("refusals of unshifted reads", expected.unshifted == Refused::InAnyPlan);
 
     let mut input_bytes = 0;
     for format in ["vcf", "parquet"] {

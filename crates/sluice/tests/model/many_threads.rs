@@ -44,7 +44,7 @@ fn check(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let options = std::iter::repeat_with(|| options::random(&genome, &files, rng))
         .find(|options| options.regions.is_none() && !options.only_sites)
         .unwrap();
-    let (genotypes, story) = (pick(rng, &crate::GENOTYPES), format!("seed {seed}"));
+    let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
 

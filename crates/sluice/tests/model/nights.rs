@@ -12,7 +12,7 @@ use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
 use crate::sam::SamFile;
 use crate::sandbox::Sandbox;
-use crate::{Expected, Repeats, Tally, explore, options};
+use crate::{Expected, Refused, Tally, explore, options};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
@@ -124,7 +124,7 @@ impl<'a> Study<'a> {
             places: pick(&mut rng, places),
             dataset: format!("cohort-{seed}"),
             options,
-            genotypes: pick(&mut rng, &crate::GENOTYPES),
+            genotypes: pick(&mut rng, &["", "--genotypes"]),
             format: pick(&mut rng, &["vcf", "vcf", "parquet"]),
             story: format!("seed {seed}"),
             rng,
@@ -173,7 +173,7 @@ impl<'a> Study<'a> {
         self.tally.add("nights on a base", settled > 0);
         self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
-        if expected.repeats == Repeats::InAnyPlan {
+        if expected.repeats == Refused::InAnyPlan {
             self.tally.add("nights with repeated reads", true);
             self.tally.add("of which some were kept", expected.refused_reused_bytes > 0);
             self.tally.add("and in regions", self.options.regions.is_some());
@@ -234,7 +234,7 @@ impl<'a> Study<'a> {
                 self.tell(&format!("changed to {:?}", self.options));
             }
             25 => {
-                self.genotypes = pick(&mut self.rng, &crate::GENOTYPES);
+                self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
             26..30 => self.damage_what_is_kept(),

@@ -22,16 +22,22 @@ pub fn has_equal_files(files: &[SamFile]) -> bool {
     files.iter().filter(|file| !file.reads.is_empty()).any(|file| !seen.insert(&file.bytes))
 }
 
-/// Whether some read counts in two files. A job finds that only if it samples enough of those.
-pub fn share_a_read(reference: &[Contig], files: &[SamFile], options: &Options) -> bool {
-    let mut holders = BTreeMap::new();
-    files.iter().enumerate().any(|(number, file)| {
+/// The names of each two files in which some one read counts.
+pub fn sharing_reads(
+    reference: &[Contig],
+    files: &[SamFile],
+    options: &Options,
+) -> BTreeSet<[String; 2]> {
+    let (mut holders, mut pairs) = (BTreeMap::<_, Vec<&String>>::new(), BTreeSet::new());
+    for SamFile { name, reads, .. } in files {
         let counted = |read| Some(identity(read, rules::counts_on(read, reference, options)?));
-        file.reads
-            .iter()
-            .filter_map(counted)
-            .any(|read| *holders.entry(read).or_insert(number) != number)
-    })
+        for read in BTreeSet::from_iter(reads.iter().filter_map(counted)) {
+            let others = holders.entry(read).or_default();
+            pairs.extend(others.iter().map(|other| [*other, name].map(String::clone)));
+            others.push(name);
+        }
+    }
+    pairs
 }
 
 /// Whether two files give a sample the same reads, or one gives it those of several others.

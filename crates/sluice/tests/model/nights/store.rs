@@ -130,6 +130,7 @@ struct Night {
     /// Jobs that have the same share a store.
     filters: String,
     has_sheet: bool,
+    allows_unshifted: bool,
     is_version: bool,
     is_delivered: bool,
     is_kept: bool,
@@ -143,6 +144,7 @@ impl Night {
     /// The header records all options that decide the rows and their text.
     fn has_the_options_of(&self, other: &Night) -> bool {
         self.vcf.split("\n#CHROM").next() == other.vcf.split("\n#CHROM").next()
+            && self.allows_unshifted == other.allows_unshifted
     }
 }
 
@@ -238,7 +240,7 @@ impl Study<'_> {
                 self.tell(&format!("changed to {:?}", self.options));
             }
             34 | 35 => {
-                self.genotypes = pick(&mut self.rng, &crate::GENOTYPES);
+                self.genotypes = pick(&mut self.rng, &["", "--genotypes"]);
                 self.format = pick(&mut self.rng, &["vcf", "parquet"]);
             }
             36 => self.damage_what_is_kept(),
@@ -320,6 +322,7 @@ impl Study<'_> {
             sources: files.iter().map(|file| Source::of(file, contigs, &options)).collect(),
             filters,
             has_sheet: !options.sample_sheet.is_empty(),
+            allows_unshifted: expected.allows_unshifted,
             is_version,
             is_delivered: !delivery.is_empty(),
             is_kept: true,
