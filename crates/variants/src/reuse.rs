@@ -31,11 +31,10 @@ impl Reusable for Counting {
             ((number >> 32) as u32, u64::from(number as u32) * u64::from(WIDTH))
         };
         let (contig, start) = start_of_window(last.unwrap_or(&[0xff; KEY_BYTES]));
-        // Reads may show a site's indel in the next window.
-        let (from, reach) =
-            (start_of_window(first), u32::from(self.options.refuses_unshifted_reads()) * WIDTH);
-        regions.first_from((from.0, from.1.saturating_sub(reach.into()))).is_some_and(|region| {
-            (region.contig, region.start.into()) < (contig, start + u64::from(WIDTH))
+        // Reads may show an indel of the regions in a neighbouring window.
+        let (from, width) = (start_of_window(first), u64::from(WIDTH));
+        regions.first_from((from.0, from.1.saturating_sub(width))).is_some_and(|region| {
+            (region.contig, region.start.into()) < (contig, start + 2 * width)
         })
     }
 }

@@ -53,10 +53,7 @@ fn an_indel_that_reads_show_at_another_position_gets_no_zeros() {
         let sandbox = counted_twice(&samples, options);
         for job in jobs {
             sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "for c:7:TT:T too");
-            let both = sandbox.shell(&format!(
-                "sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T {}",
-                ["--allow-partial", ""][job - 1]
-            ));
+            let both = sandbox.shell(&format!("sluice fetch {job} --alleles c:4:GT:G,c:7:TT:T"));
             assert_eq!(both.matches(":0,3:0,3:0,0").count(), 2, "{both}");
             sandbox.ok(&format!("fetch {job} --alleles c:4:GT:G --allow-partial -o part-{job}"));
         }
@@ -130,20 +127,87 @@ fn more_regions_than_one_request_holds_are_answered() {
     );
 }
 
+/// A sample's file with so many reads of each CIGAR, which all lack a `T` of [`REFERENCE`]. That has so many bases before it.
+fn deleting(name: &str, before: usize, cigars: &[(usize, &str)]) -> String {
+    let mut sam = format!("@SQ\tSN:c\tLN:{}\n@RG\tID:g\tSM:{name}\n", before + REFERENCE.len());
+    for (number, cigar) in cigars.iter().flat_map(|(reads, cigar)| vec![cigar; *reads]).enumerate()
+    {
+        let place = format!("0\tc\t{}\t60\t{cigar}", before + 1);
+        writeln!(sam, "{name}{number}\t{place}\t*\t0\t0\tGACGTTTGGA\t*\tRG:Z:g").unwrap();
+    }
+    sam
+}
+
+const LEFT: &str = "4M1D6M";
+const RIGHT: &str = "7M1D3M";
+
 #[test]
-fn an_indel_gets_no_zeros_though_its_other_position_has_no_row() {
+fn the_row_of_an_indel_in_a_repeat_is_given_with_and_without_a_store() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
     sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
-    for (name, reads, cigar) in [("left", 3, "4M1D6M"), ("right", 2, "7M1D3M")] {
-        let read =
-            |number| format!("{name}{number}\t0\tc\t1\t60\t{cigar}\t*\t0\t0\tGACGTTTGGA\t*\n");
-        let reads = String::from_iter((0..reads).map(read));
-        sandbox.write(&format!("cohort/{name}.sam"), format!("@SQ\tSN:c\tLN:24\n{reads}"));
+    sandbox.write("ann.sam", deleting("ann", 0, &[(30, LEFT), (1, RIGHT)]));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    sandbox.ok("data put reads ann.sam");
+    for input in ["ann.sam", "--deliver changes --since none data:reads"] {
+        for options in ["", "--sites sites.vcf --only-sites --genotypes"] {
+            let job = &sandbox.ok(&format!("run {VARIANTS} {options} {input}"))["job"];
+            let fetch = |words: &str| sandbox.shell(&format!("sluice fetch {job} {words}"));
+            assert_eq!(fetch("--alleles c:4:GT:G"), fetch("--regions c:4-4"));
+        }
     }
-    let job = &sandbox.ok(&format!("run {VARIANTS} cohort/*.sam"))["job"];
-    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "that has no row");
-    // A carrier would have earned a row.
-    assert_eq!(carriers(&sandbox, &format!("{job} --alleles c:4:GT:G")), "4\tleft\n");
+    // This job has not looked at the rest of the repeat.
+    let job = &sandbox.ok(&format!("run {VARIANTS} --sites sites.vcf --only-sites ann.sam"))["job"];
+    sandbox.fails(&format!("fetch {job} --alleles c:4:GT:G -o none"), "all of its repeat");
+}
+
+#[test]
+fn a_store_sees_the_reads_of_an_indel_in_a_window_beyond_its_regions() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{}{REFERENCE}\n", "C".repeat(3067)));
+    sandbox.write("sites.vcf", "c\t3071\t.\tGT\tG\n");
+    for (name, cigar) in [("left", LEFT), ("right", RIGHT)] {
+        sandbox.write(&format!("{name}.sam"), deleting(name, 3067, &[(5, cigar)]));
+        sandbox.ok(&format!("data put {name} {name}.sam"));
+        for options in ["--sites sites.vcf --only-sites", "--regions c:3060-3072"] {
+            let night =
+                format!("run {VARIANTS} {options} --deliver changes --since none data:{name}");
+            let question = format!("{} --alleles c:3071:GT:G", sandbox.ok(&night)["job"]);
+            match cigar {
+                LEFT => assert_eq!(carriers(&sandbox, &question), "3071\tleft\n"),
+                _ => {
+                    _ = sandbox.fails(&format!("fetch {question} -o none"), "count c:3074:TT:T too")
+                }
+            }
+            // The next store is filled from the pileups that this job keeps.
+            sandbox.ok(&format!("run {VARIANTS} data:{name}"));
+        }
+    }
+}
+
+#[test]
+fn reads_further_right_stop_no_night_unless_they_change_a_genotype() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 2");
+    sandbox.write("cohort/reference.fa", format!(">c\n{REFERENCE}\n"));
+    sandbox.write("sites.vcf", "c\t4\t.\tGT\tG\n");
+    for (name, left, edit) in [("ann", 40, "put"), ("bea", 50, "add"), ("cat", 3, "add")] {
+        sandbox.write(&format!("{name}.sam"), deleting(name, 0, &[(left, LEFT), (3, RIGHT)]));
+        sandbox.ok(&format!("data {edit} reads {name}.sam"));
+        for plan in ["--stages 1", "--stages 2", "--deliver changes --since none"] {
+            for only in ["", "--only-sites"] {
+                let run = format!(
+                    "run {VARIANTS} --genotypes --sites sites.vcf {only} {plan} data:reads"
+                );
+                if name == "cat" {
+                    sandbox.fails(&run, "\"cat\" show c:4:GT:G further right");
+                    continue;
+                }
+                let job = &sandbox.ok(&run)["job"];
+                let last =
+                    format!("sluice fetch {job} --regions c:4-4 --carriers | tail -1 | cut -f5,11");
+                assert_eq!(sandbox.shell(&last), format!("{name}\t1/1\n"));
+            }
+        }
+    }
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn every_answer_is_what_bcftools_finds_in_the_whole_of_an_ordinary_output_or_of_
         bcftools query -f '[%CHROM %POS %REF %ALT %SAMPLE %DP %ADF{0} %ADR{0} %ADF{1} %ADR{1} %GT\n]' $all |
             awk '$9 + $10 >= 3 && 10 * ($9 + $10) >= $6' | tr ' ' '\t' > due; same counted due
 
-        ask $([ $JOB = 3 ] || echo --allow-partial) --alleles $(bcftools query -f '%CHROM:%POS:%REF:%ALT\n' $all | tac | paste -sd,)
+        ask --alleles $(bcftools query -f '%CHROM:%POS:%REF:%ALT\n' $all | tac | paste -sd,)
         zcat $all > due; same found due"#;
     for job in [1, 3] {
         script(&sandbox, &format!("JOB={job}{questions}"));

@@ -30,6 +30,7 @@ pub use cells::{Cells, Style};
 pub use compact::{Part, PartRows, Writer as PartOfRows};
 pub use format::{AsOneFile, Rendering, format_named};
 pub use frequencies::{AlleleCount, Frequencies};
+pub use genotype::Caller;
 pub use grid::Grid;
 pub use lines::Header;
 pub use parquet::{begin_file as begin_parquet, write_column};

@@ -3,6 +3,7 @@
 use super::compact;
 use super::vcf::{self};
 use crate::Variants;
+use crate::sites::OpenRepeats;
 use sluice_mapreduce::{PartitionContext, Result, unwritable};
 use sluice_pileups::bgzf;
 use sluice_pileups::pileup::{Allele, Counts};
@@ -14,6 +15,7 @@ pub struct PartWriter<'a> {
     options: &'a Variants,
     reference: &'a Reference,
     out: compact::Writer<&'a mut dyn Write>,
+    repeats: OpenRepeats,
 }
 
 impl<'a> PartWriter<'a> {
@@ -32,7 +34,7 @@ impl<'a> PartWriter<'a> {
         let text_bytes = text.finish().map_err(unwritable)?;
         let samples = partition.labels.iter().cloned().collect();
         let out = compact::Writer::new(out, text_bytes, samples, options.style.0.clone());
-        Ok(PartWriter { options, reference, out })
+        Ok(PartWriter { options, reference, out, repeats: OpenRepeats::default() })
     }
 
     /// A sample's index among the columns.
@@ -45,11 +47,12 @@ impl<'a> PartWriter<'a> {
 
     /// Whether an allele passes the thresholds, or is a given site.
     pub fn earns_row(&self, window: Window, allele: &Allele, counts: &[Counts]) -> Result<bool> {
-        Ok(self.options.thresholds.are_met_by(counts)
-            || self
-                .options
-                .sites_near(window)?
-                .is_some_and(|sites| sites.find(window, allele).is_some()))
+        Ok(self.options.thresholds.are_met_by(counts) || self.is_given(window, allele)?)
+    }
+
+    fn is_given(&self, window: Window, allele: &Allele) -> Result<bool> {
+        let sites = self.options.sites_near(window)?;
+        Ok(sites.is_some_and(|sites| sites.find(window, allele).is_some()))
     }
 
     /// Writes the row of an allele that has enough reads or is a given site, unless the reads are
@@ -60,12 +63,13 @@ impl<'a> PartWriter<'a> {
         allele: &Allele,
         counts: &[Counts],
     ) -> Result<()> {
-        if let Some(objection) = self.options.objection_to(self.reference, letters, allele)? {
-            if self.options.thresholds.are_met_by(counts) {
-                return Err(objection);
-            } else if !self.options.finds_alleles_at(*window, allele.offset) {
+        if let Some(unshifted) = self.options.as_unshifted(self.reference, letters, allele)? {
+            self.repeats.check(self.options, &unshifted, self.out.samples(), counts)?;
+            if !self.options.finds_alleles_at(*window, allele.offset) {
                 return Ok(());
             }
+        } else if self.options.refuses_unshifted_reads() && self.is_given(*window, allele)? {
+            self.repeats.open(letters, allele, counts);
         }
         if self.options.thresholds.depend_on_depth() && !self.earns_row(*window, allele, counts)? {
             return Ok(());

@@ -124,8 +124,10 @@ impl Asked {
     fn ask(&self, holders: &mut dyn Holders) -> Result<Vec<PathBuf>> {
         match (&self.query.alleles, self.since) {
             (Some(alleles), _) => {
-                let (answers, reach) = ask_alleles(holders, &self.query, alleles)?;
-                self.if_partial.check_spellings(holders, reach, alleles).map(|()| answers)
+                let (answers, reach, findings) = ask_alleles(holders, &self.query, alleles)?;
+                self.if_partial
+                    .check_spellings(holders, reach, alleles, &findings)
+                    .map(|()| answers)
             }
             (None, None) => self.ask_rows(holders, Reach::Rows, &self.query),
             (None, Some(earlier))
@@ -191,19 +193,19 @@ pub(super) fn ask_records(
     holders.ask(Reach::Records, query.selection())
 }
 
-/// Also returns how far the answers reach.
+/// Also returns how far the answers reach, and what they have found.
 fn ask_alleles(
     holders: &mut dyn Holders,
     query: &Query,
     alleles: &[NamedAllele],
-) -> Result<(Vec<PathBuf>, Reach)> {
+) -> Result<(Vec<PathBuf>, Reach, Findings)> {
     let mut need = String::new();
     if !matches!(holders.records(), StoredRecords::In(_)) {
         let mut answers = holders.ask(Reach::Rows, query.selection())?;
         let findings = Findings::take_from(&mut answers)?;
         let Some((_, first)) = findings.without_rows(alleles).next() else {
             findings.check_the_rest(alleles, || options_of(holders))?;
-            return Ok((answers, Reach::Rows));
+            return Ok((answers, Reach::Rows, findings));
         };
         first.check_shifted_left()?;
         need = format!("the output has no row for {first}");
@@ -217,7 +219,7 @@ fn ask_alleles(
     let with_reads = with_reads(holders, Reach::Records, &unshifted)?;
     let mut useless = unshifted.iter().filter(|allele| !with_reads.contains(&allele.key()));
     useless.try_for_each(NamedAllele::check_shifted_left)?;
-    Ok((answers, Reach::Records))
+    Ok((answers, Reach::Records, findings))
 }
 
 /// Visits the rows of some parts, and returns what their header says of the reference.

@@ -5,6 +5,7 @@ use super::alleles::{AlleleKey, Findings, NamedAllele};
 use super::client::{for_each_row, options_of};
 use super::plan::Plan;
 use super::{Query, Question};
+use crate::output::Row;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_mapreduce::{Failure, Holders, Reach, Result, disk};
 use sluice_pileups::pileup::Change;
@@ -64,15 +65,19 @@ impl IfPartial {
     }
 
     /// In a repeat, one indel can be anchored at several positions, and a read counts only where its aligner has
-    /// put it. So this looks for reads at each such position that the list lacks. Rows alone cannot show that there are none.
+    /// put it. So this looks at each such position that the list lacks.
+    ///
+    /// An allele that has a row is a cut of the output, and is judged by the rows, with or without a store. For any
+    /// other, and where the job gives no rows, each read counts.
     pub(super) fn check_spellings(
         self,
         holders: &mut dyn Holders,
         reach: Reach,
         alleles: &[NamedAllele],
+        findings: &Findings,
     ) -> Result<()> {
         let indels = alleles.iter().filter(|allele| !matches!(allele.change, Change::Snv(_)));
-        let listed = FxHashSet::from_iter(indels.clone().map(NamedAllele::key));
+        let listed = FxHashSet::from_iter(indels.map(NamedAllele::key));
         if listed.is_empty() {
             return Ok(());
         }
@@ -89,46 +94,87 @@ impl IfPartial {
                 return self.apply(holders, &lack);
             }
         };
-        let mut others = FxHashMap::default();
-        for asked in indels {
-            let all = asked.other_spellings(&reference)?.into_iter();
-            others.extend(all.map(|other| (other.key(), (other, asked))));
+        let locate = |allele: &NamedAllele| {
+            let (contig, position) =
+                (reference.contig_id(allele.contig.as_bytes()), allele.position as u32 - 1);
+            (Window::of(contig.unwrap_or_default(), position), (position % WIDTH) as u16)
+        };
+        let regions = options.prepared.0.regions.as_ref();
+        let is_summed = |allele: &NamedAllele| {
+            let (window, _) = locate(allele);
+            let positions = window.start()..window.start() + u64::from(WIDTH);
+            regions.is_none_or(|regions| regions.overlaps(window.contig, positions))
+        };
+        let (mut others, mut unseen) = (FxHashMap::default(), None);
+        let (mut in_rows, mut in_sums, mut crossing) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, asked) in alleles.iter().enumerate() {
+            let (all, has_row) =
+                (asked.other_spellings(&reference)?, findings.with_rows.contains(&place));
+            let mut crosses = false;
+            for other in all.iter().filter(|other| !listed.contains(&other.key())) {
+                let (window, offset) = locate(other);
+                if has_row && options.finds_alleles_at(window, offset) {
+                    in_rows.push(other.clone());
+                } else if has_row
+                    && options.only_sites
+                    && options.refuses_unshifted_reads()
+                    && !wants_carriers
+                {
+                    // The job has seen that such reads change no genotype.
+                    continue;
+                } else if reach == Reach::Rows {
+                    unseen = unseen.or(Some(asked));
+                } else if is_summed(other) {
+                    in_sums.push(other.clone());
+                } else {
+                    crosses = true;
+                }
+                others.insert(other.key(), (other.clone(), asked));
+            }
+            crossing.extend(crosses.then(|| (asked, [all, vec![asked.clone()]].concat())));
         }
-        others.retain(|key, _| !listed.contains(key));
-        let all = Vec::from_iter(others.values().map(|(other, _)| other.clone()));
-        let shown = with_reads(holders, reach, &all)?;
+        let mut shown = with_reads(holders, Reach::Rows, &in_rows)?;
+        shown.extend(with_reads(holders, Reach::Records, &in_sums)?);
+        let all = Vec::from_iter(crossing.iter().flat_map(|(_, all)| all).cloned());
+        let mut covered = FxHashMap::default();
+        // A store has no sums beyond the job's regions, but has the pileups of the reads that reach out of them.
+        for_each_row_of(holders, Reach::Records, Question::Rows, &all, |key, row| {
+            shown
+                .extend(row.counts.iter().any(|hers| hers.allele_reads() > 0).then(|| key.clone()));
+            covered.insert(key, Vec::from_iter(row.counts.iter().map(|hers| hers.site.depth > 0)));
+        })?;
+        // Version 6 has left those out if it took a file's pileups from an earlier job. Her depth then ends at the border.
+        let is_cut_off = |all: &[NamedAllele]| {
+            let rows =
+                all.iter().filter_map(|one| Some((is_summed(one), covered.get(&one.key())?)));
+            let rows = Vec::from_iter(rows);
+            let samples = rows.first().map_or(0, |(_, covered)| covered.len());
+            (0..samples)
+                .any(|sample| rows.iter().all(|(is_inside, covered)| covered[sample] == *is_inside))
+        };
+        let cut_off = crossing.iter().find(|(_, all)| is_cut_off(all)).map(|(asked, _)| *asked);
+
         let mut shown = Vec::from_iter(shown.iter().filter_map(|key| others.get(key)));
         shown.sort_by_key(|(other, _)| (&other.contig, other.position));
-        let Some((_, asked)) = shown.first() else {
-            let thresholds = &options.thresholds;
-            let tells_all = thresholds.min_reads() == 1 && thresholds.min_alt_fraction == 0.0;
-            let would_have_row = |other: &NamedAllele| {
-                let position = other.position as u32 - 1;
-                let contig = reference.contig_id(other.contig.as_bytes());
-                (tells_all || wants_carriers)
-                    && contig.is_some_and(|contig| {
-                        options.finds_alleles_at(
-                            Window::of(contig, position),
-                            (position % WIDTH) as u16,
-                        )
-                    })
-            };
-            let unseen =
-                others.values().filter(|(other, _)| reach == Reach::Rows && !would_have_row(other));
-            let Some(asked) = unseen.map(|(_, asked)| asked.to_string()).min() else {
-                return Ok(());
-            };
-            let lack = format!(
-                "--alleles {asked}: reads may show this indel at another position that has no row; ask a job \
-                 whose pileups are in a cohort store"
-            );
-            return self.apply(holders, &lack);
-        };
         let names = Vec::from_iter(shown.iter().map(|(other, _)| other.to_string())).join(",");
-        let lack = format!(
-            "--alleles {asked}: reads show this indel at another position; ask for {names} too"
-        );
-        self.apply(holders, &lack)
+        let can_be_asked = |(other, _): &&(NamedAllele, _)| {
+            regions
+                .is_none_or(|regions| regions.contains(locate(other).0.contig, other.position - 1))
+        };
+        let lack = match (shown.first(), unseen.or(cut_off)) {
+            (Some((_, asked)), _) if shown.iter().all(can_be_asked) => {
+                format!("{asked}: reads show this indel at another position; ask for {names} too")
+            }
+            (Some((_, asked)), _) => format!(
+                "{asked}: reads show this indel at another position, which the job has not counted; count {names} too"
+            ),
+            (None, Some(asked)) => format!(
+                "{asked}: reads may show this indel at another position that has no row; ask a job \
+                 that has counted all of its repeat"
+            ),
+            (None, None) => return Ok(()),
+        };
+        self.apply(holders, &format!("--alleles {lack}"))
     }
 }
 
@@ -138,18 +184,32 @@ pub fn with_reads(
     reach: Reach,
     alleles: &[NamedAllele],
 ) -> Result<FxHashSet<AlleleKey>> {
-    let (mut found, mut bytes) = (FxHashSet::default(), 0);
+    let mut found = FxHashSet::default();
+    for_each_row_of(holders, reach, Question::Sites, alleles, |key, row| {
+        found.extend((row.info().sums.allele_reads() > 0).then_some(key));
+    })?;
+    Ok(found)
+}
+
+/// Visits the rows that the holders give for some alleles.
+fn for_each_row_of(
+    holders: &mut dyn Holders,
+    reach: Reach,
+    question: Question,
+    alleles: &[NamedAllele],
+    mut visit: impl FnMut(AlleleKey, &Row<'_>),
+) -> Result<()> {
+    let mut bytes = 0;
     let lists = alleles.split_inclusive(|allele| {
         bytes = if bytes >= LIST_BYTES { 0 } else { bytes } + 2 * allele.to_string().len();
         bytes >= LIST_BYTES
     });
     for list in lists {
-        let query = Query { alleles: Some(list.into()), ..Query::default().of_sites() };
+        let query =
+            Query { question: question.clone(), alleles: Some(list.into()), ..Query::default() };
         let mut answers = holders.ask(reach, query.selection())?;
         Findings::take_from(&mut answers)?;
-        for_each_row(&answers, |row| {
-            found.extend((row.info().sums.allele_reads() > 0).then(|| NamedAllele::of(row).key()));
-        })?;
+        for_each_row(&answers, |row| visit(NamedAllele::of(row).key(), row))?;
     }
-    Ok(found)
+    Ok(())
 }

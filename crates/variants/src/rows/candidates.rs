@@ -57,7 +57,7 @@ impl<'a> Candidates<'a> {
     fn is_found(&self, letters: &LazyLetters<'_>, allele: &Allele, sum: u64) -> Result<bool> {
         Ok(sum >= self.options.thresholds.min_cohort_alt_reads.unwrap_or(PASSED)
             && (self.options.finds_alleles_at(letters.window, allele.offset)
-                || self.options.objection_to(self.reference, letters.get()?, allele)?.is_some()))
+                || self.options.as_unshifted(self.reference, letters.get()?, allele)?.is_some()))
     }
 
     /// Ends a window whose short alleles have all been offered. Takes the records of its long

@@ -17,6 +17,7 @@ mod unshifted;
 mod vetting;
 
 pub use packed::{Block, Totals};
+pub use unshifted::OpenRepeats;
 pub use vetting::{SiteRules, can_shift_left, change};
 
 use packed::{Packed, Packer};

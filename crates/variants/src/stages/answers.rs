@@ -120,7 +120,10 @@ pub fn finish(
         grid.for_each(|row, counts| {
             let allele = &alleles[row];
             if is_new[row] {
-                base.check_new(&options.thresholds, counts)?;
+                // A base has no row for an unshifted spelling that may get none.
+                if options.finds_alleles_at(letters.window, allele.offset) {
+                    base.check_new(&options.thresholds, counts)?;
+                }
             } else {
                 base.fill(letters.window, allele, counts)?;
                 if !part.earns_row(letters.window, allele, counts)? {

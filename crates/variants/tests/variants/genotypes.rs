@@ -362,3 +362,15 @@ fn a_listed_indel_is_not_denied_where_only_the_whole_cohort_shows_it_further_rig
         assert_eq!(run(37).unwrap().rows().len(), 1);
     }
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "further right"]
+fn a_few_reads_further_right_pass_under_a_cohorts_threshold() {
+    let bench = Bench::new().expect("without the tools, no read can lie further right");
+    let [left, right] =
+        ["5M1D9M", "9M1D5M"].map(|cigar| format!("0 two 1 {cigar} GGGGGCCCCAAAAA *"));
+    bench.write("s.sam", small_sam(&[vec![&left[..]; 40], vec![&right[..]; 3]].concat()));
+    bench.write("sites.vcf", "two\t5\t.\tGC\tG\n");
+    bench.run("--genotypes --sites @sites.vcf --min-cohort-alt-reads 3", &["s.sam"]).unwrap();
+}
