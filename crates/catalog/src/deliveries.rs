@@ -233,7 +233,7 @@ impl MetaState {
                 return Err(Refusal::invalid(format!(
                     "it is not known whether you have applied the output of job {other}, and some of \
                      its changes may have been undone since; give --since {last} if you have applied \
-                     job {last}, or else the last job that you have applied (at the earliest, --since {})",
+                     job {last}, or else the last job that you have applied, such as --since {}",
                     since.map_or("none".into(), |job| job.to_string())
                 )));
             }

@@ -11,7 +11,7 @@
 //! owner's older withdrawals were summed up, all of her shares go. Workers are believed, as they are
 //! about all else. They can only take rights away.
 
-use super::{Change, MetaState, Place};
+use super::{Change, MetaState, Place, Store};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Credential, Fact, Input, JobId, Memo, Revocation, RevokedHolder, Right, Role, Sharing,
@@ -246,6 +246,7 @@ impl MetaState {
                     self.stores.values_mut().for_each(|store| store.spare_for_lost_history());
                     self.note_begun(job)
                 }
+                Fact::Version => self.stores.values_mut().for_each(Store::spare_for_lost_history),
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }

@@ -1,5 +1,5 @@
 //! What workers remember for the schedulers, whose log may be restored or rolled back: the rights that
-//! were taken away, the labels that were withdrawn, the sheets, the changes that were delivered, and who is on the
+//! were taken away, the labels that were withdrawn, the sheets, the nights that were committed or delivered, and who is on the
 //! roster and in which rack. To forget any of those would be unsafe.
 
 use crate::{ContentHash, JobId, Principal, Resource, RevokedHolder, Role, Serial, encoded_size};
@@ -79,6 +79,8 @@ pub enum Fact {
     StandInAgain(u16),
     /// A job over files' paths has ended, which was accepted before a label was withdrawn.
     PathsRead,
+    /// A job has committed a version of a cohort store.
+    Version,
 }
 
 /// A file that had a withdrawn label.

@@ -5,7 +5,7 @@ use crate::restore::FIRST_NEW_ID;
 use crate::world::{Node, OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use sluice_coordinator::StandIn;
+use sluice_coordinator::{Change, Command, Ending, StandIn};
 use sluice_protocol::*;
 use std::collections::BTreeSet;
 
@@ -118,6 +118,27 @@ impl World {
             let blob = node.worker.as_ref()?.disk.trash.iter().find(is_removed)?;
             Some(format!("blob {blob} was removed, and is in the trash of {}", node.name))
         })
+    }
+
+    /// A leader deletes the parts that it has ordered in vain. In a trash, no withdrawal would find them.
+    pub fn check_scratch(&mut self, term: Term, command: &Command) {
+        let scratch = &mut self.checker.scratch;
+        match command {
+            Command::Send(_, FromLeader::Reduce(_, task)) => {
+                scratch.entry(task.blob).or_insert(term);
+            }
+            Command::Send(_, FromLeader::Trash(blobs)) => {
+                let own = blobs.iter().find(|blob| scratch.get(blob) == Some(&term));
+                assert_eq!(own, None, "a leader has moved its own job's scratch to the trash");
+            }
+            Command::Propose(Change::End { ending: Ending::Committed(parts), .. }) => {
+                crate::check::blobs(parts).for_each(|blob| _ = scratch.remove(&blob));
+            }
+            Command::Propose(change) => {
+                change.store_blobs().iter().for_each(|it| _ = scratch.remove(&it.blob));
+            }
+            _ => {}
+        }
     }
 
     pub fn trash(&mut self, node: usize, blob: BlobId) {

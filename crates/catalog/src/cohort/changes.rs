@@ -438,6 +438,10 @@ impl MetaState {
         } else {
             store.readers.insert(job, spec.user.clone());
         }
+        // A log that is rolled back to the middle of this job thus learns that its blobs are an output's.
+        if !self.replays(6) {
+            self.remember([sluice_protocol::Fact::Version]);
+        }
         Ok(version.files())
     }
 }

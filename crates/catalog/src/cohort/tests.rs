@@ -246,18 +246,7 @@ fn only_a_reader_herself_builds_on_her_version() {
     };
     for (job, user) in [(JobId(1), "ada"), (JobId(2), "bob")] {
         world.meta.apply(&Change::Submit { spec: of(user, false).into(), unix_ms: 0 });
-        let (members, summary_key, names_withdrawn, fresh) = Default::default();
-        let summaries = world.blobs();
-        let version = Version {
-            job: Some(job),
-            twin: None,
-            members,
-            summary_key,
-            remarks: Default::default(),
-            summaries,
-            names_withdrawn,
-            fresh,
-        };
+        let version = empty_version(job, world.blobs());
         let new = NewVersion { store, version: version.into(), moves_head: user == "ada" };
         world.meta.apply(&end(job, Ending::Version(new.into())));
     }
@@ -359,6 +348,12 @@ fn a_job_over_a_million_files_learns_which_are_new() {
         began.elapsed() - filled
     );
     assert_eq!((coverage.members.len(), coverage.lacking.len()), (1_000_000, 500));
+}
+
+fn empty_version(job: JobId, summaries: Vec<BasePart>) -> Version {
+    let (members, summary_key, remarks, names_withdrawn, fresh) = Default::default();
+    let (job, twin) = (Some(job), None);
+    Version { job, twin, members, summary_key, remarks, summaries, names_withdrawn, fresh }
 }
 
 /// Job 1 has an output. Job 2 has begun blob 10, of this source.
@@ -485,12 +480,17 @@ fn an_upgrade_keeps_the_member_of_a_file_that_version_6_has_marked() {
     assert_eq!((store.unneeded().len(), store.to_carve().count()), (0, 1));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the lost history's output is deleted"]
 fn a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation() {
     let mut meta = in_mid_night(|_| Source::Night(JobId(2)));
+    let mut lost = meta.clone();
+    let part = |id| BasePart { blob: BlobId(id), bytes: 1, hash: ContentHash::default() };
+    let version = empty_version(JobId(2), vec![part(10), part(11)]).into();
+    let new = NewVersion { store: StoreId(1), version, moves_head: true };
+    lost.apply(&end(JobId(2), Ending::Version(new.into())));
+    assert!(lost.datasets.contains_key(&output_name(JobId(2))));
     meta.apply(&COLD_START);
+    meta.apply(&Change::Recall(lost.memos.missing_from(&[])));
     meta.apply(&end(JobId(2), Ending::Cancelled));
     assert!(!is_unlinked(&meta), "the lost history's output is deleted");
 }

@@ -249,6 +249,7 @@ impl Cluster {
         match last_owner {
             Some(Owner::Catalog) => self.meta.was_removed(id),
             Some(Owner::Flow(Flow::Job(_))) => self.was_issued_since_cold_start(id),
+            _ if self.replicas.scratch.names(id, worker) => true,
             _ if SELECTIONS.contains(&id.0) || self.meta.is_withdrawn_scratch(id) => true,
             _ => {
                 self.meta.was_removed(id)
@@ -267,7 +268,7 @@ impl Cluster {
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
         for id in blobs {
             let Forgotten { holders, last_owner, hash, receiver } = self.replicas.forget(id);
-            let hash = hash.or(self.meta.removed_hash(id));
+            let hash = hash.or(self.meta.removed_hash(id)).or(self.replicas.scratch.hash(id));
             if let Some(receiver) = receiver.filter(|to| is_for_good(self, id, last_owner, *to)) {
                 self.trash.strayed.entry(receiver).and_modify(|sent| _ = sent.insert(id));
             }

@@ -64,6 +64,7 @@ mod repair;
 mod repair_queue;
 pub(crate) mod replicas;
 mod roster;
+mod scratch;
 mod session_table;
 mod sessions;
 pub(crate) mod spare_runs;

@@ -272,6 +272,7 @@ impl Cluster {
                 return Some((node, message));
             }
             ToLeader::Reduced(_, ref part) if is_worker => {
+                self.replicas.scratch.reduced(part.blob, part.hash);
                 self.replicas.add(part.blob, node);
                 return Some((node, message));
             }
