@@ -7,6 +7,7 @@ use crate::access::Caller;
 use crate::bases::FileKeys;
 use crate::cohort::{Store, StoreId};
 use crate::topics::Counted;
+use crate::withdrawals::aliases;
 use crate::{Entry, JobRecord, MetaState, Origin, dataset_names, output_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_protocol::{
@@ -50,6 +51,7 @@ impl Entry {
 struct Trail<'a> {
     aliases: FxHashMap<&'a ContentHash, Vec<&'a String>>,
     members: BTreeMap<StoreId, Vec<(MemberId, &'a String)>>,
+    contents: FxHashSet<&'a ContentHash>,
 }
 
 impl<'a> Trail<'a> {
@@ -68,6 +70,7 @@ impl<'a> Trail<'a> {
                 file.aliases
                     .iter()
                     .for_each(|alias| trail.aliases.entry(alias).or_default().push(label));
+                trail.contents.extend(&file.contents);
                 file.members.iter().for_each(|key| keys.entry(key).or_default().push(label));
             }
         }
@@ -79,6 +82,18 @@ impl<'a> Trail<'a> {
             }
         }
         trail
+    }
+
+    /// The ids of the data sets that are not known to have had any of those files, and have none without a hash.
+    fn datasets_without(&self, meta: &MetaState) -> FxHashSet<String> {
+        let lacks_them = |entry: &&Entry| {
+            let former = entry.withdrawals.former.iter().flat_map(|(_, file)| &file.contents);
+            let present = entry.dataset.files.iter().map(|file| file.hash.as_ref());
+            let mut all = present.chain(former.map(Some));
+            all.all(|content| content.is_some_and(|content| !self.contents.contains(content)))
+        };
+        let is_input = |entry: &&Entry| matches!(entry.origin, Origin::Client { .. });
+        meta.datasets.values().filter(is_input).filter(lacks_them).map(Entry::id).collect()
     }
 
     /// The labels of whom this job's output is known to have a file.
@@ -154,9 +169,7 @@ impl MetaState {
     ) -> Descendants {
         let id = entry.id();
         let may_edit = caller.may(self, Action::Edit, &Resource::in_catalog(&entry.dataset.name));
-        let oldest_files = LazyCell::new(|| {
-            FxHashSet::from_iter(keys(&entry.labelled_page(0)).aliases().flatten().copied())
-        });
+        let oldest_files = LazyCell::new(|| aliases(&entry.labelled_page(0), &keys));
         let last_jobs = Vec::from_iter(labels.iter().filter_map(|label| {
             Some((label, entry.withdrawals.current.get(&name_hash(label))?.last_job))
         }));
@@ -176,9 +189,14 @@ impl MetaState {
         };
         let latest_sheet = self.latest_sheet(&id, is_trusted);
         let trail = Trail::new(self, entry, labels, latest_sheet.is_some());
+        let unrelated = LazyCell::new(|| trail.datasets_without(self));
+        let may_be_related = |sources: &BTreeSet<String>| {
+            sources.is_empty() || sources.iter().any(|source| !unrelated.contains(source))
+        };
         let (mut jobs, mut untraced) = (Vec::new(), 0);
         for (&job, record) in &self.jobs {
-            let sources = match self.datasets.get(&output_name(job)) {
+            let output = self.datasets.get(&output_name(job));
+            let sources = match output {
                 Some(output) => &output.sources,
                 None if record.end.is_none() => &self.sources_of(&record.spec.inputs),
                 None => continue,
@@ -217,6 +235,10 @@ impl MetaState {
                 omits_readmitted: readmitted.iter().any(|(_, jobs)| jobs.contains(&job)),
                 stands_for_dataset: record.stands_for_dataset(),
                 is_of_dataset,
+                may_have_copies: is_of_dataset == Some(false)
+                    && !trail.contents.is_empty()
+                    && (sources.as_ref().is_none_or(may_be_related)
+                        || output.is_some_and(|output| !output.input_paths.is_empty())),
                 has_files_of,
                 comes_after,
             });

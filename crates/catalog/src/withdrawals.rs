@@ -4,15 +4,17 @@
 //! whenever it is added again. A file that it marked gets the same mark again. The keys by which outputs
 //! know those files are kept too, so that the outputs can be traced after the files are gone.
 
+mod recall;
+
 use crate::bases::FileKeys;
 use crate::cohort::MemberKey;
-use crate::{Change, DatasetEdit, Entry, MetaState};
+use crate::{DatasetEdit, Entry, MetaState};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sluice_protocol::encoding::since;
 use sluice_protocol::{
-    Attachment, Consent, ContentHash, DataFile, Dataset, Edit, Fact, FileKey, FileLabels, JobId,
-    LabelRules, Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
+    Attachment, Consent, ContentHash, DataFile, Fact, FileKey, FileLabels, JobId, LabelRules,
+    Location, Marked, NamedBy, Program, Refusal, TracedFile, name_hash,
 };
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,6 +39,9 @@ pub(crate) struct Withdrawals {
     /// A withdrawal has settled that no job of an earlier release up to this one had a sheet that still counts.
     #[serde(with = "since::OptionalField::<7>")]
     pub no_sheet_until: Option<JobId>,
+    /// Whether one was [made again](recall) while the data set could not be edited.
+    #[serde(with = "since::OptionalField::<7>")]
+    has_unedited_files: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,9 +55,6 @@ pub(crate) struct Withdrawal {
 }
 
 type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
-
-/// The `files` and the `former` ones of each label's [`Fact::Consent`].
-type Recalled = BTreeMap<u64, (Vec<TracedFile>, Vec<(u64, ContentHash)>)>;
 
 /// What an edit does to the withdrawals.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +112,17 @@ fn keys_of(entry: &Entry, file: &DataFile) -> Vec<FileKey> {
     file.identities().chain(file.unproved_identities()).map(key).collect()
 }
 
+/// All that an ordinary output may have called some files. Those of version 4 went by the name and the identity alone.
+pub(crate) fn aliases(
+    files: &[&DataFile],
+    keys: &impl Fn(&[&DataFile]) -> FileKeys,
+) -> BTreeSet<ContentHash> {
+    let oldest = files
+        .iter()
+        .flat_map(|file| file.identities().map(|identity| crate::hash_of(&(&file.name, identity))));
+    keys(files).aliases().flatten().copied().chain(oldest).collect()
+}
+
 fn trace(
     file: &DataFile,
     is_dropped: bool,
@@ -121,7 +134,7 @@ fn trace(
         contents: contents(file).take(if file.hash.is_some() { 1 } else { usize::MAX }).collect(),
         is_dropped,
         members: editions.into_iter().filter_map(MemberKey::of).map(|key| key.0).collect(),
-        aliases: keys(&editions).aliases().flatten().copied().collect(),
+        aliases: aliases(&editions, keys),
         sheet_lines: Default::default(),
     }
 }
@@ -396,6 +409,7 @@ impl MetaState {
         let mut rules = program.labels.as_submitted();
         for entry in datasets.into_iter().filter_map(|name| self.datasets.get(name)) {
             rules.withdrawn.extend(entry.withdrawals.current.keys());
+            entry.mark_unedited_files(&mut rules);
             let mut traced =
                 entry.withdrawals.current.values().flat_map(|withdrawal| &withdrawal.files);
             if traced.all(|file| file.is_dropped) {
@@ -470,7 +484,7 @@ impl MetaState {
         let facts = Vec::from_iter(changed.map(|&label| {
             Fact::Consent {
                 owner: entry.owner.clone(),
-                dataset: id.clone(),
+                dataset: name.into(),
                 label,
                 files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
                 former: entry
@@ -479,79 +493,6 @@ impl MetaState {
             }
         }));
         self.remember(facts);
-    }
-
-    /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
-    /// readmission is not made again, but it cancels a lost withdrawal.
-    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
-        let mut by_id = BTreeMap::<_, Recalled>::new();
-        for memo in self.memos.due_with(change) {
-            if let Fact::Consent { dataset, label, files, former, .. } = memo.fact {
-                let labels = by_id.entry(dataset).or_default();
-                labels.remove(&label);
-                labels.extend(files.map(|files| (label, (files, former))));
-            }
-        }
-        let lost =
-            |(name, entry): (&String, &Entry)| Some((name.clone(), by_id.remove(&entry.id())?));
-        self.datasets.iter().filter_map(lost).filter(|(_, labels)| !labels.is_empty()).collect()
-    }
-
-    pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
-        for (dataset, labels) in self.lost_withdrawals(change) {
-            self.withdraw_labels_again(&dataset, labels);
-        }
-    }
-
-    /// Makes those of one data set again.
-    fn withdraw_labels_again(&mut self, name: &str, recalled: Recalled) {
-        let Some(entry) = self.datasets.get(name) else { return };
-        let mut hers = FxHashMap::<_, bool>::default();
-        for file in recalled.values().flat_map(|(files, _)| files) {
-            for content in &file.contents {
-                *hers.entry((file.name, *content)).or_default() |= file.is_dropped;
-            }
-        }
-        // A user has taken these out. They are not barred, since only their names or headers say whose they are.
-        for file in recalled.values().flat_map(|(_, former)| former) {
-            hers.entry(*file).or_insert(true);
-        }
-        let withdrawn =
-            FilesByLabel::from_iter(recalled.into_iter().map(|(label, (files, _))| (label, files)));
-        let (mut marked, mut remove) = (Vec::new(), Vec::new());
-        for file in &entry.dataset.files {
-            match contents(file).find_map(|content| hers.get(&(name_hash(&file.name), content))) {
-                Some(true) => remove.push(file.name.clone()),
-                Some(false) => marked.push(file.clone()),
-                None => {}
-            }
-        }
-        let (state, (readmitted, taken, no_sheet_until)) = (entry.state(), Default::default());
-        let request = crate::hash_of(&(state, &withdrawn));
-        let edit = DatasetEdit {
-            added: Dataset { name: name.into(), files: marked, copies: entry.dataset.copies },
-            owner: entry.owner.clone(),
-            edit: Edit { remove, replace: true },
-            token: format!("recalled-{:x}", request.id().0),
-            request,
-            absences: Default::default(),
-            consent: Some(ConsentChange {
-                state,
-                withdrawn,
-                readmitted,
-                taken,
-                no_sheet_until,
-                traces_absent: true,
-            }),
-        };
-        if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
-            self.reprieve_recalled(name);
-            self.edit_with_receipt(&edit);
-            self.reprieve_recalled(name);
-        } else if let Some(entry) = self.datasets.get_mut(name) {
-            // Its files cannot be edited, but every job still leaves her out.
-            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job, false);
-        }
     }
 
     /// Has the blocks deleted of the uploads that an edit has left out.
@@ -573,6 +514,8 @@ impl MetaState {
 #[cfg(test)]
 #[test]
 fn a_file_that_version_6_dropped_in_her_absence_is_let_in_once_she_is_readmitted() {
+    use crate::Change;
+    use sluice_protocol::{Dataset, Edit};
     let file = |name: &str, declared: &[&str]| {
         let copies = Location::Adopted(vec![("w".into(), Default::default())]);
         let mut file =

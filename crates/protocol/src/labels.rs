@@ -253,6 +253,9 @@ pub struct Descendant {
     /// Whether it has read the data set, directly or by way of other outputs. Earlier releases did not
     /// always record that.
     pub is_of_dataset: Option<bool>,
+    /// Whether its other input may have been a copy of a file of those labels: it was given by path, or is a data set
+    /// that has had such a file or is gone.
+    pub may_have_copies: bool,
     /// Those of the withdrawn labels that were asked about of whom it has read a file before her present withdrawal.
     pub has_files_of: BTreeSet<String>,
     /// Those of all that were asked about that stood withdrawn when it was accepted, even if they were readmitted since.

@@ -45,7 +45,7 @@ pub enum Fact {
     Consent {
         /// The data set's owner.
         owner: String,
-        /// The data set's id.
+        /// The data set's name. A backup may have an earlier data set of that name.
         dataset: String,
         /// The label's hash.
         label: u64,

@@ -6,7 +6,7 @@
 //! even that, it stays where it is.
 
 use crate::checked::{CHUNK_BYTES, Reader};
-use crate::volume::{Volume, lock, unlink};
+use crate::volume::{Volume, lock};
 use sluice_protocol::BlobId;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -54,7 +54,7 @@ impl Volume {
         for &id in ids {
             let publishing = lock(&self.0.publishing);
             if self.is_only_damaged(id, &publishing) {
-                unlink(&self.path(id));
+                self.unlink(&self.path(id));
                 self.forget_damaged(id);
             }
         }
@@ -125,8 +125,8 @@ impl Volume {
     /// Deletes the copy that was moved aside, if there is one.
     pub(crate) fn forget_damaged(&self, id: BlobId) {
         if lock(&self.0.damaged).remove(&id) {
-            unlink(&self.damaged_path(id));
-            unlink(&self.joined_path(id));
+            self.unlink(&self.damaged_path(id));
+            self.unlink(&self.joined_path(id));
         }
     }
 

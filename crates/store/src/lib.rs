@@ -28,6 +28,7 @@ mod scrub;
 mod spot_check;
 mod store;
 mod trash;
+mod unlinks;
 mod volume;
 
 pub use blob::{Blob, BlobWriter, CHECK_ROOM_EVERY_BYTES, Draft};

@@ -8,7 +8,7 @@
 
 use crate::checked::Reader;
 use crate::damaged::verify;
-use crate::volume::{TEMPORARY_PREFIX, Volume, lock, unlink};
+use crate::volume::{TEMPORARY_PREFIX, Volume, lock};
 use sluice_protocol::{BlobId, ContentHash, KEEP_TRASH};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -103,7 +103,7 @@ impl Volume {
                     _ => Ok(()),
                 };
                 if !volume.contains(id) && spare_if_other(&volume.path(id)).is_ok() {
-                    volume.unless_stored(id, || unlink(&volume.path(id)));
+                    volume.unless_stored(id, || volume.unlink(&volume.path(id)));
                 }
                 let trashed = lock(&volume.0.trash.contents).of(id).into_iter();
                 let named = trashed.filter(|file| spare_if_other(&volume.trash_path(file)).is_ok());
@@ -250,7 +250,9 @@ impl Volume {
             };
             match moved {
                 Ok(()) => lock(&self.0.trash.contents).add(file),
-                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => unlink(&path),
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                    self.unlink(&path)
+                }
                 Err(error) => tracing::warn!(blob = %id, %error, "cannot move a blob to the trash"),
             }
         }
@@ -283,7 +285,7 @@ impl Volume {
     }
 
     fn unlink_trashed(&self, file: Trashed) {
-        unlink(&self.trash_path(&file));
+        self.unlink(&self.trash_path(&file));
         let mut contents = lock(&self.0.trash.contents);
         contents.bytes = contents.bytes.saturating_sub(file.bytes);
         contents.files.entry(file.id).or_default().retain(|other| *other != file);

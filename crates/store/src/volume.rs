@@ -3,6 +3,7 @@
 use crate::folder::{Folder, sync_folder};
 use crate::health::{Health, Measure};
 use crate::trash::Trash;
+use crate::unlinks::OwedUnlink;
 use sluice_protocol::{BlobId, ContentHash, Failure};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -25,6 +26,7 @@ type MakeRoom = dyn Fn(&Volume, u64) -> bool + Send + Sync;
 pub(crate) struct Shared {
     pub folder: Folder,
     pub trash: Trash,
+    pub owed_unlinks: Mutex<Vec<OwedUnlink>>,
     pub health: Mutex<Health>,
     /// Whether it has failed, and is in use only because there is no other.
     pub is_last_resort: AtomicBool,
@@ -79,6 +81,7 @@ impl Volume {
             on_change: OnceLock::new(),
             folder,
             trash: Trash::default(),
+            owed_unlinks: Mutex::default(),
             health: Mutex::new(Health::Sound),
             is_last_resort: AtomicBool::new(false),
             last_measure: Mutex::default(),
@@ -259,7 +262,7 @@ impl Volume {
             lock(&self.0.index).insert(id);
             self.forget_damaged(id);
         } else if !publishing.contains(&id) && !self.contains(id) {
-            unlink(&self.path(id));
+            self.unlink(&self.path(id));
         }
         synced
     }
@@ -319,14 +322,5 @@ impl Volume {
 
     pub(crate) fn failing(&self, why: impl fmt::Display) -> Failure {
         Failure::Disk(format!("{}: {why}", self.folder().display()))
-    }
-}
-
-/// Not synced: a blob that comes back after a crash is reported, and deleted again.
-pub(crate) fn unlink(path: &Path) {
-    if let Err(error) = fs::remove_file(path)
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!(path = %path.display(), %error, "cannot delete a blob");
     }
 }

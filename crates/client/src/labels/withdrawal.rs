@@ -64,6 +64,8 @@ struct Sighting {
     doubt: Option<String>,
     /// Whether it may have records under a name that the data set does not know.
     has_strangers: bool,
+    /// Whether it has told its labels.
+    is_listed: bool,
 }
 
 impl Sighting {
@@ -76,6 +78,7 @@ impl Sighting {
                     named: BTreeSet::new(),
                     doubt: Some(why.clone()),
                     has_strangers: true,
+                    is_listed: false,
                 };
             }
         };
@@ -87,8 +90,16 @@ impl Sighting {
         Sighting {
             named,
             has_strangers,
+            is_listed: true,
             doubt: is_foreign.then(|| "it has other names for its samples".into()),
         }
+    }
+
+    /// Whether it could have her records, and not the name that her file declares.
+    fn hides_names(&self, job: &Descendant) -> bool {
+        job.is_committed
+            && !job.is_lost
+            && (!self.is_listed || self.has_strangers && matches!(job.names, NamedBy::Sheet(_)))
     }
 
     fn judge(self, job: &Descendant, labels: &BTreeSet<String>, heeds: bool) -> Option<Holder> {
@@ -116,6 +127,10 @@ impl Sighting {
             None if !self.named.is_empty() => (
                 self.named.iter().collect(),
                 Some("it has that name, and its input is not recorded".into()),
+            ),
+            Some(false) if heeds && job.may_have_copies && self.hides_names(job) => (
+                labels.iter().collect(),
+                Some("it pools or renames other input, which may be a copy of her file".into()),
             ),
             Some(false) => return None,
             Some(true) | None => (open.collect(), Some(self.doubt?)),

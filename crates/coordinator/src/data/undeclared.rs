@@ -23,12 +23,17 @@ pub(crate) struct UndeclaredSearch {
 }
 
 impl UndeclaredSearch {
-    pub fn new(meta: &MetaState, dataset: &str, file: String) -> Result<Self, Refusal> {
+    pub fn new(
+        meta: &MetaState,
+        dataset: &str,
+        file: String,
+        by_operator: bool,
+    ) -> Result<Self, Refusal> {
         let entry = meta.editable(dataset)?;
         let Some(found) = entry.files_named([&file]).into_values().next() else {
             return Err(Refusal::not_found(format!("{dataset} has no file {file}")));
         };
-        if meta.closed_copy_finder(entry)(found).is_some() {
+        if !by_operator && meta.closed_copy_finder(entry)(found).is_some() {
             return Err(Refusal::forbidden(format!(
                 "its folder is not shared with {}",
                 entry.owner

@@ -231,7 +231,8 @@ impl Leader {
                 Reply::Descendants(self.descendants(entry, &labels, caller))
             }
             Request::Undeclared { name, file } => {
-                let search = crate::data::UndeclaredSearch::new(meta, &name, file)?;
+                let search =
+                    crate::data::UndeclaredSearch::new(meta, &name, file, caller.is_operator)?;
                 return self.start_operation(request_id, &user, Operation::Undeclared(search));
             }
             Request::Fetch(blobs) => {

@@ -377,3 +377,14 @@ fn a_withdrawal_is_told_though_it_has_removed_the_last_night_of_version_6() {
     sandbox.ok(&format!("{COUNT} --deliver changes -o night data:cohort"));
     assert_eq!(sandbox.shell("grep S00 night/changes.tsv"), "S002\twithdrawn\n");
 }
+
+#[test]
+fn a_withdrawal_removes_the_outputs_of_version_4() {
+    let Some(old) = Old::of_version(4) else { return };
+    let sandbox = &old.sandbox;
+    sandbox.restart();
+    old.undrain();
+    let job = sandbox.ok("run variants --reference old/reference.fa data:reads")["job"].take();
+    sandbox.ok(&format!("data withdraw reads b --outputs --names-of {job}"));
+    sandbox.fails("fetch 1 -o out", "removed");
+}

@@ -166,12 +166,8 @@ impl KeptFolder {
     }
 
     pub fn delete(&self, runs: &[KeptRun]) {
-        for path in runs.iter().flat_map(|run| self.paths(run)) {
-            if let Err(error) = fs::remove_file(&path)
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                tracing::warn!(path = %path.display(), %error, "cannot delete a kept run");
-            }
+        for volume in self.0.sound() {
+            runs.iter().for_each(|run| volume.unlink(&volume.root().join(KEPT).join(name(run))));
         }
     }
 

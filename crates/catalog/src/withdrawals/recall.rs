@@ -1,0 +1,134 @@
+//! Makes again the withdrawals that a restore or a rollback has lost.
+//!
+//! The data set may then be older than any that she was withdrawn from. It may have been made anew since, and its files
+//! may have yet to be listed or hashed.
+
+use super::{ConsentChange, FilesByLabel, aliases, contents};
+use crate::{Change, DatasetEdit, Entry, MetaState};
+use rustc_hash::FxHashMap;
+use sluice_protocol::{
+    ContentHash, DataFile, Dataset, Edit, Fact, LabelRules, Marked, TracedFile, name_hash,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The `files` and the `former` ones of each label's [`Fact::Consent`].
+type Recalled = BTreeMap<u64, (Vec<TracedFile>, Vec<(u64, ContentHash)>)>;
+
+impl Entry {
+    fn files_by_name_hash(&self) -> FxHashMap<u64, &DataFile> {
+        self.dataset.files.iter().map(|file| (name_hash(&file.name), file)).collect()
+    }
+
+    /// A file that has no hash yet is known by any of its copies.
+    fn is_traced_as(&self, file: &DataFile, traced: &TracedFile) -> bool {
+        !aliases(&[file], &|files| self.file_keys(files)).is_disjoint(&traced.aliases)
+    }
+
+    /// Marks for a job the files that a recalled withdrawal could neither drop nor mark.
+    pub(super) fn mark_unedited_files(&self, rules: &mut LabelRules) {
+        if !self.withdrawals.has_unedited_files {
+            return;
+        }
+        let present = self.files_by_name_hash();
+        for (label, withdrawal) in &self.withdrawals.current {
+            for traced in &withdrawal.files {
+                let file = present.get(&traced.name);
+                if file.map_or(self.is_growing(), |file| self.is_traced_as(file, traced)) {
+                    rules
+                        .marked_files
+                        .entry(traced.name)
+                        .or_default()
+                        .insert(*label, Marked::AsHers);
+                    if !traced.sheet_lines.is_empty() {
+                        let lines = rules.sheet_lines.entry(traced.name).or_default();
+                        lines.insert(*label, traced.sheet_lines.clone());
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl MetaState {
+    /// The withdrawals that the log has lost and that this change makes again, by the names of their data sets. A lost
+    /// readmission is not made again, but it cancels a lost withdrawal.
+    pub fn lost_withdrawals(&self, change: &Change) -> BTreeMap<String, Recalled> {
+        let mut by_name = BTreeMap::<_, Recalled>::new();
+        for memo in self.memos.due_with(change) {
+            if let Fact::Consent { owner, dataset, label, files, former } = memo.fact {
+                let labels = by_name.entry((owner, dataset)).or_default();
+                labels.remove(&label);
+                labels.extend(files.map(|files| (label, (files, former))));
+            }
+        }
+        let lost = |(name, entry): (&String, &Entry)| {
+            Some((name.clone(), by_name.remove(&(entry.owner.clone(), name.clone()))?))
+        };
+        self.datasets.iter().filter_map(lost).filter(|(_, labels)| !labels.is_empty()).collect()
+    }
+
+    pub(crate) fn repeat_lost_withdrawals(&mut self, change: &Change) {
+        for (dataset, labels) in self.lost_withdrawals(change) {
+            self.withdraw_labels_again(&dataset, labels);
+        }
+    }
+
+    /// Makes those of one data set again.
+    fn withdraw_labels_again(&mut self, name: &str, mut recalled: Recalled) {
+        let Some(entry) = self.datasets.get(name) else { return };
+        let present = entry.files_by_name_hash();
+        for traced in recalled.values_mut().flat_map(|(files, _)| files) {
+            let is_it = |file: &&&DataFile| file.hash.is_none() && entry.is_traced_as(file, traced);
+            let file = present.get(&traced.name).filter(is_it);
+            traced.contents.extend(file.into_iter().flat_map(|file| contents(file)));
+        }
+        let mut hers = FxHashMap::<_, bool>::default();
+        for file in recalled.values().flat_map(|(files, _)| files) {
+            for content in &file.contents {
+                *hers.entry((file.name, *content)).or_default() |= file.is_dropped;
+            }
+        }
+        // A user has taken these out. They are not barred, since only their names or headers say whose they are.
+        for file in recalled.values().flat_map(|(_, former)| former) {
+            hers.entry(*file).or_insert(true);
+        }
+        let withdrawn =
+            FilesByLabel::from_iter(recalled.into_iter().map(|(label, (files, _))| (label, files)));
+        let (mut marked, mut remove) = (Vec::new(), Vec::new());
+        for file in &entry.dataset.files {
+            match contents(file).find_map(|content| hers.get(&(name_hash(&file.name), content))) {
+                Some(true) => remove.push(file.name.clone()),
+                Some(false) => marked.push(file.clone()),
+                None => {}
+            }
+        }
+        let (state, (readmitted, taken, no_sheet_until)) = (entry.state(), Default::default());
+        let request = crate::hash_of(&(state, &withdrawn));
+        let edit = DatasetEdit {
+            added: Dataset { name: name.into(), files: marked, copies: entry.dataset.copies },
+            owner: entry.owner.clone(),
+            edit: Edit { remove, replace: true },
+            token: format!("recalled-{:x}", request.id().0),
+            request,
+            absences: Default::default(),
+            consent: Some(ConsentChange {
+                state,
+                withdrawn,
+                readmitted,
+                taken,
+                no_sheet_until,
+                traces_absent: true,
+            }),
+        };
+        if self.sparing_uploads(&edit).and_then(|edit| self.check_edit(&edit)).is_ok() {
+            self.reprieve_recalled(name);
+            self.edit_with_receipt(&edit);
+            self.reprieve_recalled(name);
+        } else if let Some(entry) = self.datasets.get_mut(name) {
+            // Its files cannot be edited, but every job still leaves her out.
+            entry.withdrawals = entry.withdrawals_after(&edit, self.last_job, false);
+            Arc::make_mut(&mut entry.withdrawals).has_unedited_files = true;
+        }
+    }
+}
