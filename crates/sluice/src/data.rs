@@ -167,7 +167,7 @@ pub enum Command {
         /// The data set
         #[arg(value_parser = bare_name)]
         name: String,
-        /// Of an adopted data set, the files to get back from their stand-ins
+        /// Only these files. An adopted one comes from its stand-in
         files: Vec<String>,
         #[command(flatten)]
         output: OutputArgs,

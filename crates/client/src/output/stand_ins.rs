@@ -9,19 +9,20 @@ use sluice_protocol::{Block, DataFile, Dataset, Location};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Client {
-    /// Fetches the adopted files of a data set that have these names. Each must have a stand-in.
+    /// Fetches the files of a data set that have these names. Each adopted one must have a stand-in.
     pub async fn fetch_stand_ins(
         &mut self,
         name: &str,
         names: &BTreeSet<String>,
         destination: &Destination,
     ) -> Result<()> {
-        let (all, _) = self.dataset(name).await?;
-        let listed = BTreeMap::from_iter(all.files.iter().map(|file| (&file.name, file)));
+        let (all, program) = self.dataset(name).await?;
+        let inputs = all.files.iter().filter(|_| program.is_none());
+        let listed = BTreeMap::from_iter(inputs.map(|file| (&file.name, file)));
         let files = names.iter().map(|wanted| {
-            listed.get(wanted).and_then(|file| as_stand_in(file)).ok_or_else(|| {
+            listed.get(wanted).and_then(|file| as_blocks(file)).ok_or_else(|| {
                 Error::Local(format!(
-                    "data:{name} has no adopted file {wanted} with a hash; `sluice data ls {name}` \
+                    "data:{name} has no uploaded or adopted file {wanted} with a hash; `sluice data ls {name}` \
                      lists its files"
                 ))
             })
@@ -44,8 +45,11 @@ impl Client {
     }
 }
 
-/// An adopted file as if it had been uploaded in one block, which is its stand-in.
-fn as_stand_in(file: &DataFile) -> Option<DataFile> {
+/// An adopted file is as if it had been uploaded in one block, which is its stand-in.
+fn as_blocks(file: &DataFile) -> Option<DataFile> {
+    if let Location::Blocks(_) = file.location {
+        return Some(file.clone());
+    }
     let hash = file.adopted_copies().next().and(file.hash)?;
     let block = Block { blob: hash.stand_in(), hash, range: 0..file.bytes, holders: Vec::new() };
     Some(DataFile::new(file.name.clone(), file.bytes, Some(hash), Location::Blocks(vec![block])))

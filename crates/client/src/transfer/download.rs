@@ -85,8 +85,8 @@ impl Download {
         for (DataFile { name, bytes, location, .. }, path) in dataset.files.iter().zip(paths) {
             let Location::Blocks(blocks) = location else {
                 return Err(Error::Local(format!(
-                    "data:{} was adopted, so its files are ordinary ones on the workers; copy \
-                     them from there",
+                    "data:{0} was adopted, wholly or in part, so those files are ordinary ones on \
+                     the workers; copy them from there, and name any others: `sluice data get {0} FILE...`",
                     dataset.name
                 )));
             };

@@ -31,6 +31,7 @@ mod large_messages;
 mod late_copies;
 mod lost_schedulers;
 mod misreported;
+mod mixed_data_sets;
 mod nights;
 mod old_disks;
 mod older_data_sets;
