@@ -6,6 +6,6 @@
 
 **Cause.** The memo named no content, and so voided every removal.
 
-**Fix.** It has 12 bits of the stand-in's id, which bounds the memos. One removal in 4,096 is still voided by each unrelated one.
+**Fix.** At first it got 12 bits of the stand-in's id, so that one removal in 4,096 was still voided by each unrelated one. It now has [the whole id](restore-deletes-a-newer-data-sets-stand-ins.md).
 
-**Test.** `a_lost_historys_stand_in_voids_the_removal_of_only_its_own_content`.
+**Test.** `a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn`.

@@ -6,6 +6,8 @@
 
 **Cause.** A stand-in without room is only put off. It may take half of what is free, and nothing gives way to it.
 
-**Fix.** None yet. Third copies should be given up for it, as for a second copy.
+**Fix.** Third copies give way to it as to a second copy. Twice its size goes, so that it still leaves half of the room to jobs. No new third copy takes that room meanwhile.
 
-**Test.** `third_copies_give_their_room_up_to_a_stand_in`, which is expected to fail.
+**Test.** `third_copies_give_their_room_up_to_a_stand_in` in `sim`.
+
+**Cost.** More blobs stay at two copies on full disks.

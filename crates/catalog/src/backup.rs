@@ -37,7 +37,8 @@ impl Backups {
 }
 
 impl MetaState {
-    fn to_backup(&self) -> io::Result<Vec<u8>> {
+    /// The content of a backup file.
+    pub fn to_backup(&self) -> io::Result<Vec<u8>> {
         let body = encode_versioned(Versions::SUPPORTED.newest, self)?;
         Ok([MAGIC, &ContentHash::of(&body).0, &body].concat())
     }

@@ -343,6 +343,10 @@ pub enum Change {
     Search(String, Arc<SearchStep>),
     /// Notes that a committed job's user begins to have its changes delivered, unless it is too late for them.
     Delivering(JobId),
+    /// Has the workers remember that the data set with this id relies on these stand-ins.
+    StandInsServe { dataset: String, blobs: Vec<BlobId> },
+    /// These stand-ins are no longer spared for the data sets of lost histories.
+    EndClaims(BTreeSet<BlobId>),
 }
 
 impl Change {
@@ -577,6 +581,8 @@ impl MetaState {
             Change::Adoption(step) => self.take_step(step),
             Change::Store(store, change) => self.change_store(*store, change),
             Change::StandIns { added, dropped } => self.change_stand_ins(added, dropped),
+            Change::StandInsServe { dataset, blobs } => self.note_use_of_stand_ins(dataset, blobs),
+            Change::EndClaims(contents) => self.stand_in_blobs.end_claims(contents),
             Change::Search(dataset, step) => self.take_search_step(dataset, step),
             Change::Remove(name) => self.remove(name),
             Change::Expire(name) => self.expire(name),
@@ -587,8 +593,8 @@ impl MetaState {
             }
             Change::Revoke(all, holder) => self.revoke(all, holder),
             Change::Recall(held) => {
+                self.recall_claims(held);
                 self.repeat_lost_withdrawals(change);
-                self.spare_stand_ins_made_again(held);
                 self.recall(held)
             }
             Change::NoteOnRoster(worker) => self.remember([Fact::OnRoster(worker.clone())]),
@@ -1017,6 +1023,7 @@ impl MetaState {
         let Some(entry) = self.take_out(name, Fate::Removed) else { return };
         self.note_removed(&entry.dataset.files);
         self.note_removed_adoptions(name, &entry.dataset.files);
+        self.stand_in_blobs.end_uses_by(&entry);
     }
 
     fn expire(&mut self, name: &str) {

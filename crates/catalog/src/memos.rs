@@ -252,7 +252,7 @@ impl MetaState {
                 }
                 Fact::Consent { .. }
                 | Fact::Sheet { .. }
-                | Fact::StandInAgain(_)
+                | Fact::StandInsServe { .. }
                 | Fact::PathsRead => {}
             }
             let highest = self.memos.seen.0.entry(memo.id.0).or_default();

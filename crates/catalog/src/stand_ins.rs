@@ -7,8 +7,11 @@
 //!
 //! Its id follows from its content. So a catalog that has forgotten it, as one from an older backup has,
 //! still knows which file it is of.
+//!
+//! An older catalog may have that content in another data set, and would delete the stand-in with it. So the workers
+//! [remember](Fact::StandInsServe) who relies on such a one, and the data sets of a lost history then *claim* it.
 
-use crate::{MetaState, hash_of};
+use crate::{Entry, MetaState, hash_of};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{BlobId, ContentHash, DataFile, Fact, Memo, PlainFile};
 use std::collections::{BTreeMap, BTreeSet};
@@ -113,6 +116,30 @@ pub struct StandInBlobs {
     /// The ids that follow from the contents of which a file was removed, or a stand-in dropped, since the latest
     /// restore. Each has the epoch in which that last happened.
     pub(crate) given_up: BTreeMap<BlobId, u64>,
+    /// The present uses of which the workers have been told.
+    noted: Uses,
+    /// Those in histories that were lost.
+    claims: Uses,
+}
+
+/// For each data set's [id](Entry::id), the ids by content of some stand-ins that serve it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Uses(BTreeMap<String, BTreeSet<BlobId>>);
+
+impl Uses {
+    fn add(&mut self, dataset: &str, blobs: &[BlobId]) {
+        self.0.entry(dataset.into()).or_default().extend(blobs);
+    }
+
+    /// Ends those of one data set, or else of all.
+    fn end(&mut self, dataset: Option<&str>, contents: &BTreeSet<BlobId>) {
+        self.0.retain(|user, blobs| {
+            if dataset.is_none_or(|dataset| dataset == user) {
+                contents.iter().for_each(|content| _ = blobs.remove(content));
+            }
+            !blobs.is_empty()
+        });
+    }
 }
 
 impl StandInBlobs {
@@ -130,18 +157,33 @@ impl StandInBlobs {
         self.given_up.get(&id_by_content).copied()
     }
 
-    fn give_up(&mut self, contents: impl Iterator<Item = ContentHash>, epoch: u64) {
-        remember(&mut self.given_up, contents.map(|hash| (StandIn::id_of(hash), epoch)).collect());
+    fn give_up(&mut self, dataset: Option<&str>, contents: &BTreeSet<BlobId>, epoch: u64) {
+        self.noted.end(dataset, contents);
+        remember(&mut self.given_up, contents.iter().map(|content| (*content, epoch)).collect());
+    }
+
+    /// Whether a data set of a lost history relied on a stand-in with this content.
+    pub fn is_claimed(&self, id_by_content: BlobId) -> bool {
+        self.claims.0.values().any(|blobs| blobs.contains(&id_by_content))
+    }
+
+    pub fn claimed(&self) -> impl Iterator<Item = BlobId> {
+        self.claims.0.values().flatten().copied()
+    }
+
+    pub(crate) fn end_claims(&mut self, contents: &BTreeSet<BlobId>) {
+        self.claims.end(None, contents);
+    }
+
+    pub(crate) fn end_uses_by(&mut self, removed: &Entry) {
+        self.noted.0.remove(&removed.id());
+        self.claims.0.remove(&removed.id());
     }
 
     /// The id that follows from the content of a stand-in which is not in use.
     pub fn id_by_content(&self, blob: BlobId) -> Option<BlobId> {
         if StandIn::IDS.contains(&blob) { Some(blob) } else { self.former.get(&blob).copied() }
     }
-}
-
-fn made_again(id: BlobId) -> Fact {
-    Fact::StandInAgain(id.0 as u16 & 0xfff)
 }
 
 /// Adds entries, at the cost of older ones if there are too many.
@@ -160,7 +202,10 @@ impl MetaState {
             self.datasets.get(name).map(|entry| entry.files_named(names)).unwrap_or_default();
         let gone = adopted()
             .filter(|file| present.get(&file.name).is_none_or(|new| new.hash != file.hash));
-        self.stand_in_blobs.give_up(gone.filter_map(|file| file.hash), self.id_offset);
+        let gone = BTreeSet::from_iter(gone.filter_map(|file| file.hash).map(StandIn::id_of));
+        let dataset = self.datasets.get(name).map(Entry::id).unwrap_or_default();
+        self.stand_in_blobs.claims.end(Some(&dataset), &gone);
+        self.stand_in_blobs.give_up(Some(&dataset), &gone, self.id_offset);
     }
 
     pub(crate) fn record_holders_of_stand_ins(&mut self, moves: &[(BlobId, Vec<String>)]) {
@@ -173,25 +218,58 @@ impl MetaState {
         }
     }
 
-    /// If a worker's memos show that a lost history has made stand-ins of removed content, those may be its last
-    /// copies. Its removals from before then no longer name any, just as after a restore.
-    pub(crate) fn spare_stand_ins_made_again(&mut self, held: &[Memo]) {
-        let lost =
-            BTreeSet::from_iter(self.memos.forgotten(held).into_iter().map(|memo| memo.fact));
-        let given_up = &mut self.stand_in_blobs.given_up;
-        given_up.retain(|id, epoch| *epoch == self.id_offset || !lost.contains(&made_again(*id)));
+    /// Of the data sets that have these contents, the ids of those whose uses the workers have yet to be told.
+    pub fn unnoted_users_of_stand_ins(
+        &self,
+        users: &BTreeMap<ContentHash, BTreeSet<&String>>,
+    ) -> BTreeMap<String, Vec<BlobId>> {
+        let (blobs, mut by_name) = (&self.stand_in_blobs, BTreeMap::<_, Vec<_>>::new());
+        for (hash, names) in users {
+            let content = StandIn::id_of(*hash);
+            if names.len() > 1 || blobs.given_up_in(content).is_some() {
+                names.iter().for_each(|name| by_name.entry(*name).or_default().push(content));
+            }
+        }
+        let unnoted = by_name.into_iter().filter_map(|(name, mut contents)| {
+            let dataset = self.datasets.get(name)?.id();
+            let noted = blobs.noted.0.get(&dataset);
+            contents.retain(|content| noted.is_none_or(|noted| !noted.contains(content)));
+            (!contents.is_empty()).then_some((dataset, contents))
+        });
+        unnoted.collect()
+    }
+
+    pub(crate) fn note_use_of_stand_ins(&mut self, dataset: &str, blobs: &[BlobId]) {
+        self.stand_in_blobs.noted.add(dataset, blobs);
+        self.remember([Fact::StandInsServe { dataset: dataset.into(), blobs: blobs.into() }]);
+    }
+
+    /// Takes in the claims of a lost history, but for those that it has ended by a withdrawal.
+    pub(crate) fn recall_claims(&mut self, held: &[Memo]) {
+        let claims = &mut self.stand_in_blobs.claims;
+        for memo in self.memos.forgotten(held) {
+            match memo.fact {
+                Fact::StandInsServe { dataset, blobs } => claims.add(&dataset, &blobs),
+                Fact::Consent { dataset, files: Some(files), .. } => {
+                    let hers = files
+                        .into_iter()
+                        .filter(|file| file.is_dropped)
+                        .flat_map(|file| file.contents);
+                    claims.end(Some(&dataset), &hers.map(StandIn::id_of).collect());
+                }
+                _ => {}
+            }
+        }
     }
 
     pub(crate) fn change_stand_ins(&mut self, added: &[StandIn], dropped: &BTreeSet<BlobId>) {
-        let ids = added.iter().map(|new| StandIn::id_of(new.hash)).filter(|_| !self.replays(6));
-        let again = ids.filter(|id| self.stand_in_blobs.given_up_in(*id).is_some());
-        self.remember(BTreeSet::from_iter(again.map(made_again)));
         let blobs = &mut self.stand_in_blobs;
         let leaving = || self.stand_ins.iter().filter(|stand_in| dropped.contains(&stand_in.blob));
         leaving().for_each(|stand_in| _ = blobs.holders.remove(&stand_in.blob));
         let former = leaving().map(|stand_in| (stand_in.blob, StandIn::id_of(stand_in.hash)));
         remember(&mut blobs.former, former.collect());
-        blobs.give_up(leaving().map(|stand_in| stand_in.hash), self.id_offset);
+        let contents = leaving().map(|stand_in| StandIn::id_of(stand_in.hash)).collect();
+        blobs.give_up(None, &contents, self.id_offset);
         self.stand_ins.change(added, dropped);
     }
 }
@@ -223,9 +301,32 @@ fn a_log_of_version_6_tells_which_stand_ins_were_dropped() {
 
 #[cfg(test)]
 #[test]
-fn a_lost_historys_stand_in_voids_the_removal_of_only_its_own_content() {
-    let (mut meta, ids) = (MetaState::default(), [BlobId(1), BlobId(2)]);
-    meta.stand_in_blobs.given_up = ids.map(|id| (id, 7)).into();
-    meta.spare_stand_ins_made_again(&[Memo { id: (7, 1), fact: made_again(ids[0]) }]);
-    assert_eq!(ids.map(|id| meta.stand_in_blobs.given_up_in(id)), [None, Some(7)]);
+fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
+    let [hers, his, other] = [b"a", b"b", b"c"].map(|content| ContentHash::of(content));
+    let (dataset, blobs) = (String::from("newer"), [hers, his].map(StandIn::id_of).into());
+    let (name, members, aliases, sheet_lines) = Default::default();
+    let file = sluice_protocol::TracedFile {
+        name,
+        contents: vec![hers],
+        is_dropped: true,
+        members,
+        aliases,
+        sheet_lines,
+    };
+    let facts = [
+        Fact::StandInsServe { dataset: dataset.clone(), blobs },
+        Fact::Consent {
+            owner: "ada".into(),
+            dataset,
+            label: 0,
+            files: Some(vec![file]),
+            former: vec![],
+        },
+    ];
+    let mut meta = MetaState::default();
+    meta.recall_claims(&Vec::from_iter(
+        (1..).zip(facts).map(|(nth, fact)| Memo { id: (7, nth), fact }),
+    ));
+    let is_claimed = |hash| meta.stand_in_blobs.is_claimed(StandIn::id_of(hash));
+    assert_eq!([hers, his, other].map(is_claimed), [false, true, false]);
 }

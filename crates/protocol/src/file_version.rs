@@ -140,6 +140,8 @@ pub enum Question {
     Rewritten(AdoptedCopy, Option<String>),
     /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
     Batch(crate::BlobId),
+    /// The length and the hash of this blob, of which the catalog knows nothing.
+    Content(crate::BlobId),
 }
 
 /// The answer to a [`Question`].
@@ -161,6 +163,8 @@ pub enum Finding {
     Emptied,
     /// The blob is this one of a merged batch, or is something else.
     Batch(Option<Box<crate::LabelledBlob>>),
+    /// The blob has this length and hash.
+    Content(crate::BasePart),
     /// The worker cannot tell, for this reason.
     Failed(crate::Failure),
 }

@@ -12,6 +12,9 @@ const REMEMBERED_BYTES: u64 = 1 << 20;
 /// The same for withdrawn labels.
 const REMEMBERED_LABEL_BYTES: u64 = 16 << 20;
 
+/// The same for the uses of stand-ins, of which that is about 100,000.
+const REMEMBERED_USE_BYTES: u64 = 1 << 20;
+
 /// How many credentials and holders can be revoked. All of them are remembered.
 pub const MAX_REVOKED: usize = 100_000;
 
@@ -74,9 +77,13 @@ pub enum Fact {
         /// The sheet's hash.
         sheet: u64,
     },
-    /// A stand-in has been made of content that had been removed before. These are the last 12 bits of its id, so
-    /// that there are only so many such memos.
-    StandInAgain(u16),
+    /// A data set relies on stand-ins whose contents another file has too, or once had.
+    StandInsServe {
+        /// The data set's id.
+        dataset: String,
+        /// The ids that follow from those contents.
+        blobs: Vec<crate::BlobId>,
+    },
     /// A job over files' paths has ended, which was accepted before a label was withdrawn.
     PathsRead,
     /// A job has committed a version of a cohort store.
@@ -132,6 +139,12 @@ impl Memo {
         let mut others = BTreeSet::new();
         all.reverse();
         all.retain(|memo| memo.sharer().is_some() || others.insert(memo.fact.clone()));
+        let mut use_bytes = 0;
+        all.retain(|memo| {
+            let is_use = matches!(memo.fact, Fact::StandInsServe { .. });
+            use_bytes += if is_use { encoded_size(memo) } else { 0 };
+            !is_use || use_bytes <= REMEMBERED_USE_BYTES
+        });
         all.reverse();
         Memo::trim_consents(all);
         loop {

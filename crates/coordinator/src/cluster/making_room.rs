@@ -2,9 +2,12 @@
 //!
 //! One goes to the trash only once the blob's other copies have been read, and only from a worker on which that
 //! makes enough room. It is made again when that worker has more than its reserve.
+//!
+//! A [stand-in](super::stand_ins) may take only half of what is free, so twice as much gives way to it.
 
 use super::Cluster;
 use super::bookings::on_disk;
+use sluice_catalog::StandIn;
 use sluice_protocol::{BlobId, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +22,29 @@ pub(super) struct Cramped {
     given_way: BTreeSet<BlobId>,
 }
 
+/// What one worker could have free, in bytes.
+struct Room {
+    most: u64,
+    /// So much must be free for the blobs that it is to take.
+    wanted: u64,
+    /// The size of the stand-ins that it has, unless that is counted already.
+    to_match: u64,
+}
+
+impl Room {
+    fn take(&mut self, blob: BlobId, bytes: u64) -> bool {
+        let (bytes, to_match) = match StandIn::has_id(blob) {
+            true => (bytes.saturating_mul(2).saturating_add(self.to_match), 0),
+            false => (bytes, self.to_match),
+        };
+        let fits = self.most - self.wanted > bytes;
+        if fits {
+            (self.wanted, self.to_match) = (self.wanted + bytes, to_match);
+        }
+        fits
+    }
+}
+
 impl Cluster {
     /// Whether a blob's copy is to stay in the trash, since it would take that room again.
     pub(super) fn has_given_way(&self, blob: BlobId) -> bool {
@@ -28,35 +54,41 @@ impl Cluster {
     pub(super) fn make_room(&mut self) {
         self.repair.cramped.given_way.retain(|blob| self.replicas.catalog_item(*blob).is_some());
         let (now, blobs) = (self.now, std::mem::take(&mut self.repair.cramped.blobs));
-        // Of each worker: the bytes that it could have free, and those that it is to take.
-        let mut rooms = BTreeMap::<NodeId, (u64, u64)>::new();
+        let (mut rooms, stand_ins) = (BTreeMap::<NodeId, Room>::new(), self.bytes_of_stand_ins());
         for blob in blobs {
-            let spread = self.spread_of_staying(self.replicas.holders(blob));
-            let lacks_machines = spread.machines() < self.needed_copies(blob).into();
+            let spread = self.spread_of_staying(&self.holders_of_content(blob));
+            let lacks_machines = spread.machines() < self.needed_copies(blob).into()
+                && !self.is_complete(blob)
+                && !self.replicas.is_copying(blob);
             let Some(item) = self.replicas.catalog_item(blob).filter(|_| lacks_machines) else {
                 continue;
             };
             for (id, worker) in
                 self.workers.schedulable(now).filter(|(_, worker)| !spread.contains(worker.port))
             {
-                let (most, taken) = rooms.entry(id).or_insert_with(|| {
+                let room = rooms.entry(id).or_insert_with(|| {
                     let spare = self.third_copies_on(id).map(|(_, bytes)| bytes);
-                    (spare.fold(worker.free_bytes, u64::saturating_add), 0)
+                    let most = spare.fold(worker.free_bytes, u64::saturating_add);
+                    Room { most, wanted: 0, to_match: stand_ins[id.0 as usize] }
                 });
-                if *most - *taken > on_disk(item.bytes()) {
-                    *taken += on_disk(item.bytes());
+                if room.take(blob, on_disk(item.bytes())) {
                     break;
                 }
             }
+            // Its next turn may come only after the next review.
+            self.repair.cramped.blobs.extend(StandIn::has_id(blob).then_some(blob));
         }
-        rooms.retain(|id, (_, taken)| *taken > 0 && *taken >= self.workers[*id].free_bytes);
+        for (worker, room) in &rooms {
+            self.repair.keep_from_third_copies(*worker, room.wanted);
+        }
+        rooms.retain(|id, room| room.wanted > 0 && room.wanted >= self.workers[*id].free_bytes);
         let since = self.repair.cramped.since.unwrap_or(now);
         self.repair.cramped.since = (!rooms.is_empty()).then_some(since);
         let mut unproved = Vec::new();
-        for (worker, (_, taken)) in rooms {
+        for (worker, Room { wanted, .. }) in rooms {
             let mut free = self.workers[worker].free_bytes;
             for (blob, bytes) in BTreeSet::from_iter(self.third_copies_on(worker)) {
-                if free > taken {
+                if free > wanted {
                     break;
                 }
                 free += bytes;

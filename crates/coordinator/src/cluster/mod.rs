@@ -21,7 +21,7 @@
 //! | `garbage` | which blobs are deleted, set aside or moved to a trash, and what each trash holds |
 //! | `examinations` | what workers have been asked about files, and have answered |
 //! | `adopted` | whether the copies of adopted files are still there |
-//! | `stand_ins` | the copies that are made of adopted files whose own have run low |
+//! | `stand_ins`, `stray_stand_ins` | the copies that are made of adopted files whose own have run low |
 //! | `making_room` | when third copies give their room up to second ones |
 //! | `drains` | when a draining worker may be wiped |
 //! | `proofs` | which copies of blobs have been read for a drain or a repeated upload |
@@ -69,6 +69,7 @@ mod session_table;
 mod sessions;
 pub(crate) mod spare_runs;
 mod stand_ins;
+mod stray_stand_ins;
 mod term;
 pub(crate) mod workers;
 

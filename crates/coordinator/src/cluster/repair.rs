@@ -32,6 +32,12 @@ impl Repair {
         self.review_at.get_or_insert(now + REPAIR_GRACE);
     }
 
+    /// Adds to a worker's reserve until the next review.
+    pub fn keep_from_third_copies(&mut self, worker: NodeId, bytes: u64) {
+        let reserve = &mut self.reserves[worker.0 as usize];
+        *reserve = reserve.saturating_add(bytes);
+    }
+
     pub fn began(&mut self, blob: BlobId, copying: Copying) {
         self.under_way.push((blob, copying));
     }
@@ -150,11 +156,10 @@ impl Cluster {
             // No worker is busy, so none will do for some time.
             None if urgency.can_wait() && load.is_empty() => Turn::Postponed(now + REPAIR_GRACE),
             None if !waiting.is_empty() => Turn::Postponed(now),
-            None if StandIn::has_id(blob) => Turn::Postponed(now + REPAIR_GRACE),
             None => {
                 self.repair.cramped.blobs.insert(blob);
                 self.repair.review_soon(now);
-                Turn::Over
+                if StandIn::has_id(blob) { Turn::Postponed(now + REPAIR_GRACE) } else { Turn::Over }
             }
         }
     }

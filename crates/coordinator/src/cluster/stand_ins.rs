@@ -8,13 +8,13 @@
 //! |---|---|
 //! | enough of the file's own copies have been read, and are sound | moved to the trash |
 //! | a user has removed every file that has its content | deleted, from the trash too |
-//! | the catalog has its file but not the stand-in, as after a restore | taken back |
-//! | the catalog has no such file, and a lost history may have had one | set aside |
+//! | workers have it and the catalog does not, as after a restore | a [stray](super::stray_stand_ins) |
 //!
 //! One review of the catalog decides all of this. It is repeated only while some copy is in doubt or a stand-in
 //! exists. It looks only at the files that have stand-ins, and at those whose holders may be too few.
 
 use super::Cluster;
+use super::stray_stand_ins::Verdicts;
 use crate::tuning::STAND_IN_GRACE;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sluice_catalog::access::{Caller, DatasetNames};
@@ -27,12 +27,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// This bounds an entry of the log.
-const MAX_ADDED: usize = 4096;
-/// To compare the hashes of so many files costs about as much as a step of the survey.
-const HASHES_PER_STEP: u32 = 16;
+pub(super) const MAX_ADDED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct StandInUpkeep {
+    pub strays: super::stray_stand_ins::Strays,
     is_active: bool,
     next_review: Time,
     /// Since when each file has been short, by its identity.
@@ -75,9 +74,8 @@ struct Survey<'a> {
     files: FxHashMap<BlobId, Vec<DataFile>>,
     /// The contents whose stand-ins must stay, and whether their workers have yet to see enough copies.
     needed: FxHashMap<ContentHash, bool>,
-    /// The stand-ins that workers have and the catalog lacks: those to take back, and those to delete.
-    found: Vec<StandIn>,
-    removed: BTreeSet<BlobId>,
+    /// The data sets that have each content which has a stand-in.
+    users: BTreeMap<ContentHash, BTreeSet<&'a String>>,
 }
 
 /// Says whether a worker's copy of a file passes some test.
@@ -161,8 +159,15 @@ impl Cluster {
             });
         }
         let mut trashed = BTreeMap::<NodeId, Vec<_>>::new();
+        let exchanged = FxHashSet::from_iter(added.iter().map(|new| StandIn::id_of(new.hash)));
         for &blob in dropped {
             self.stand_ins.files.remove(&blob);
+            let blobs = &self.meta.stand_in_blobs;
+            let may_be_needed = |content| blobs.is_claimed(content) || exchanged.contains(&content);
+            if blobs.id_by_content(blob).is_some_and(may_be_needed) {
+                self.replicas.set_stand_in_aside(blob);
+                continue;
+            }
             for holder in self.replicas.forget(blob).holders {
                 trashed.entry(holder).or_default().push(blob);
             }
@@ -188,7 +193,7 @@ impl Cluster {
     }
 
     /// The stand-ins of which anything is known, be they in use or not.
-    fn known_stand_ins(&self) -> impl Iterator<Item = BlobId> {
+    pub(super) fn known_stand_ins(&self) -> impl Iterator<Item = BlobId> {
         self.replicas.stand_ins().chain(self.trashed_from(StandIn::IDS.start))
     }
 
@@ -209,14 +214,22 @@ impl Cluster {
         if now < self.stand_ins.next_review
             || !self.is_settled()
             || !self.may_need_stand_ins()
-            || self.proposed().any(|change| matches!(change, Change::StandIns { .. }))
+            || self.proposed().any(|change| {
+                matches!(change, Change::StandIns { .. } | Change::StandInsServe { .. })
+            })
         {
             return;
         }
-        let Survey { steps, short, files, mut needed, found: mut added, removed } =
-            self.survey_adopted_files();
-        let needless = self.meta.stand_ins.iter().filter(|own| !needed.contains_key(&own.hash));
-        let dropped = BTreeSet::from_iter(needless.map(|stand_in| stand_in.blob));
+        self.ask_about_strays();
+        let Survey { steps, short, files, mut needed, users } = self.survey_adopted_files();
+        let users = self.meta.unnoted_users_of_stand_ins(&users);
+        let Verdicts { steps: more_steps, found: mut added, replaced, in_trash, removed } =
+            self.judge_strays();
+        let steps = steps + more_steps;
+        let needless = || self.meta.stand_ins.iter().filter(|own| !needed.contains_key(&own.hash));
+        let dropped = BTreeSet::from_iter(needless().map(|own| own.blob).chain(replaced));
+        let whole = needless().filter(|own| files.contains_key(&own.blob));
+        let whole = whole.map(|own| StandIn::id_of(own.hash)).collect();
         let (mut short_since, mut due, mut unhashed) =
             (FxHashMap::default(), BTreeSet::new(), Vec::new());
         for file in short {
@@ -244,8 +257,9 @@ impl Cluster {
                 (None, Some((worker, (_, copy)))) if !file.unproved.copies.is_empty() => {
                     unhashed.push((worker, copy.clone()))
                 }
-                (None, None) if is_due && self.may_have_stand_in_in_trash(file) => {
-                    added.extend(self.meta.stand_ins.new_for(file))
+                (None, None) if is_due => {
+                    let blob = file.hash.and_then(|hash| in_trash.get(&hash));
+                    added.extend(blob.and_then(|blob| StandIn::new(*blob, file)))
                 }
                 (None, _) => {}
             }
@@ -263,37 +277,15 @@ impl Cluster {
         }
         due.into_iter().for_each(|blob| self.queue_copy(blob, now));
         self.delete_for_good(removed);
+        self.note_users_of_stand_ins(users);
+        self.end_claims(whole);
+        // Each content gets one blob.
+        let mut blobs = FxHashMap::default();
+        added.retain(|new| *blobs.entry(new.hash).or_insert(new.blob) == new.blob);
         added.truncate(MAX_ADDED);
         if !added.is_empty() || !dropped.is_empty() {
             self.propose(Change::StandIns { added, dropped }, None);
         }
-    }
-
-    fn may_have_stand_in_in_trash(&self, file: &DataFile) -> bool {
-        file.hash.is_some_and(|hash| self.trashes_with(StandIn::id_of(hash)).next().is_some())
-    }
-
-    /// Leaves out the stand-ins of files that the catalog has, since a review may yet take them back.
-    pub(super) fn without_stand_ins_of_files(
-        &self,
-        mut blobs: BTreeSet<BlobId>,
-    ) -> BTreeSet<BlobId> {
-        if blobs.range(StandIn::IDS).next().is_some() {
-            let files = self.meta.datasets.values().flat_map(Entry::kept_files);
-            for file in files.filter(|file| file.adopted_copies().next().is_some()) {
-                let counts = |copy: &(String, _)| {
-                    self.workers.find(&copy.0).is_some_and(|id| self.counts_copy(id, file, copy))
-                };
-                match file.hash {
-                    Some(hash) => _ = blobs.remove(&StandIn::id_of(hash)),
-                    None if file.unproved.copies.is_empty()
-                        || file.adopted_copies().any(counts) => {}
-                    // Any may be the last copy of a file that a lost history has hashed.
-                    None => blobs.retain(|blob| !StandIn::IDS.contains(blob)),
-                }
-            }
-        }
-        blobs
     }
 
     fn survey_adopted_files(&self) -> Survey<'_> {
@@ -317,10 +309,14 @@ impl Cluster {
             for file in files.chain(entry.retired_files()) {
                 if file.adopted_copies().next().is_some() {
                     self.survey_file(file, entry.wanted_copies(file).max(least), &mut survey);
+                    if let Some(hash) = file.hash
+                        && !self.meta.stand_ins.with_hash(hash).is_empty()
+                    {
+                        survey.users.entry(hash).or_default().insert(&entry.dataset.name);
+                    }
                 }
             }
         }
-        self.survey_strays(&mut survey);
         survey
     }
 
@@ -353,56 +349,23 @@ impl Cluster {
         }
     }
 
-    /// Judges the stand-ins that workers have, and that the catalog does not.
-    fn survey_strays(&self, survey: &mut Survey) {
-        let (stand_ins, blobs) = (&self.meta.stand_ins, &self.meta.stand_in_blobs);
-        let strays =
-            self.known_stand_ins().filter(|blob| self.replicas.owned_item(*blob).is_none());
-        let strays = strays.filter_map(|blob| Some((blob, blobs.id_by_content(blob)?)));
-        let strays = BTreeMap::from_iter(strays);
-        if strays.is_empty() {
-            return;
-        }
-        let (mut unclaimed, mut seen) = (FxHashSet::from_iter(strays.values().copied()), 0);
-        let entries = self.meta.datasets.values().filter(|entry| may_have_adopted_files(entry));
-        for file in entries.flat_map(Entry::kept_files).inspect(|_| seen += 1) {
-            let Some(blob) = file.hash.map(StandIn::id_of) else { continue };
-            if !file.proved_copies().is_empty()
-                && unclaimed.remove(&blob)
-                && strays.contains_key(&blob)
-                && (self.replicas.all_with(blob).next().is_some() || !blobs.has_had(blob))
-            {
-                survey.found.extend(stand_ins.new_for(file).filter(|new| new.blob == blob));
-            }
-        }
-        survey.steps += seen / HASHES_PER_STEP + strays.len() as u32;
-        let orphans = strays.into_iter().filter(|(_, content)| unclaimed.contains(content));
-        let removed = orphans.filter(|&(blob, content)| self.is_of_removed_file(blob, content));
-        survey.removed.extend(removed.map(|(blob, _)| blob));
-    }
-
-    /// Whether a stand-in has no file because a user removed that. Ids by content recur, so a history that was lost
-    /// after the removal may have adopted the file again, and these may be its last copies.
-    fn is_of_removed_file(&self, blob: BlobId, content: BlobId) -> bool {
-        let (blobs, mut holders) = (&self.meta.stand_in_blobs, self.replicas.all_with(blob));
-        match blobs.given_up_in(content) {
-            Some(epoch) => epoch == self.meta.id_offset || !holders.any(|id| self.has_strayed(id)),
-            // What lies only in the trash was needless in that history too.
-            None => blobs.has_had(blob) && holders.next().is_none(),
-        }
-    }
-
-    /// Stand-ins take at most half of what a worker would have free without them.
-    fn count_room_for_stand_ins(&mut self) {
+    /// The size of each worker's stand-ins.
+    pub(super) fn bytes_of_stand_ins(&self) -> Vec<u64> {
         let mut held = vec![0u64; self.workers.len()];
         for item in self.replicas.stand_ins().filter_map(|blob| self.replicas.catalog_item(blob)) {
             for holder in item.blob().into_iter().flat_map(|blob| self.replicas.holders(blob)) {
                 held[holder.0 as usize] = held[holder.0 as usize].saturating_add(item.bytes());
             }
         }
+        held
+    }
+
+    /// Stand-ins take at most half of what a worker would have free without them.
+    fn count_room_for_stand_ins(&mut self) {
+        let held = self.bytes_of_stand_ins();
         self.stand_ins.recount_at.retain(|_, time| self.now < *time);
-        let rooms = self.workers.iter().zip(held).map(|((id, worker), held)| {
-            let room = worker.free_bytes.saturating_sub(held) / 2;
+        let rooms = self.workers.iter().map(|(id, worker)| {
+            let room = worker.free_bytes.saturating_sub(held[id.0 as usize]) / 2;
             match self.stand_ins.recount_at.contains_key(&id) {
                 true => room.min(self.stand_ins.room[id.0 as usize]),
                 false => room,
@@ -412,7 +375,7 @@ impl Cluster {
     }
 }
 
-fn may_have_adopted_files(entry: &Entry) -> bool {
+pub(super) fn may_have_adopted_files(entry: &Entry) -> bool {
     entry.totals().adopted > 0 || entry.retired_files().next().is_some()
 }
 

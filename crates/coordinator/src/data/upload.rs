@@ -9,7 +9,6 @@ use crate::cluster::{Cluster, RequestId};
 use crate::tuning::*;
 use sluice_catalog::{Change, PendingUpload, hash_of};
 use sluice_protocol::*;
-use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -253,7 +252,8 @@ impl Upload {
         if can_copy && !has_copies && !self.is_stored(index) {
             return cluster.copy(block.blob, request_id.flow(), Purpose::Upload);
         }
-        let Some(target) = choose_target(cluster, request_id, (block.blob, item.bytes()), &holders)
+        let Some(target) =
+            cluster.choose_target_for_client(request_id, (block.blob, item.bytes()), &holders)
         else {
             return has_copies;
         };
@@ -282,24 +282,6 @@ impl Upload {
             })
             .collect()
     }
-}
-
-/// A worker to which the client is to send a blob; if possible, one that it reaches. Each choice counts as
-/// load on its worker, so asking again goes round the candidates.
-fn choose_target(
-    cluster: &mut Cluster,
-    request_id: RequestId,
-    blob: (BlobId, u64),
-    holders: &[NodeId],
-) -> Option<NodeId> {
-    let mut target = None;
-    for _ in 0..cluster.workers().len() {
-        target = cluster.choose_target(request_id.flow(), Purpose::Upload, blob, holders);
-        if cluster.found_dead(request_id, target?).is_none() {
-            break;
-        }
-    }
-    target
 }
 
 /// The blocks in which the data set of an edit has some of these files, by the files' indexes.

@@ -333,6 +333,7 @@ impl Leader {
             }
             Request::Purge => {
                 self.cluster.purge();
+                self.cluster.end_claims(self.cluster.meta().stand_in_blobs.claimed().collect());
                 Reply::Done
             }
             Request::Backup { offset } => Reply::Backup(self.backups.piece(meta, offset)?),

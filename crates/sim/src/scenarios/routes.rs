@@ -306,7 +306,6 @@ fn tries_in_both_directions_of_a_dead_route_may_be_overdue_together() {
 }
 
 #[test]
-#[should_panic = "the upload insists on a dead route"]
 fn an_upload_ends_though_racks_are_cut_and_the_client_misses_a_worker() {
     for seed in 0..20 {
         let mut world = cluster(seed);

@@ -434,21 +434,31 @@ fn a_stand_in_comes_back_from_the_trash_when_both_holders_are_lost_together() {
     world.count_the_cohort();
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the last copies are deleted"]
 fn a_removal_after_a_restore_spares_the_stand_ins_of_a_newer_data_set() {
-    let mut world = with_only_stand_ins();
-    let mut backup = world.quorum.meta.clone();
-    (backup.stand_ins, backup.stand_in_blobs) = Default::default();
-    let dataset = (*backup.datasets[COHORT].dataset).clone();
-    world.add_public(Arc::new(Dataset { name: "newer".into(), ..dataset }));
-    (0..2).for_each(|worker| world.start(worker));
-    world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
-    world.wait_a_minute();
-    world.operate(Request::Remove(COHORT.into()));
-    world.wait_a_minute();
-    assert!(!world.with_stand_in().is_empty(), "the last copies are deleted");
+    for (has_stand_ins, is_purged) in [(false, false), (true, false), (true, true)] {
+        let mut world = with_only_stand_ins();
+        let mut backup = world.quorum.meta.clone();
+        if !has_stand_ins {
+            (backup.stand_ins, backup.stand_in_blobs) = Default::default();
+        }
+        let dataset = (*backup.datasets[COHORT].dataset).clone();
+        world.add_public(Arc::new(Dataset { name: "newer".into(), ..dataset }));
+        world.depose(LeaderFault::Killed, ms(0));
+        (0..2).for_each(|worker| world.start(worker));
+        world.wait_a_minute();
+        world.replace_schedulers(MetaState::default(), Some(&backup), ms(0));
+        world.wait_a_minute();
+        world.operate(Request::Remove(COHORT.into()));
+        world.wait_a_minute();
+        assert_eq!(world.with_stand_in().len(), 2, "the last copies are deleted");
+        if is_purged {
+            world.operate(Request::Purge);
+            world.wait_a_minute();
+            assert_eq!((world.with_stand_in(), world.with_stand_in_in_trash()), (vec![], vec![]));
+            assert_eq!(world.quorum.meta.stand_in_blobs.claimed().count(), 0);
+        }
+    }
 }
 
 #[test]
@@ -471,9 +481,7 @@ fn a_purge_spares_the_stand_ins_of_a_file_that_the_backup_has_yet_to_hash() {
     assert_eq!(world.with_stand_in().len(), 2);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "the last copies stay set aside"]
 fn a_backup_with_a_stand_in_of_version_6_takes_back_its_successors() {
     let mut world = with_only_stand_ins();
     let mut backup = world.quorum.meta.clone();
@@ -488,9 +496,7 @@ fn a_backup_with_a_stand_in_of_version_6_takes_back_its_successors() {
     assert!(is_back, "the last copies stay set aside");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "third copies keep its room"]
 fn third_copies_give_their_room_up_to_a_stand_in() {
     const BLOCK_BYTES: u64 = 10_000;
     let mut world = adopted_with_length(0, &[0, 1], BLOCK_BYTES);
@@ -500,4 +506,22 @@ fn third_copies_give_their_room_up_to_a_stand_in() {
     world.wait_a_minute();
     world.run_with_full_disks(BLOCK_BYTES, |world| world.destroy(0));
     assert!(!world.with_stand_in().is_empty(), "third copies keep its room");
+}
+
+#[test]
+fn a_stand_in_of_version_6_comes_back_from_the_trash() {
+    let mut world = adopted_on(0, &[0, 1]);
+    let file = &world.quorum.meta.datasets[COHORT].dataset.files[0];
+    let added = Vec::from_iter(StandIn::new(StandIn::IDS.end, file));
+    world.quorum.meta.apply(&Change::StandIns { added, dropped: Default::default() });
+    world.worker(2).disk.blobs.insert(StandIn::IDS.end);
+    world.depose(LeaderFault::Killed, ms(0));
+    world.wait_a_minute();
+    world.operate(Request::Purge);
+    world.wait_a_minute();
+    assert_eq!((world.with_stand_in(), world.with_stand_in_in_trash()), (vec![], vec![2]));
+    (0..2).for_each(|worker| world.destroy(worker));
+    world.wait_a_minute();
+    assert_eq!(world.with_stand_in().len(), 2);
+    world.count_the_cohort();
 }

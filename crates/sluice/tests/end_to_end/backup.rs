@@ -22,6 +22,19 @@ fn reads_back(sandbox: &Sandbox, dataset: &str, expected: &[u8]) {
     assert!(sandbox.parts("copy") == expected, "{dataset} differs");
 }
 
+/// Makes a backup look as if it had been taken at a moment that a test cannot hit.
+pub fn alter(
+    sandbox: &Sandbox,
+    backup: &str,
+    change: impl FnOnce(&mut sluice_coordinator::MetaState),
+) {
+    let mut meta =
+        sluice_coordinator::MetaState::from_backup(&fs::read(sandbox.path(backup)).unwrap())
+            .unwrap();
+    change(&mut meta);
+    fs::write(sandbox.path(backup), meta.to_backup().unwrap()).unwrap();
+}
+
 /// Destroys every scheduler's disk, and starts them again from a backup. The workers keep running.
 pub fn wipe_and_restore(sandbox: &Sandbox, backup: &str) {
     sandbox.signal("scheduler", Signal::KILL);

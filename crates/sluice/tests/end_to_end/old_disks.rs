@@ -368,6 +368,16 @@ fn a_backup_of_version_6_can_be_restored() {
 }
 
 #[test]
+fn a_backup_of_version_6_takes_back_a_stand_in_that_was_made_after_it() {
+    goes_on_with_its_store_its_withdrawal_and_its_stand_in(|old| {
+        crate::backup::alter(&old.sandbox, "old/backup", |meta| {
+            meta.stand_ins = Default::default()
+        });
+        old.keep_only_the_backup();
+    });
+}
+
+#[test]
 fn a_withdrawal_is_told_though_it_has_removed_the_last_night_of_version_6() {
     let Some(old) = Old::of_version(6) else { return };
     let sandbox = &old.sandbox;

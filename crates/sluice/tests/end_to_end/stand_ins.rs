@@ -348,3 +348,44 @@ fn a_drain_waits_for_a_disk_that_is_away_but_not_for_an_archived_file() {
     sandbox.shell("mv away/old.bai root-1/reads");
     until("it is drained", is_drained);
 }
+
+#[test]
+fn a_purge_spares_only_the_stand_ins_that_are_as_long_as_a_file_without_hash_or_copy() {
+    let sandbox = cluster(&["x"; 3]);
+    sandbox.shell("echo @RG | tee root-1/reads/short >root-2/reads/short");
+    sandbox.shell("sluice data adopt reads reads a.sam && sluice admin backup backup");
+    crate::backup::alter(&sandbox, "backup", |meta| {
+        let mut dataset = (*meta.datasets["reads"].dataset).clone();
+        let file = &mut dataset.files[0];
+        file.unproved.copies = file.proved_copies().to_vec();
+        (file.hash, file.location) = (None, sluice_protocol::Location::Adopted(Vec::new()));
+        meta.datasets.get_mut("reads").unwrap().dataset = dataset.into();
+    });
+    sandbox.shell("sluice data adopt newer reads short && rm root-1/reads/{a.sam,short}");
+    until("both have stand-ins", || in_use(&sandbox).len() == 2);
+    sandbox.shell("rm root-2/reads/a.sam");
+    crate::backup::wipe_and_restore(&sandbox, "backup");
+    until("no copy is left", || copies_and_stand_ins(&sandbox) == [0, 0]);
+    until("one is purged", || {
+        sandbox.ok("admin purge");
+        in_use(&sandbox).len() < 2
+    });
+    sandbox.shell("grep -rq SM:a cluster/worker-?/blobs");
+}
+
+#[test]
+fn a_newer_backup_brings_back_a_stand_in_whose_file_an_older_one_has_dropped() {
+    let sandbox = cluster(&["x"; 3]);
+    sandbox.shell("sluice data adopt first reads && sluice admin backup older");
+    sandbox.shell("sluice data adopt reads reads && sluice data rm first && rm root-1/reads/a.sam");
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    sandbox.shell("rm root-2/reads/a.sam && sluice admin backup newer");
+    crate::backup::wipe_and_restore(&sandbox, "older");
+    until("it is taken back", || sandbox.ok("data ls")["datasets"][0]["stand_ins"] == 1);
+    sandbox.ok("data rm first");
+    until("it is set aside", || {
+        sandbox.nodes().workers.iter().any(|worker| worker.set_aside_blobs > 0)
+    });
+    crate::backup::wipe_and_restore(&sandbox, "newer");
+    count(&sandbox, "");
+}

@@ -84,6 +84,9 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 Ok(Finding::Soundness(state))
             }
             Question::Batch(blob) => set_aside::label_of(&worker.store, blob).map(Finding::Batch),
+            Question::Content(blob) => {
+                set_aside::content_of(&worker.store, blob).map(Finding::Content)
+            }
             Question::Rewritten(copy, link) => {
                 let compare = |path: &str| match std::fs::metadata(path) {
                     Ok(now) if now.is_file() && now.len() == 0 && copy.bytes > 0 => {

@@ -1,4 +1,4 @@
-//! Reads the label of a blob that is set aside. No catalog has its hash, so it is checked against its own.
+//! Tells what a blob is that is set aside. No catalog has its hash, so it is checked against its own.
 
 use crate::files::plain::unreadable;
 use crate::lock;
@@ -10,11 +10,20 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 pub fn label_of(store: &Store, blob: BlobId) -> Result<Option<Box<LabelledBlob>>> {
+    let (opened, part) = open(store, blob)?;
+    Ok(cohort::read_label(&opened, part)?.map(Box::new))
+}
+
+pub fn content_of(store: &Store, blob: BlobId) -> Result<BasePart> {
+    open(store, blob).map(|(_, part)| part)
+}
+
+fn open(store: &Store, blob: BlobId) -> Result<(SetAside, BasePart)> {
     let path = store.path(blob);
     let reader = File::open(&path).and_then(|file| checked::Reader::open(file, blob.0));
     let reader = reader.map_err(|error| unreadable(&path, error))?;
     let part = BasePart { blob, bytes: reader.bytes(), hash: reader.hash() };
-    Ok(cohort::read_label(&SetAside(reader.into(), path), part)?.map(Box::new))
+    Ok((SetAside(reader.into(), path), part))
 }
 
 struct SetAside(Mutex<checked::Reader>, PathBuf);
