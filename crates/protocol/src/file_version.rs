@@ -133,7 +133,7 @@ pub enum Question {
     Soundness(AdoptedCopy),
     /// Whether this copy of the file with this name has records that its header gives to no label. All of it
     /// is read.
-    Undeclared(String, AdoptedCopy),
+    Undeclared(String, Readable),
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
     /// The same is asked of the link by which it was adopted, if any.
@@ -180,6 +180,15 @@ pub struct AdoptedCopy {
     pub hash: Option<ContentHash>,
     /// Names the drain that relies on it, if one does. All of it is read once for each.
     pub drain: Option<(Term, u64)>,
+}
+
+/// What a worker can read an adopted file from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Readable {
+    /// A copy that was adopted.
+    Own(AdoptedCopy),
+    /// The blob that stands in for one.
+    StandIn(crate::BasePart),
 }
 
 /// What a worker has found of an [`AdoptedCopy`].

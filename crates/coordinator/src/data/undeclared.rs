@@ -4,8 +4,8 @@
 use super::{OperationResult, Success};
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
-use sluice_catalog::MetaState;
-use sluice_protocol::{AdoptedCopy, Finding, Question, Refusal, Reply};
+use sluice_catalog::{MetaState, StandIn};
+use sluice_protocol::{AdoptedCopy, BasePart, Finding, Question, Readable, Refusal, Reply};
 use std::time::Duration;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -13,7 +13,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct UndeclaredSearch {
     file: String,
     /// The copies that have not been tried, each with its worker's name.
-    untried: Vec<(String, AdoptedCopy)>,
+    untried: Vec<(String, Readable)>,
     /// The number of the examination that has yet to end.
     awaited: Option<u64>,
     /// Why the last copy could not be read.
@@ -39,10 +39,17 @@ impl UndeclaredSearch {
                 entry.owner
             )));
         }
-        let untried = Vec::from_iter(found.proved_copies().iter().map(|(worker, listed)| {
+        let own = found.proved_copies().iter().map(|(worker, listed)| {
             let (listed, bytes, hash) = (listed.clone(), found.bytes, found.hash);
-            (worker.clone(), AdoptedCopy { listed, bytes, hash, drain: None })
-        }));
+            (worker.clone(), Readable::Own(AdoptedCopy { listed, bytes, hash, drain: None }))
+        });
+        let mut untried = Vec::from_iter(own);
+        if let Some(&StandIn { blob, bytes, hash, .. }) = meta.stand_ins.of(found) {
+            let holders = meta.stand_in_blobs.holders(blob).iter().cloned();
+            untried.extend(
+                holders.map(|worker| (worker, Readable::StandIn(BasePart { blob, bytes, hash }))),
+            );
+        }
         let failure = "no worker has a proved copy".into();
         Ok(UndeclaredSearch { file, untried, awaited: None, failure, was_interrupted: false })
     }

@@ -78,9 +78,7 @@ fn a_reader_waits_for_a_holder_whose_disk_is_not_mounted() {
     sandbox.ok(&format!("wait 1 {ADA}"));
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "nobody was withdrawn"]
 fn a_person_is_withdrawn_of_whose_file_only_stand_ins_are_left() {
     let sandbox = cluster(&["x", "y", "z"]);
     write_reads(&sandbox, "b.sam", "@RG\tID:g\tSM:Bea\n", &[(2000, "C", "\tRG:Z:g")]);
@@ -90,6 +88,9 @@ fn a_person_is_withdrawn_of_whose_file_only_stand_ins_are_left() {
     until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
     sandbox.shell("rm -r root-2/reads");
     sandbox.ok("data withdraw reads Ann");
+    until("nothing is left of her", || {
+        sandbox.shell("grep -rls SM:Ann cluster/worker-?/ || true").is_empty()
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::files::plain::Plain;
 use crate::lock;
 use crate::worker::Worker;
 use sluice_mapreduce::{ReadAt, Result};
-use sluice_protocol::AdoptedCopy;
+use sluice_protocol::{AdoptedCopy, Readable};
 use std::sync::Mutex;
 use std::time::Instant;
 
@@ -15,18 +15,21 @@ use std::time::Instant;
 pub fn search(
     worker: &Worker,
     name: &str,
-    &AdoptedCopy { ref listed, bytes, hash, .. }: &AdoptedCopy,
+    copy: &Readable,
     beat: &(dyn Fn() + Sync),
 ) -> Result<bool> {
-    let input = match hash {
-        Some(hash) => Input::of_adopted_copy(worker, listed, bytes, hash)?,
-        None => {
+    let input = match *copy {
+        Readable::StandIn(blob) => Input::of_blobs(&worker.store, &[blob]),
+        Readable::Own(AdoptedCopy { ref listed, bytes, hash: Some(hash), .. }) => {
+            Input::of_adopted_copy(worker, listed, bytes, hash)?
+        }
+        Readable::Own(AdoptedCopy { ref listed, bytes, hash: None, .. }) => {
             let host = worker.host.confined_to(&Some(vec![listed.path.clone()]));
             Input { bytes, backing: Backing::Plain(Plain::open(&host, listed, bytes)?) }
         }
     };
     let file = Beating { input, beat, last_beat: Instant::now().into() };
-    let found = worker.registry.has_undeclared(name, &file, bytes);
+    let found = worker.registry.has_undeclared(name, &file, file.input.bytes());
     file.input.check_unchanged().and(found)
 }
 
