@@ -297,6 +297,8 @@ pub enum FromLeader {
     Schedulers(Vec<String>),
     /// To a worker: answer with this number once all of your memos are on a disk.
     StoreMemos(u64),
+    /// A client's request waits, for this reason.
+    Waiting(String),
 }
 
 /// Whom a message concerns. Whoever has a say in some messages could test guesses at others by

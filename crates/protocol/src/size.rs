@@ -193,6 +193,7 @@ impl FromLeader {
                 let why = too_large_to_send("the answer to this request");
                 send(FromLeader::Reply(number, Err(Refusal::too_large(why))))
             }
+            FromLeader::Waiting(_) => send(FromLeader::Waiting(too_large_to_send("the reason"))),
             FromLeader::Delete(blobs) => halves(blobs, FromLeader::Delete),
             FromLeader::AbandonAll(all) => halves(all, FromLeader::AbandonAll),
             FromLeader::DropDamaged(blobs) => halves(blobs, FromLeader::DropDamaged),

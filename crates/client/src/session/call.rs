@@ -305,6 +305,9 @@ async fn ask(
                 observer(Notice::Waiting(format!("waiting for the schedulers: {why}")));
                 *cause = why;
             }
+            (FromLeader::Waiting(why), _) => {
+                observer(Notice::Waiting(format!("waiting, since {why}")))
+            }
             (FromLeader::Goodbye(reason), _) => return Err(io::Error::other(reason)),
             _ => {}
         }

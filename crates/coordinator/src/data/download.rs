@@ -12,6 +12,8 @@ pub(crate) struct Download {
     under_way: usize,
     pub(super) reachability: ClientReachability,
     last_progress: Time,
+    /// The blob that the client knows to be awaited.
+    told_of: Option<BlobId>,
 }
 
 impl Download {
@@ -25,6 +27,7 @@ impl Download {
             under_way: 0,
             reachability: ClientReachability::default(),
             last_progress: cluster.now(),
+            told_of: None,
         })
     }
 
@@ -64,16 +67,27 @@ impl Download {
             return None;
         }
         let Some(blob) = self.wanted.first() else { return Some(Ok(Success::Reply(Reply::Done))) };
-        let timeout = cluster.settings().input_timeout;
-        if cluster.now() - self.last_progress <= timeout {
-            return None;
+        let (waited, timeout) =
+            (cluster.now() - self.last_progress, cluster.settings().input_timeout);
+        if waited > timeout {
+            return Some(Err(Refusal::unavailable(why_stuck(cluster, *blob), timeout)));
+        } else if waited > SESSION_TIMEOUT && self.told_of.replace(*blob) != Some(*blob) {
+            cluster.send(request_id.0, FromLeader::Waiting(why_stuck(cluster, *blob)));
         }
-        let holders = cluster.replicas().holder_names(*blob, cluster.workers());
-        let advice = match holders.is_empty() {
-            true => "if none is down, every copy is lost or damaged".into(),
-            false => format!("start one of {holders:?}"),
-        };
-        let reason = format!("no worker that is up holds blob {blob}; {advice}");
-        Some(Err(Refusal::unavailable(reason, timeout)))
+        None
     }
+}
+
+fn why_stuck(cluster: &Cluster, blob: BlobId) -> String {
+    let holders = cluster.replicas().holder_names(blob, cluster.workers());
+    let advice = match holders.is_empty() {
+        true => "if none is down, every copy is lost or damaged".into(),
+        false => format!("start one of {holders:?}"),
+    };
+    let names = cluster.replicas().datasets_of(&[blob]).unwrap_or_default();
+    let entries = names.iter().filter_map(|name| cluster.meta().datasets.get(&**name));
+    let mut all = sluice_catalog::blocks(entries.flat_map(|entry| &entry.dataset.files));
+    let file =
+        all.find(|(_, block)| block.blob == blob).map(|(file, _)| format!(" of {}", file.name));
+    format!("no worker that is up holds blob {blob}{}; {advice}", file.unwrap_or_default())
 }

@@ -365,3 +365,16 @@ fn after_a_rollback_a_revoked_operator_is_not_served_while_the_workers_are_away(
     sandbox.ok("data ls");
     sandbox.fails("--credential eve.pem data ls", "revoked");
 }
+
+#[test]
+fn a_download_says_which_lost_file_it_waits_for() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    sandbox.shell("echo word >notes && sluice data put text notes && sluice admin backup backup");
+    sandbox.signal("worker", Signal::KILL);
+    sandbox.shell("rm -f cluster/worker-?/blobs/*");
+    wipe_and_restore(&sandbox, "backup");
+    sandbox.shell(
+        "sluice data get text -o got 2>said >&2 & trap \"kill $!\" EXIT
+         timeout 60 sh -c 'until grep -s \"waiting, since .* of notes\" said; do sleep 0.2; done'",
+    );
+}
