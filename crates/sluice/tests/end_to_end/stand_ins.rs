@@ -390,3 +390,15 @@ fn a_newer_backup_brings_back_a_stand_in_whose_file_an_older_one_has_dropped() {
     crate::backup::wipe_and_restore(&sandbox, "newer");
     count(&sandbox, "");
 }
+
+#[test]
+fn a_drain_does_not_wait_for_a_folder_whose_files_were_all_archived() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    if sandbox.path("reads").metadata().unwrap().created().is_err() {
+        return;
+    }
+    sandbox.ok("data adopt reads reads");
+    sandbox.shell("sleep 0.1; rm root-[12]/reads/*");
+    sandbox.ok("admin drain worker-1");
+    until("it is drained", || sandbox.nodes().workers.iter().any(|worker| worker.drained));
+}

@@ -8,7 +8,7 @@
 use crate::lock;
 use sluice_mapreduce::Host;
 use sluice_mapreduce::folder::is_hidden;
-use sluice_protocol::{Failure, Storage};
+use sluice_protocol::{Failure, FileId, PlainFile, Stamp, Storage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -163,6 +163,18 @@ impl Mounts {
             }
             _ => failure,
         }
+    }
+
+    /// Whether the very folder is there in which a file was listed. One that has taken its place is younger than
+    /// that, and nothing has left a bare mount point since.
+    pub fn has_folder_of(&self, host: &Host, listed: &PlainFile) -> bool {
+        let folder = Path::new(&listed.path).with_file_name("");
+        let (Ok(now), listed_ns @ Some(_)) = (folder.metadata(), listed.stamp.changed_ns()) else {
+            return false;
+        };
+        FileId::of(None, &now).born_ns.is_some_and(|born_ns| Some(born_ns) <= listed_ns)
+            && listed_ns < Stamp::of(&now).modified_ns()
+            && self.absent_storage(host, &[&real_path(&folder)], &mounted()).is_none()
     }
 }
 

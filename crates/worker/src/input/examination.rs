@@ -6,8 +6,8 @@ use crate::input::{look, set_aside, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, Question, Sighting,
-    Stamp, ToLeader,
+    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, PlainFile,
+    Question, Sighting, Stamp, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
@@ -77,7 +77,7 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
                 let (mut state, needs_reading) = look::judge(worker, &copy);
                 if state.is_sound() {
                     watch::add(&copy.listed.path);
-                } else if is_deleted(worker, &copy.listed.path, &mut folders_in_use) {
+                } else if is_deleted(worker, &copy.listed, &mut folders_in_use) {
                     state = CopyState::Deleted;
                 }
                 doubted.extend(needs_reading.then_some(copy));
@@ -121,16 +121,20 @@ fn sight(worker: &Worker, host: &Host, path: &str) -> Result<Sighting> {
 }
 
 /// Whether a copy has been deleted. The mounts are looked at only once for each folder.
-fn is_deleted(worker: &Worker, file: &str, folders_in_use: &mut BTreeMap<PathBuf, bool>) -> bool {
-    let path = Path::new(file);
+fn is_deleted(
+    worker: &Worker,
+    listed: &PlainFile,
+    folders_in_use: &mut BTreeMap<PathBuf, bool>,
+) -> bool {
+    let path = Path::new(&listed.path);
     let is_missing = path.symlink_metadata().is_err_and(|why| why.kind() == ErrorKind::NotFound);
     let is_in_use = || {
         open_regular(&worker.host, path).is_err_and(|failure| {
             matches!(
-                worker.mounts.tell_if_deleted(&worker.host, file, failure),
+                worker.mounts.tell_if_deleted(&worker.host, &listed.path, failure),
                 Failure::Deleted(_)
             )
-        })
+        }) || worker.mounts.has_folder_of(&worker.host, listed)
     };
     is_missing && *folders_in_use.entry(path.with_file_name("")).or_insert_with(is_in_use)
 }
