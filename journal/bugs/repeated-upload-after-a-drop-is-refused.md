@@ -12,5 +12,5 @@ An independent attempt to break the fix found `data adopt --lazy` still refused,
 **Cost.** None.
 
 **Left.** The first files are not known of a data set that version 4 [edited before its last snapshot](old-upload-is-not-repeated.md), so its repeat is refused, and changes nothing. So is that of a lazy adoption
-if one of its copies has been touched or is out of reach. `known-issues/lazy-adoption-is-not-repeated-after-a-touch` shows the touch, with an edit and without one, and is expected to fail. No fix was tried.
+that has been edited, if one of its copies is out of reach, or was touched after it had left the data set. Any other touched copy is compared by its hash, which `a_lazy_adoption_is_repeated_after_a_touch_but_not_after_a_write` shows.
 A job's token, as in `run --adopt`, is refused after an edit on purpose.

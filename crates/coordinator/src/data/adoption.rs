@@ -499,6 +499,9 @@ impl Adoption {
     fn check_rehashed(&self, earlier: &Entry) -> Result<(), Refusal> {
         for file in earlier.dataset.files.iter().filter(|it| self.options.only.contains(&it.name)) {
             let Some((hash, found)) = file.hash.zip(self.found.get(&file.name)) else {
+                if !file.unproved.differing.is_empty() {
+                    return Err(earlier.token_conflict());
+                }
                 let reason = format!("{} was touched, and cannot be compared yet", file.name);
                 return Err(Refusal::unavailable(reason, Duration::from_secs(1)));
             };
@@ -544,9 +547,9 @@ impl Adoption {
                 // Nothing was hashed, and a copy may be one that the data set has yet to hear of.
                 return found.iter().all(|(id, found)| {
                     let mut here = copies.iter().filter(|it| it.0 == cluster.workers()[*id].name);
+                    // One whose times have moved is hashed next.
                     here.all(|(_, adopted)| {
-                        (&adopted.path, adopted.stamp.modified_ns(), file.bytes)
-                            == (&found.file.path, found.file.stamp.modified_ns(), found.bytes)
+                        (&adopted.path, file.bytes) == (&found.file.path, found.bytes)
                     })
                 });
             }
@@ -584,8 +587,20 @@ impl Adoption {
     /// Whether the workers found just the files that a data set had before its edits.
     fn has_found_first_files(&self, cluster: &Cluster, earlier: &Entry) -> bool {
         if self.options.is_lazy {
-            let found = self.found.values().flatten().map(|(_, it)| (&it.name, it.bytes, &it.file));
-            return !self.found.is_empty() && stamps(found) == earlier.first_files();
+            let found = || self.found.values().flatten();
+            let present = earlier.files_named(self.found.keys());
+            // A copy that the data set still has is hashed next if it was touched.
+            let as_adopted = found().map(|(id, found)| {
+                let mut copies =
+                    present.get(&found.name).into_iter().flat_map(|file| file.adopted_copies());
+                let adopted = copies.find(|(worker, copy)| {
+                    *worker == cluster.workers()[*id].name && copy.path == found.file.path
+                });
+                (&found.name, found.bytes, adopted.map_or(&found.file, |(_, copy)| copy))
+            });
+            let as_found = found().map(|(_, found)| (&found.name, found.bytes, &found.file));
+            return !self.found.is_empty()
+                && [stamps(as_found), stamps(as_adopted)].contains(&earlier.first_files());
         }
         let found = self.join(cluster, false).unwrap_or_default();
         !found.is_empty()

@@ -279,3 +279,22 @@ fn only_a_folder_that_is_shared_with_the_analyst_is_counted() {
     sandbox.ok(&count);
     assert_eq!(sandbox.parts("out"), b"a\t1\n");
 }
+
+#[test]
+fn a_lazy_adoption_is_repeated_after_a_touch_but_not_after_a_write() {
+    for is_edited in [false, true] {
+        let sandbox = cluster_without(&[]);
+        ["a", "b"].into_iter().for_each(|name| lay(&sandbox, &[1], name, name));
+        let adopt = "data adopt reads reads --lazy --token once";
+        sandbox.ok(adopt);
+        sandbox.ok(COUNT);
+        until("all are hashed", || summary(&sandbox)["unproved_copies"] == 0);
+        if is_edited {
+            sandbox.ok("data drop reads b");
+        }
+        sandbox.shell("touch root-1/reads/a");
+        sandbox.ok(adopt);
+        sandbox.shell("printf c 1<>root-1/reads/a");
+        sandbox.fails(adopt, "this token");
+    }
+}
