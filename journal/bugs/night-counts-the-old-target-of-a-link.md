@@ -10,4 +10,4 @@
 
 **Test.** `a_night_refuses_a_link_that_leads_to_other_content_now`.
 
-**Cost.** A second path in the catalog for each such copy. A link that an earlier release has adopted is not known until it is adopted again. If the adopted folder is itself a link, it stands for the folder that it led to.
+**Cost.** A second path in the catalog for each such copy. [Other links](old-targets-of-links-still-count.md) were covered later.

@@ -1,4 +1,4 @@
-# The old targets of some links still count
+# The old targets of some links still counted
 
 **Found by** an independent review of [the fix for links](night-counts-the-old-target-of-a-link.md).
 
@@ -6,6 +6,13 @@
 
 **Cause.** Without a store, `RewriteCheck::meet_holders` asks only about files that have stand-ins. In the other two cases the catalog has only the path to which the link led.
 
-**Not fixed.** No fix has been tried. For the first case, such a job could also ask about every file that has a second path. The second needs the folder's path as it was given.
+**Fix.** Every job asks about the links of its files before it begins. A copy's link is now the whole path as it was given, so it covers the folder too.
 
-**Test.** The expected failures `ordinary-night-counts-the-old-target-of-a-link` and `night-counts-the-old-target-of-a-linked-folder`. The third case has none.
+Earlier releases recorded no link, but their audit log has each folder that was adopted. A copy that lies in none of those was reached by a link, so its name is looked up in them.
+The job fails if one has other content there, and none has the same.
+
+**Test.** `every_job_notices_a_file_or_a_folder_that_was_pointed_elsewhere` and `so_it_does_if_an_earlier_release_has_not_recorded_the_link`.
+
+**Cost.** A second path in the catalog for each copy below a linked folder, and one look at it for each job. A new target with the old length is hashed once for each start of its worker.
+
+**Left.** An old link is not known if the audit log has dropped its adoption, since nothing else has its path. Only a data set's first 16 folders are searched. To adopt the folder again records its links.

@@ -126,6 +126,23 @@ impl AuditLog {
         latest.is_some_and(|(_, entry)| entry.as_operator)
     }
 
+    /// The folders whose adoption into a data set of this name has been asked for, the earliest first.
+    pub(crate) fn adopted_folders(&self, dataset: &str) -> impl Iterator<Item = &str> {
+        let object = Resource::Dataset(dataset.into()).to_string();
+        let mut folders = BTreeMap::new();
+        for kind in [Action::Write, Action::Edit].map(|action| (action as u8, object.clone(), true))
+        {
+            for (number, entry) in
+                self.pairs.values().filter_map(|pair| pair.0[1].queues.get(&kind)).flatten()
+            {
+                let addition = entry.detail.split("; removal of ").next();
+                let folder = addition.and_then(|addition| addition.strip_prefix("adoption of "));
+                folders.extend(folder.map(|folder| (number, folder)));
+            }
+        }
+        folders.into_values()
+    }
+
     pub fn len(&self) -> u64 {
         self.appended - self.dropped
     }

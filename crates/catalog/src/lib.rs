@@ -25,6 +25,7 @@ mod input_paths;
 mod known_workers;
 mod lazy_adoption;
 pub mod limits;
+pub mod links;
 mod memos;
 pub mod migrations;
 mod missed_copies;

@@ -136,8 +136,10 @@ pub enum Question {
     Undeclared(String, Readable),
     /// Whether other content lies where this copy was. It is read only if it has its old length and has been
     /// touched, and then only once.
-    /// The same is asked of the link by which it was adopted, if any.
-    Rewritten(AdoptedCopy, Option<String>),
+    Rewritten(AdoptedCopy),
+    /// Whether the link by which this copy was adopted now leads to another file, with other content. It is one of these
+    /// paths, of which a relative one lies below a root.
+    Relinked(AdoptedCopy, Vec<String>),
     /// Which batch of a cohort store this blob belongs to, of which the catalog knows nothing.
     Batch(crate::BlobId),
     /// The length and the hash of this blob, of which the catalog knows nothing.
@@ -159,8 +161,10 @@ pub enum Finding {
     Undeclared(bool),
     /// Other content lies there, or the same. If no file does, the question has failed.
     Rewritten(bool),
-    /// An empty file lies there in its place.
-    Emptied,
+    /// A shorter file lies there in its place, which is empty or lacks its end, and so could not be adopted.
+    CutShort,
+    /// The link leads to other content, or does not.
+    Relinked(bool),
     /// The blob is this one of a merged batch, or is something else.
     Batch(Option<Box<crate::LabelledBlob>>),
     /// The blob has this length and hash.

@@ -47,6 +47,7 @@ mod quality;
 mod questions;
 mod reference;
 mod refused_calls;
+mod relinked;
 mod remembered;
 mod requests;
 mod s3;

@@ -325,9 +325,7 @@ fn an_emptied_copy_fails_no_night_while_the_other_holder_is_down() {
     sandbox.ok(&night);
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "a.sam has changed"]
 fn a_copy_that_is_cut_short_fails_no_night_while_another_is_sound() {
     let sandbox = cluster(&["x", "y", "z"]);
     sandbox.ok("data adopt reads reads");
@@ -335,6 +333,8 @@ fn a_copy_that_is_cut_short_fails_no_night_while_another_is_sound() {
     sandbox.ok(&night);
     sandbox.shell("truncate --size -9 root-1/reads/a.sam");
     sandbox.ok(&night);
+    sandbox.shell("sed -i '$d' root-1/reads/a.sam");
+    sandbox.fails(&night, "a.sam has changed");
 }
 
 #[test]

@@ -6,12 +6,12 @@ use crate::input::{look, set_aside, undeclared, unproved, watch};
 use crate::worker::Worker;
 use sluice_mapreduce::{Host, Result, local_disk};
 use sluice_protocol::{
-    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, PlainFile,
-    Question, Sighting, Stamp, ToLeader,
+    AdoptedCopy, ContentHash, CopyState, Examination, Failure, FileId, Finding, Inspection,
+    PlainFile, Question, Sighting, Stamp, ToLeader,
 };
 use sluice_wire::Uplink;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -87,19 +87,13 @@ fn answer_now(worker: &Arc<Worker>, examination: &Examination, uplink: &Uplink) 
             Question::Content(blob) => {
                 set_aside::content_of(&worker.store, blob).map(Finding::Content)
             }
-            Question::Rewritten(copy, link) => {
-                let compare = |path: &str| match std::fs::metadata(path) {
-                    Ok(now) if now.is_file() && now.len() == 0 && copy.bytes > 0 => {
-                        Ok(Finding::Emptied)
-                    }
-                    _ => is_rewritten(worker, &copy, path.as_ref(), &report_if_due)
-                        .map(Finding::Rewritten),
-                };
-                match (link.as_deref().map(compare), compare(&copy.listed.path)) {
-                    (_, own @ Ok(Finding::Rewritten(true))) => own,
-                    (Some(linked @ Ok(Finding::Rewritten(true) | Finding::Emptied)), _) => linked,
-                    (_, own) => own,
-                }
+            Question::Rewritten(copy) if is_cut_short(worker, &copy) => Ok(Finding::CutShort),
+            Question::Rewritten(copy) => {
+                is_rewritten(worker, &copy, copy.listed.path.as_ref(), &report_if_due)
+                    .map(Finding::Rewritten)
+            }
+            Question::Relinked(copy, links) => {
+                Ok(Finding::Relinked(is_relinked(worker, &copy, &links, &report_if_due)))
             }
             Question::Undeclared(name, copy) => {
                 let beat = || uplink.send(ToLeader::Examined(examination.number, Vec::new()));
@@ -137,6 +131,27 @@ fn is_deleted(
         }) || worker.mounts.has_folder_of(&worker.host, listed)
     };
     is_missing && *folders_in_use.entry(path.with_file_name("")).or_insert_with(is_in_use)
+}
+
+fn is_cut_short(worker: &Worker, AdoptedCopy { listed, bytes, .. }: &AdoptedCopy) -> bool {
+    open_regular(&worker.host, listed.path.as_ref()).is_ok_and(|(file, now)| {
+        let lacks_end =
+            || worker.registry.inspect(&listed.path, &file, now.len()) == Inspection::Truncated;
+        now.len() < *bytes && (now.len() == 0 || lacks_end())
+    })
+}
+
+fn is_relinked(worker: &Worker, copy: &AdoptedCopy, links: &[String], beat: &dyn Fn()) -> bool {
+    let roots = &worker.host.roots;
+    let paths = BTreeSet::from_iter(
+        links.iter().flat_map(|link| roots.iter().map(move |root| root.join(link))),
+    );
+    let targets = BTreeSet::from_iter(paths.into_iter().flat_map(std::fs::canonicalize));
+    let mut verdicts =
+        targets.iter().flat_map(|target| is_rewritten(worker, copy, target, beat)).peekable();
+    !targets.contains(Path::new(&copy.listed.path))
+        && verdicts.peek().is_some()
+        && verdicts.all(|differs| differs)
 }
 
 fn is_rewritten(worker: &Worker, copy: &AdoptedCopy, path: &Path, beat: &dyn Fn()) -> Result<bool> {

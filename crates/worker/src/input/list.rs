@@ -21,7 +21,7 @@ use sluice_protocol::{
 };
 use sluice_wire::{PerUser, Uplink};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
@@ -148,7 +148,7 @@ impl Listing {
         loop {
             // A mount may come or go during the walk, which may itself set off an automount.
             let (mounted, top) = (mounts::mounted(), find(host, folder)?);
-            let walked = top.as_ref().map(|top| walk(host, top, options));
+            let walked = top.as_ref().map(|top| walk(host, &top.real, options));
             let walked = walked.transpose()?.unwrap_or_default();
             let files = top.map_or(Ok(Vec::new()), |top| self.input_among(&top, &walked.files));
             let covered = covered_since(host, &walked.folders)
@@ -167,7 +167,11 @@ impl Listing {
     }
 
     /// Describes the input among the files at these paths below `top`.
-    fn input_among(&self, top: &Path, paths: &[PathBuf]) -> Result<Vec<FoundFile>> {
+    fn input_among(
+        &self,
+        Top { real: top, given }: &Top,
+        paths: &[PathBuf],
+    ) -> Result<Vec<FoundFile>> {
         let Listing { options, host, .. } = self;
         let kind = match &options.kind {
             _ if !options.only.is_empty() => FileKind::Any,
@@ -182,7 +186,7 @@ impl Listing {
         for below in paths.iter().filter(is_named) {
             let path = top.join(below);
             if is_input(&kind, Subfolders::Read, top, below, || head(host, &path))? {
-                files.push(describe(host, &path, below)?);
+                files.push(describe(host, &path, given, below)?);
             }
         }
         Ok(files)
@@ -371,13 +375,20 @@ fn has_receipt(folder: &Path) -> std::io::Result<bool> {
     }
 }
 
+/// The folder that is listed.
+struct Top {
+    real: PathBuf,
+    /// The path that its user knows, which may go through links.
+    given: PathBuf,
+}
+
 /// Where `folder` is on this worker. It is absolute, or below the one root that has it. Roots in which
 /// it would not be shared are passed over, unless that is all of them.
-fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
+fn find(host: &Host, folder: &str) -> Result<Option<Top>> {
     if Path::new(folder).components().any(|step| step == Component::ParentDir) {
         return Err(Failure::Fatal(format!("{folder}: name the folder without `..`")));
     }
-    let (mut found, mut refusal, mut is_missing) = (BTreeSet::new(), None, false);
+    let (mut found, mut refusal, mut is_missing) = (BTreeMap::new(), None, false);
     // Joining an absolute path gives that path.
     for path in host.roots.iter().map(|root| root.join(folder)) {
         match host.open_to_list(&path, OFlags::PATH) {
@@ -386,21 +397,21 @@ fn find(host: &Host, folder: &str) -> Result<Option<PathBuf>> {
                     "{folder} is a file; give its folder, and after that its name"
                 )));
             }
-            Ok((real, _)) => _ = found.insert(real),
+            Ok((real, _)) => _ = found.entry(real).or_insert(path),
             // Any other error, such as that of a stale mount, may be hiding files.
             Err(Failure::Input(_)) if host.is_missing(&path) => is_missing = true,
             Err(failure @ Failure::NotShared(_)) => refusal = refusal.or(Some(failure)),
             Err(failure) => return Err(failure),
         }
     }
-    match (found.pop_first(), found.first()) {
-        (Some(one), Some(other)) => Err(Failure::Fatal(format!(
+    match (found.pop_first(), found.first_key_value()) {
+        (Some((one, _)), Some((other, _))) => Err(Failure::Fatal(format!(
             "{folder} could be {} or {}; adopt one by its absolute path, and add the other",
             one.display(),
             other.display()
         ))),
         (None, _) => refusal.filter(|_| !is_missing).map_or(Ok(None), Err),
-        (one, None) => Ok(one),
+        (Some((real, given)), None) => Ok(Some(Top { real, given })),
     }
 }
 
@@ -415,7 +426,7 @@ fn head(host: &Host, path: &Path) -> Result<Vec<u8>> {
     Ok(head)
 }
 
-fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
+fn describe(host: &Host, path: &Path, given_folder: &Path, name: &Path) -> Result<FoundFile> {
     // An attempt to read a socket or a loop of links would pass for a fault of the storage.
     let (real, place) = host.open_to_list(path, OFlags::PATH)?;
     if !File::from(place).metadata().map_err(|error| unreadable(path, error))?.is_file() {
@@ -429,7 +440,8 @@ fn describe(host: &Host, path: &Path, name: &Path) -> Result<FoundFile> {
         })
     };
     let file = PlainFile { path: text(&real)?, ..PlainFile::default() };
-    let link = (real != path).then(|| text(path)).transpose()?;
+    let given = given_folder.join(name);
+    let link = (real != given).then(|| text(&given)).transpose()?;
     Ok(FoundFile {
         name: text(name)?,
         bytes: metadata.len(),

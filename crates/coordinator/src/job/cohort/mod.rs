@@ -27,6 +27,7 @@ mod steps;
 mod upkeep;
 
 pub(super) use night::complete_report;
+pub(super) use rewritten::has_files_to_check;
 pub(super) use steps::suppose;
 pub(super) use upkeep::is_merge_due;
 

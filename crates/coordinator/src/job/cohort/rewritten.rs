@@ -3,15 +3,19 @@
 //! The store has the file's records as they were when it was hashed. Those still count if the file is gone,
 //! since it may be archived. But if it has other content now, its owner would expect that to be counted. So
 //! every holder that is up is [asked](Question::Rewritten), and the night fails if any has found such a file.
-//! An emptied copy is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
+//! Any job, with a store or without, also fails if the link by which a copy was adopted [leads to other content](Question::Relinked).
+//! A copy that is cut short is nobody's correction, so it fails the night only if the file has no sound copy and no stand-in.
 //! A holder that is down, or whose disk does not answer, is not waited for, unless it may have the file of a carved member.
 
 use crate::cluster::Cluster;
 use crate::cluster::examinations::Examined;
 use crate::tuning::{MAX_LOOK_BYTES, MAX_PATIENCE};
+use sluice_catalog::MetaState;
 use sluice_catalog::cohort::StoreId;
+use sluice_catalog::links::Links;
 use sluice_protocol::{
-    AdoptedCopy, Finding, Input, JobId, MemberId, Members, Question, Refusal, Time,
+    AdoptedCopy, DataFile, Finding, Input, JobId, MemberId, Members, PlainFile, Question, Refusal,
+    Time, encoded_size,
 };
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,8 +40,8 @@ pub(super) struct RewriteCheck {
 
 #[derive(Default)]
 struct Holder {
-    /// Each copy, with its file's name and the link by which it was adopted.
-    unasked: Vec<(String, AdoptedCopy, Option<String>)>,
+    /// Each with its file's name.
+    unasked: Vec<(String, Question)>,
     /// The examination that it is at, and the names of the files in it.
     asked: Option<(u64, Vec<String>)>,
 }
@@ -64,14 +68,14 @@ impl RewriteCheck {
                             Finding::Rewritten(true) if stored.is_none() => {
                                 self.rewritten.push((worker, file))
                             }
-                            Finding::Rewritten(true) => {
+                            Finding::Rewritten(true) | Finding::Relinked(true) => {
                                 return Err(refusal(cluster, job, worker, &file));
                             }
                             Finding::Rewritten(false) => {
                                 self.unfound.remove(&file);
                                 self.carved_with_files.extend(self.carved.remove(&file))
                             }
-                            Finding::Emptied if !self.with_unasked_copies.contains(&file) => {
+                            Finding::CutShort if !self.with_unasked_copies.contains(&file) => {
                                 self.rewritten.push((worker, file))
                             }
                             _ => {}
@@ -121,6 +125,11 @@ impl RewriteCheck {
         if new.is_empty() {
             return;
         }
+        for (file, (worker, listed), links) in linked_copies(meta, job) {
+            let Some(worker) = new.get(worker) else { continue };
+            let question = Question::Relinked(as_adopted(file, listed), links);
+            self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), question));
+        }
         let stored = stored.map(|(store, members)| (&meta.stores[&store], members));
         let files = match stored {
             Some((store, members)) => meta.files_of_members(store, Some(job), members),
@@ -151,18 +160,42 @@ impl RewriteCheck {
                 if let Some(holder) = carved.and_then(|_| cluster.workers().find(worker)) {
                     self.awaited.entry(holder).or_insert(cluster.now() + MAX_PATIENCE);
                 }
-                let link = file.link_to(worker);
                 let Some(worker) = new.get(worker) else { continue };
-                let (listed, bytes, hash) = (listed.clone(), file.bytes, file.hash);
-                let copy = AdoptedCopy { listed, bytes, hash, drain: None };
-                self.holders.entry(*worker).or_default().unasked.push((
-                    file.name.clone(),
-                    copy,
-                    link,
-                ));
+                let question = Question::Rewritten(as_adopted(file, listed));
+                self.holders
+                    .entry(*worker)
+                    .or_default()
+                    .unasked
+                    .push((file.name.clone(), question));
             }
         }
     }
+}
+
+/// Whether a job without a store has anything to ask before it begins.
+pub fn has_files_to_check(meta: &MetaState, job: JobId) -> bool {
+    let files = meta.input_of(job, &meta.jobs[&job].spec).unwrap_or_default();
+    files.iter().any(|file| meta.stand_ins.of(file).is_some())
+        || linked_copies(meta, job).next().is_some()
+}
+
+/// The copies of a job's files that were adopted by links, each with the paths of which one is that link.
+fn linked_copies(
+    meta: &MetaState,
+    job: JobId,
+) -> impl Iterator<Item = (&DataFile, &(String, PlainFile), Vec<String>)> {
+    let names = sluice_catalog::dataset_names(&meta.jobs[&job].spec.inputs);
+    names.filter_map(|name| meta.datasets.get(name)).flat_map(move |entry| {
+        let (links, files) = (Links::new(meta, entry), entry.files_for(Some(job)).into_iter());
+        let copies = files.flat_map(|file| file.adopted_copies().map(move |copy| (file, copy)));
+        copies
+            .map(move |(file, copy)| (file, copy, links.to(file, copy)))
+            .filter(|(.., links)| !links.is_empty())
+    })
+}
+
+fn as_adopted(file: &DataFile, listed: &PlainFile) -> AdoptedCopy {
+    AdoptedCopy { listed: listed.clone(), bytes: file.bytes, hash: file.hash, drain: None }
 }
 
 impl Holder {
@@ -170,11 +203,11 @@ impl Holder {
     fn ask(&mut self, cluster: &mut Cluster, worker: NodeId) {
         let (mut names, mut questions, mut size) = (Vec::new(), Vec::new(), 0);
         while size < MAX_LOOK_BYTES
-            && let Some((name, copy, link)) = self.unasked.pop()
+            && let Some((name, question)) = self.unasked.pop()
         {
-            size += copy.listed.path.len() + link.as_ref().map_or(0, String::len) + 64;
+            size += encoded_size(&question) as usize;
             names.push(name);
-            questions.push(Question::Rewritten(copy, link));
+            questions.push(question);
         }
         self.asked = (size > 0).then(|| (cluster.examine(worker, None, questions), names));
     }

@@ -1,0 +1,71 @@
+//! A job fails if a link by which its files were adopted now leads to other content.
+
+use crate::kept::write_reads;
+use crate::sandbox::{Sandbox, VARIANTS};
+
+/// The folders `v1` and `v2` have the same `a.sam`, and differ in `b.sam`.
+fn with_two_versions() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    for (folder, sample, place) in
+        [("v1", "a", 1000), ("v2", "a", 1000), ("v1", "b", 1200), ("v2", "b", 1400)]
+    {
+        let header = format!("@RG\tID:g\tSM:{sample}\n");
+        write_reads(
+            &sandbox,
+            &format!("{folder}/{sample}.sam"),
+            &header,
+            &[(place, "C", "\tRG:Z:g")],
+        );
+    }
+    sandbox
+}
+
+#[track_caller]
+fn all_jobs_notice(sandbox: &Sandbox, relink: &str) {
+    let jobs = ["wordcount", VARIANTS, &format!("{VARIANTS} --deliver changes")];
+    let runs = Vec::from_iter(
+        (1..).zip(jobs).map(|(nth, job)| format!("run {job} --overwrite -o out-{nth} data:reads")),
+    );
+    runs.iter().for_each(|run| _ = sandbox.ok(run));
+    sandbox.shell(relink);
+    runs.iter().for_each(|run| _ = sandbox.fails(run, "b.sam has changed"));
+    sandbox.shell("sluice data add reads --replace --adopt $PWD/reads b.sam");
+    runs.iter().for_each(|run| _ = sandbox.ok(run));
+    sandbox.ok(&format!("run {VARIANTS} --cluster= -o here v2"));
+    assert!(sandbox.vcf("out-2") == sandbox.vcf("here"));
+}
+
+const LINKS: [[&str; 2]; 2] = [
+    ["mkdir reads && ln -s ../v1/{a,b}.sam reads", "ln -sf ../v2/b.sam reads"],
+    ["ln -s v1 reads", "ln -sfn v2 reads"],
+];
+
+#[test]
+fn every_job_notices_a_file_or_a_folder_that_was_pointed_elsewhere() {
+    for [link, relink] in LINKS {
+        let sandbox = with_two_versions();
+        sandbox.shell(&format!("{link} && sluice data adopt reads $PWD/reads"));
+        all_jobs_notice(&sandbox, relink);
+    }
+}
+
+#[test]
+fn so_it_does_if_an_earlier_release_has_not_recorded_the_link() {
+    for [link, relink] in LINKS {
+        let sandbox = with_two_versions();
+        sandbox.shell(&format!(
+            "{link} && sluice data adopt reads $PWD/reads && sluice admin backup backup"
+        ));
+        crate::backup::alter(&sandbox, "backup", |meta| {
+            let dataset =
+                std::sync::Arc::make_mut(&mut meta.datasets.get_mut("reads").unwrap().dataset);
+            dataset
+                .files
+                .iter_mut()
+                .flat_map(|file| file.ids.values_mut())
+                .for_each(|id| id.real_path = None);
+        });
+        crate::backup::wipe_and_restore(&sandbox, "backup");
+        all_jobs_notice(&sandbox, relink);
+    }
+}
