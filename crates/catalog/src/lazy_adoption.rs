@@ -31,6 +31,15 @@ pub struct LazyAdoption {
     /// Set by the first edit of the data set.
     #[serde(with = "since::Field::<7>")]
     pub edited: Option<Edited>,
+    /// Those that have answered, but may have further copies on a disk that is away.
+    #[serde(with = "since::Field::<7>")]
+    pub in_part: BTreeSet<String>,
+}
+
+impl LazyAdoption {
+    pub fn has_heard_all_of(&self, worker: &str) -> bool {
+        self.answered.contains(worker) && !self.in_part.contains(worker)
+    }
 }
 
 /// What an adoption must know in order to go on beside edits.
@@ -75,6 +84,8 @@ pub enum AdoptionStep {
     Read(JobId, Vec<(u32, String)>),
     /// The adoption does without these workers too. Only version 5 wrote this.
     Without((ContentHash, Absent)),
+    /// Takes in listings that may lack files, so that their workers are asked again.
+    ListedInPart(ContentHash, Listings),
 }
 
 /// The name of a data set that is only supposed to exist, and what had that name before.
@@ -149,15 +160,22 @@ impl Entry {
         Some(hash_of(&self.id()))
     }
 
-    fn take_listings(&mut self, listings: &Listings) {
+    fn take_listings(&mut self, listings: &Listings, are_whole: bool) {
         let is_growing = self.is_growing();
         let Some(adoption) = self.adoption.as_mut() else { return };
         let (by_operator, mut found) = (adoption.by_operator, BTreeMap::<_, Vec<_>>::new());
         let adopted = adoption.edited.map_or(usize::MAX, |edited| edited.files);
-        for (worker, files) in listings.iter().filter(|it| adoption.answered.insert(it.0.clone())) {
+        for (worker, files) in listings.iter().filter(|it| !adoption.has_heard_all_of(it.0)) {
             files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
-        let add_copies = |file: &mut DataFile, copies: Vec<(&String, &FoundFile)>| {
+        adoption.in_part.retain(|worker| !are_whole || !listings.contains_key(worker));
+        for worker in listings.keys() {
+            if adoption.answered.insert(worker.clone()) && !are_whole {
+                adoption.in_part.insert(worker.clone());
+            }
+        }
+        let add_copies = |file: &mut DataFile, mut copies: Vec<(&String, &FoundFile)>| {
+            copies.retain(|(worker, _)| !was_listed_by(file, worker));
             for (worker, copy) in copies {
                 file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));
                 match copy.bytes == file.bytes {
@@ -196,6 +214,13 @@ impl Entry {
             *state = end;
         }
     }
+}
+
+/// Whether a worker's copy of a file is known, whatever has been found of it.
+pub fn was_listed_by(file: &DataFile, worker: &String) -> bool {
+    file.adopted_copies().any(|(holder, _)| holder == worker)
+        || file.unproved.differing.contains(worker)
+        || file.unproved.rewritten.iter().any(|(holder, ..)| holder == worker)
 }
 
 /// Compares a copy with the others, now that it is hashed.
@@ -301,7 +326,10 @@ impl MetaState {
                 self.add(self.begun(name, owner, token, adoption))
             }
             AdoptionStep::Listed(dataset, listings) => {
-                self.with_adoption(dataset, |entry| entry.take_listings(listings))
+                self.with_adoption(dataset, |entry| entry.take_listings(listings, true))
+            }
+            AdoptionStep::ListedInPart(dataset, listings) => {
+                self.with_adoption(dataset, |entry| entry.take_listings(listings, false))
             }
             AdoptionStep::Seal(dataset) => {
                 self.with_adoption(dataset, |entry| entry.stop_growing(AdoptionState::Sealed))
@@ -484,7 +512,15 @@ mod tests {
     fn sealed() -> MetaState {
         let (mut meta, state) = (MetaState::default(), AdoptionState::Growing);
         let (folder, options, by_operator, answered, owner, token) = Default::default();
-        let adoption = LazyAdoption { folder, options, by_operator, answered, state, edited: None };
+        let adoption = LazyAdoption {
+            folder,
+            options,
+            by_operator,
+            answered,
+            state,
+            edited: None,
+            in_part: BTreeSet::new(),
+        };
         take(&mut meta, AdoptionStep::Begin { name: "reads".into(), owner, token, adoption });
         let (name, bytes, hash, file) = Default::default();
         let found = FoundFile {

@@ -43,7 +43,7 @@ pub use bases::Provenance;
 pub use edits::DatasetEdit;
 pub use file_index::Totals;
 pub use known_workers::{KnownWorkers, Place, RosterChange, StatedSize};
-pub use lazy_adoption::{AdoptionState, Listings, Supposed};
+pub use lazy_adoption::{AdoptionState, Listings, Supposed, was_listed_by};
 pub use lazy_adoption::{AdoptionStep, LazyAdoption};
 pub use memos::{Doubt, Seen};
 pub use missed_copies::{CopySearch, SearchStep};

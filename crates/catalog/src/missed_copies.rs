@@ -47,12 +47,17 @@ pub enum SearchStep {
     Begin { owner: String, search: CopySearch },
     /// Takes in a worker's answer to the search with this number.
     Answered { search: u64, worker: String, found: Vec<FoundFile> },
+    /// The same for an answer that may lack files, so that the worker is asked again.
+    AnsweredInPart { search: u64, worker: String, found: Vec<FoundFile> },
 }
 
 impl SearchStep {
     /// The copies that it may add.
     pub fn found(&self) -> &[FoundFile] {
-        if let SearchStep::Answered { found, .. } = self { found } else { &[] }
+        match self {
+            SearchStep::Answered { found, .. } | SearchStep::AnsweredInPart { found, .. } => found,
+            SearchStep::Begin { .. } => &[],
+        }
     }
 }
 
@@ -102,13 +107,16 @@ impl MetaState {
                 entry.searches.drain(..entry.searches.len() - staying.count());
                 entry.searches.push(search.clone().into());
             }
-            SearchStep::Answered { search, worker, found } => {
+            SearchStep::Answered { search, worker, found }
+            | SearchStep::AnsweredInPart { search, worker, found } => {
                 let Some(at) = entry.searches.iter().position(|own| own.number == *search) else {
                     return;
                 };
                 let search = entry.searches[at].clone();
                 found.iter().for_each(|copy| entry.add_copy(&search, worker, copy));
-                Arc::make_mut(&mut entry.searches[at]).workers.remove(worker);
+                if matches!(step, SearchStep::Answered { .. }) {
+                    Arc::make_mut(&mut entry.searches[at]).workers.remove(worker);
+                }
             }
         }
         // A worker that has been forgotten will not answer.

@@ -278,6 +278,7 @@ impl Migrate for LazyAdoption {
             by_operator: self.by_operator,
             answered: self.answered,
             edited: None,
+            in_part: Default::default(),
             state: self.state,
         }
     }

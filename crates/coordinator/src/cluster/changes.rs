@@ -197,7 +197,9 @@ impl Cluster {
             change
         {
             self.adopted.look_soon();
-            if self.is_any_worker_missing() || matches!(change, Change::Search(..)) {
+            if self.is_any_worker_missing()
+                || matches!(change, Change::Search(..) | Change::Adoption(_))
+            {
                 self.stand_ins.wake();
             }
         }

@@ -190,6 +190,7 @@ impl Cluster {
     fn seeks_copies(&self, entry: &Entry) -> bool {
         let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
         awaited.any(|name| self.meta.workers.contains(name))
+            || entry.adoption.is_some() && !entry.is_growing()
     }
 
     /// The stand-ins of which anything is known, be they in use or not.

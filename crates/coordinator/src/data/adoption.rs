@@ -456,7 +456,15 @@ impl Adoption {
         roll_call::check(cluster, &options)?;
         let (answered, state) = (BTreeSet::new(), AdoptionState::Growing);
         let by_operator = cluster.caller(request_id).is_operator;
-        let adoption = LazyAdoption { folder, options, by_operator, answered, state, edited: None };
+        let adoption = LazyAdoption {
+            folder,
+            options,
+            by_operator,
+            answered,
+            state,
+            edited: None,
+            in_part: BTreeSet::new(),
+        };
         let Target { name, owner, token, .. } = &self.dataset;
         let (name, owner, token) = (name.clone(), owner.clone(), token.clone());
         Ok(Change::Adoption(AdoptionStep::Begin { name, owner, token, adoption }.into()))

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::tuning::*;
 use sluice_catalog::access::Caller;
 use sluice_catalog::limits::shorten;
-use sluice_catalog::{AdoptionStep, Change, Entry, LazyAdoption, Listings};
+use sluice_catalog::{AdoptionStep, Change, Entry, LazyAdoption, Listings, was_listed_by};
 use sluice_protocol::*;
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +39,7 @@ struct Search {
     ask_again_at: Option<Time>,
     /// Answers that wait to be proposed together, and when that may next be.
     listings: Listings,
+    partial_listings: Listings,
     propose_at: Time,
     /// When it began, or last had an answer.
     last_news: Time,
@@ -113,17 +114,28 @@ impl LazyAdoptions {
         }
         let worker = cluster.workers()[id].name.clone();
         let is_growing = entry.is_growing();
-        // It is waited for like one that is down, since a mount may come late. Of named files none can
-        // be missed, so any that it has are taken.
+        // It is waited for like one that is down, since a mount may come late. Where no file can be missed,
+        // any copies that it has are taken meanwhile.
         if search.unmounted.remove(&id)
-            && is_growing
-            && listing
-                .as_ref()
-                .is_ok_and(|files| adoption.options.only.is_empty() || files.is_empty())
+            && let Ok(mut files) = listing
         {
+            let known = entry.files_named(files.iter().map(|file| &file.name)).into_values();
+            let known = BTreeSet::from_iter(
+                known.filter(|file| was_listed_by(file, &worker)).map(|file| file.name.clone()),
+            );
+            files.retain(|file| !known.contains(&file.name));
+            let may_miss_files =
+                is_growing && (adoption.options.only.is_empty() || files.is_empty());
+            if !may_miss_files && (!files.is_empty() || !adoption.answered.contains(&worker)) {
+                search.partial_listings.insert(worker, files);
+            }
+            // Once nobody waits, the pauses grow with the time that the disk has been away.
+            let away = if is_growing { Duration::ZERO } else { cluster.now() - search.last_news };
             search.asked.remove(&id);
-            search.ask_again_at.get_or_insert(cluster.now() + LIST_AGAIN_AFTER);
-            return;
+            search
+                .ask_again_at
+                .get_or_insert(cluster.now() + (away / 4).clamp(LIST_AGAIN_AFTER, LOOK_EVERY));
+            return self.advance(cluster);
         }
         match listing {
             Err(error) if is_growing => {
@@ -156,9 +168,13 @@ impl LazyAdoptions {
                 self.follow(cluster, name);
                 self.ask(cluster, Vec::from_iter(cluster.workers().ids()));
             }
-            AdoptionStep::Listed(dataset, listings) => {
+            AdoptionStep::Listed(dataset, listings)
+            | AdoptionStep::ListedInPart(dataset, listings) => {
                 for search in self.open.values_mut().filter(|it| it.dataset == *dataset) {
-                    (search.last_news, search.judge_at) = (cluster.now(), cluster.now());
+                    search.judge_at = cluster.now();
+                    if matches!(step, AdoptionStep::Listed(..)) {
+                        search.last_news = cluster.now();
+                    }
                 }
                 order_hashing(cluster, &listings.keys().cloned().collect());
                 log_differences(cluster, |file, worker| {
@@ -204,7 +220,7 @@ impl Search {
             let worker = &cluster.workers()[*id];
             worker.up
                 && !self.asked.contains_key(id)
-                && !adoption.answered.contains(&worker.name)
+                && !adoption.has_heard_all_of(&worker.name)
                 && !adoption.options.roll_call.excused().contains(&worker.name)
         };
         let workers = Vec::from_iter(workers.into_iter().filter(is_due));
@@ -229,18 +245,20 @@ impl Search {
         // A listing that is on its way into the log may be the one that was missing.
         let open = open_adoption(cluster, name).filter(|_| !is_proposing(cluster));
         let (Some((entry, adoption)), now) = (open, cluster.now()) else { return };
-        if self.listings.is_empty() && now >= self.judge_at {
+        let are_whole = !self.listings.is_empty();
+        let waiting = if are_whole { &mut self.listings } else { &mut self.partial_listings };
+        if waiting.is_empty() && now >= self.judge_at {
             self.judge_at = now + JUDGE_ADOPTION_EVERY.max(pause(cluster));
             let step = self.next_step(cluster, entry, adoption);
             step.into_iter().for_each(|step| propose(cluster, step));
-        } else if !self.listings.is_empty() && now >= self.propose_at {
+        } else if !waiting.is_empty() && now >= self.propose_at {
             self.propose_at = now + pause(cluster);
             let mut files = 0;
             let fits = |_: &String, found: &mut Vec<FoundFile>| {
                 files += found.len();
                 files - found.len() < FILES_PER_LISTED_STEP
             };
-            let listings = Listings::from_iter(self.listings.extract_if(.., fits));
+            let listings = Listings::from_iter(waiting.extract_if(.., fits));
             let (caller, is_growing) = (owner(entry, adoption), entry.is_growing());
             if entry.dataset.files.is_empty() && listings.values().any(|it| !it.is_empty()) {
                 cluster.audit_listing(&caller, &adoption.folder.clone(), true);
@@ -252,7 +270,8 @@ impl Search {
             {
                 return propose(cluster, failure(self.dataset, refusal.reason));
             }
-            propose(cluster, AdoptionStep::Listed(self.dataset, listings));
+            let step = if are_whole { AdoptionStep::Listed } else { AdoptionStep::ListedInPart };
+            propose(cluster, step(self.dataset, listings));
         }
     }
 
@@ -274,7 +293,9 @@ impl Search {
             };
             let is_over =
                 all_have_answered || is_overdue && cluster.meta().workers.iter().all(is_done);
-            return is_over.then_some(AdoptionStep::Close(dataset));
+            let lacks_a_disk = options.roll_call != RollCall::AnyOne
+                && adoption.in_part.iter().any(|name| cluster.meta().workers.contains(name));
+            return (is_over && !lacks_a_disk).then_some(AdoptionStep::Close(dataset));
         }
         let has_files = !entry.dataset.files.is_empty();
         Some(match missing_files(entry, adoption) {

@@ -18,8 +18,8 @@ const MAX_REPEATS: u32 = 9;
 pub(crate) struct CopySearches {
     /// The question that each worker has yet to answer.
     asked: BTreeMap<NodeId, Question>,
-    /// How often a worker's answer to a search has been in doubt, and when to ask it again.
-    doubts: BTreeMap<(NodeId, u64), (u32, Time)>,
+    /// How often a worker's answer to a search has been in doubt in one session, and when to ask it again.
+    doubts: BTreeMap<(NodeId, Option<Time>, u64), (u32, Time)>,
 }
 
 struct Question {
@@ -45,7 +45,7 @@ impl CopySearches {
             for search in &entry.searches {
                 open.insert(search.number);
                 for id in search.workers.iter().filter_map(|name| workers.find(name)) {
-                    let doubt = self.doubts.get(&(id, search.number));
+                    let doubt = self.doubts.get(&(id, workers[id].since, search.number));
                     let is_free = workers[id].up && !self.asked.contains_key(&id);
                     if is_free && doubt.is_none_or(|(_, ask_at)| *ask_at <= cluster.now()) {
                         due.entry(id).or_insert_with(|| (dataset.clone(), search.clone()));
@@ -53,7 +53,9 @@ impl CopySearches {
                 }
             }
         }
-        self.doubts.retain(|(_, search), _| open.contains(search));
+        self.doubts.retain(|(id, session, search), _| {
+            workers[*id].since == *session && open.contains(search)
+        });
         for (id, (dataset, search)) in due {
             let number = cluster.fresh_id();
             let (entry, worker) = (&cluster.meta().datasets[&dataset], &cluster.workers()[id]);
@@ -94,16 +96,22 @@ impl CopySearches {
         listing: &Result<Vec<FoundFile>, String>,
     ) {
         let question = self.awaits(id, number).then(|| self.asked.remove(&id)).flatten();
-        let Some(Question { dataset, search, is_unmounted, .. }) = question else { return };
-        let found = listing.clone().unwrap_or_default();
-        let repeats = self.doubts.remove(&(id, search)).map_or(0, |(repeats, _)| repeats);
-        if found.is_empty() && (is_unmounted || listing.is_err() && repeats < MAX_REPEATS) {
-            let ask_at = cluster.now() + LIST_AGAIN_AFTER * (1 << repeats);
-            self.doubts.insert((id, search), (MAX_REPEATS.min(repeats + 1), ask_at));
+        let Some(Question { session, dataset, search, is_unmounted, .. }) = question else {
             return;
-        }
-        let step =
-            SearchStep::Answered { search, worker: cluster.workers()[id].name.clone(), found };
+        };
+        let found = listing.clone().unwrap_or_default();
+        let repeats = self.doubts.remove(&(id, session, search)).map_or(0, |(repeats, _)| repeats);
+        let worker = cluster.workers()[id].name.clone();
+        let step = if is_unmounted || listing.is_err() && repeats < MAX_REPEATS {
+            let ask_at = cluster.now() + LIST_AGAIN_AFTER * (1 << repeats);
+            self.doubts.insert((id, session, search), (MAX_REPEATS.min(repeats + 1), ask_at));
+            if found.is_empty() {
+                return;
+            }
+            SearchStep::AnsweredInPart { search, worker, found }
+        } else {
+            SearchStep::Answered { search, worker, found }
+        };
         cluster.propose(Change::Search(dataset, step.into()), None);
     }
 }

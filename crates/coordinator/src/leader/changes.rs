@@ -30,7 +30,8 @@ impl Leader {
             Change::Edit(edit) => self.end_uploads_of(&edit.added, verdict),
             Change::Adoption(step) => {
                 // A folder may have been listed just before it was unshared.
-                self.must_review_rights |= matches!(**step, AdoptionStep::Listed(..));
+                self.must_review_rights |=
+                    matches!(**step, AdoptionStep::Listed(..) | AdoptionStep::ListedInPart(..));
                 self.adoptions.applied(&mut self.cluster, step)
             }
             Change::End { .. } => self.adoptions.job_ended(&mut self.cluster),

@@ -402,3 +402,35 @@ fn a_drain_does_not_wait_for_a_folder_whose_files_were_all_archived() {
     sandbox.ok("admin drain worker-1");
     until("it is drained", || sandbox.nodes().workers.iter().any(|worker| worker.drained));
 }
+
+#[test]
+fn a_lazy_adoption_beside_an_absent_disk_makes_a_stand_in_and_then_finds_the_copy() {
+    let sandbox = cluster(&["x", "y", "z"]);
+    (2..=3).for_each(|worker| sandbox.write(&format!("root-{worker}/reads/notes"), "notes"));
+    sandbox.shell("mv root-1 away");
+    sandbox.ok("data adopt reads reads a.sam notes --lazy");
+    until("it has a stand-in", || !in_use(&sandbox).is_empty());
+    sandbox.shell("mv away root-1");
+    until("its copy counts", || copies_and_stand_ins(&sandbox) == [2, 0]);
+}
+
+#[test]
+fn a_worker_that_lacks_one_of_its_disks_is_asked_again_for_the_files_on_that() {
+    for lazily in ["", "--lazy"] {
+        let sandbox = cluster(&["x", "y"]);
+        sandbox.write("root-2/reads/second/notes", "notes");
+        sandbox.shell("mkdir root-1/reads/second; sed -i \"s|^root = .|&'$PWD/root-1/reads/second', |\" cluster/worker-1.toml");
+        sandbox.signal("worker-1", Signal::KILL);
+        until("it has left", || sandbox.workers_up() == 1);
+        sandbox.ok(&format!("data adopt reads reads a.sam second/notes {lazily}"));
+        sandbox.restart();
+        let has_copy = |name: &str| {
+            sandbox.ok("admin backup backup");
+            let backup = std::fs::read(sandbox.path("backup")).unwrap();
+            String::from_utf8_lossy(&backup).contains(&format!("root-1/reads/{name}"))
+        };
+        until("the copy on its first disk is known", || has_copy("a.sam"));
+        sandbox.shell("cp root-2/reads/second/notes . && mv notes root-1/reads/second");
+        until("so is the other", || has_copy("second/notes"));
+    }
+}
