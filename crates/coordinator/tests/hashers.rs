@@ -1,4 +1,4 @@
-//! How an adoption from shared storage shares out its hashing, as a scenario told to a whole leader.
+//! How an adoption does without some of its workers, in scenarios told to a whole leader.
 
 mod rig;
 
@@ -16,6 +16,19 @@ const WORKERS: [SessionId; 3] = [SessionId(1), SessionId(2), SessionId(3)];
 
 #[test]
 fn an_adoption_from_shared_storage_outlives_one_of_its_hashers() {
+    adopt_without_the_first_hasher(
+        AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() },
+        false,
+    );
+}
+
+#[test]
+fn an_adoption_by_name_goes_on_without_a_worker_whose_disk_hangs() {
+    let only = std::collections::BTreeSet::from(["words".to_owned()]).into();
+    adopt_without_the_first_hasher(AdoptOptions { only, ..AdoptOptions::default() }, true);
+}
+
+fn adopt_without_the_first_hasher(options: AdoptOptions, stays_up: bool) {
     let (mut leader, hash) = (rig::leader(Default::default()), ContentHash::of(b"words"));
     let mut events = VecDeque::from(WORKERS.map(|session| {
         let name = format!("w{}", session.0);
@@ -23,10 +36,13 @@ fn an_adoption_from_shared_storage_outlives_one_of_its_hashers() {
     }));
     events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
     let (mut lost, mut replies) = (None, Vec::new());
-    for second in 0..20 {
+    for second in 0..60 {
         let now = Time(0) + Duration::from_secs(second);
         let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
-        let alive = WORKERS.into_iter().chain([OPERATOR]).filter(|session| Some(*session) != lost);
+        let alive = WORKERS
+            .into_iter()
+            .chain([OPERATOR])
+            .filter(|session| stays_up || Some(*session) != lost);
         events.extend(alive.map(|session| Event::Received(session, heartbeat())));
         events.push_back(Event::Tick);
         let request = match second {
@@ -34,10 +50,10 @@ fn an_adoption_from_shared_storage_outlives_one_of_its_hashers() {
                 name: "text".into(),
                 token: "once".into(),
                 folder: "/shared".into(),
-                options: AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() },
+                options: options.clone(),
                 edit: None,
             }),
-            19 => Some(Request::Dataset("text".into())),
+            59 => Some(Request::Dataset("text".into())),
             _ => None,
         };
         events.extend(
@@ -50,7 +66,7 @@ fn an_adoption_from_shared_storage_outlives_one_of_its_hashers() {
                         if !options.is_lazy && lost.is_none() =>
                     {
                         lost = Some(worker);
-                        events.push_back(Event::Closed(worker));
+                        events.extend((!stays_up).then_some(Event::Closed(worker)));
                     }
                     Command::Send(worker, FromLeader::List(number, _, options, ..)) => {
                         let found =

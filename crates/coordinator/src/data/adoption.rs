@@ -60,6 +60,8 @@ pub(crate) struct Adoption {
     /// How far each worker has come, and when the client was last told.
     progress: BTreeMap<NodeId, HashProgress>,
     reported: Time,
+    /// When each worker that has yet to answer was asked, or last got on.
+    moved: BTreeMap<NodeId, Time>,
 }
 
 impl Adoption {
@@ -81,6 +83,7 @@ impl Adoption {
             proving: None,
             progress: BTreeMap::new(),
             reported: Time(0),
+            moved: BTreeMap::new(),
         }
     }
 
@@ -146,10 +149,36 @@ impl Adoption {
     /// Returns whether it waits for that listing.
     pub fn hashed(&mut self, worker: NodeId, number: u64, progress: HashProgress) -> bool {
         let is_awaited = self.number == Some(number) && self.awaited.contains_key(&worker);
-        if is_awaited {
-            self.progress.insert(worker, progress);
+        if is_awaited && self.progress.insert(worker, progress) != Some(progress) {
+            self.moved.remove(&worker);
         }
         is_awaited
+    }
+
+    /// Goes on without a worker whose disk hangs, once others have all the named files. Otherwise the client is told of it.
+    fn notice_stuck_workers(&mut self, cluster: &mut Cluster, client: NodeId) {
+        self.moved.retain(|worker, _| self.awaited.contains_key(worker));
+        for worker in Vec::from_iter(self.awaited.keys().copied()) {
+            let (now, only) = (cluster.now(), &self.options.only);
+            if now - *self.moved.entry(worker).or_insert(now) < HASHING_IS_STUCK_AFTER {
+                continue;
+            }
+            self.moved.insert(worker, now);
+            let name = cluster.workers()[worker].name.clone();
+            if !only.is_empty()
+                && only.iter().all(|file| self.found.contains_key(file))
+                && !self.hashing.as_ref().is_some_and(|hashing| hashing.has_ordered(worker))
+            {
+                self.awaited.remove(&worker);
+                self.unmounted.insert(name, "its disk does not answer".into());
+            } else {
+                let why = format!(
+                    "{name} is slow to list {}; if its disk hangs, give --without {name}",
+                    self.folder
+                );
+                cluster.send(client, FromLeader::Waiting(why));
+            }
+        }
     }
 
     fn report_progress(&mut self, cluster: &mut Cluster, RequestId(client, number): RequestId) {
@@ -171,6 +200,7 @@ impl Adoption {
         request_id: RequestId,
     ) -> Option<OperationResult> {
         self.report_progress(cluster, request_id);
+        self.notice_stuck_workers(cluster, request_id.0);
         let earlier = match self.dataset.edit {
             None => cluster.meta().added_by(&self.dataset.name, &self.dataset.token),
             Some(_) => self.dataset.edited_before(cluster, request_id),
