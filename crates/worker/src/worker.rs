@@ -38,6 +38,7 @@ type RunTask = fn(
 ) -> Result<(Product<Store>, Option<Draft>), Failure>;
 
 pub struct Worker {
+    pub selections: crate::disk::selections::HeldSelections,
     pub store: Store,
     pub kept: KeptFolder,
     pub registry: Registry,
@@ -84,6 +85,7 @@ impl Worker {
     ) -> Worker {
         Worker {
             mounts: Mounts::default(),
+            selections: Default::default(),
             hashes: FileHashes::new(HashFolder::open(&store)),
             machine: FileId::machine(&config.machine()),
             store,
@@ -198,6 +200,7 @@ impl Worker {
                 Effect::Stop(key) => self.pool.stop(key),
                 Effect::Drop(garbage) => _ = self.runtime.spawn_blocking(move || drop(garbage)),
                 Effect::DeleteBlobs(blobs) => {
+                    blobs.iter().for_each(|(blob, _)| self.selections.forget(*blob));
                     self.runtime.spawn_blocking(self.store.delete(blobs));
                 }
                 Effect::TrashBlobs(blobs) => {

@@ -18,6 +18,7 @@ mod faults;
 mod first_night;
 mod first_year;
 mod formats;
+mod full_holders;
 mod full_schedulers;
 mod gone_for_good;
 mod greed;

@@ -9,6 +9,7 @@ pub(crate) mod own_files;
 pub(crate) mod read_watch;
 pub(crate) mod remembered;
 pub(crate) mod remote_ranges;
+pub(crate) mod selections;
 
 use crate::disk::context::JobContext;
 use crate::state::Disk;

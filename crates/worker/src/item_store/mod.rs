@@ -42,6 +42,9 @@ impl ItemStore for WorkerItemStore {
                     path: found.path,
                 }))
             }
+            Item::Blob { blob, .. } if let Some(bytes) = worker.selections.send(blob) => {
+                Ok(Box::new(SelectionOut(std::io::Cursor::new(bytes))))
+            }
             Item::Blob { blob, bytes, hash } => match Blob::open(&worker.store, blob, hash)? {
                 blob if blob.bytes() == bytes => Ok(Box::new(BlobOut { blob, offset: 0 })),
                 other => Err(Failure::Disk(format!(
@@ -172,6 +175,14 @@ impl Incoming for SegmentIn {
             }
         });
         Ok(())
+    }
+}
+
+struct SelectionOut(std::io::Cursor<Arc<[u8]>>);
+
+impl Outgoing for SelectionOut {
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.0.read_exact(buffer).map_err(|error| Failure::Retryable(error.to_string()))
     }
 }
 

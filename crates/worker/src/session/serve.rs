@@ -230,6 +230,7 @@ impl Node {
             self.exchange.detach();
             self.listings.stop_all();
             self.exports.stop_all();
+            self.worker.selections.forget_all();
             self.worker.detach();
             if error.to_string() != last_error {
                 last_error = error.to_string();
