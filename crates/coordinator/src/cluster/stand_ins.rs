@@ -190,7 +190,11 @@ impl Cluster {
     fn seeks_copies(&self, entry: &Entry) -> bool {
         let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
         awaited.any(|name| self.meta.workers.contains(name))
-            || entry.adoption.is_some() && !entry.is_growing()
+            || entry
+                .adoption
+                .iter()
+                .flat_map(|adoption| &adoption.in_part)
+                .any(|name| self.meta.workers.contains(name))
     }
 
     /// The stand-ins of which anything is known, be they in use or not.
