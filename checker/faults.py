@@ -67,6 +67,13 @@ def roll_back(lab, random, node):
     lab.fault("restart", node)
 
 
+def drain(lab: Lab, random: Random, worker: str) -> None:
+    """Makes the worker's ranges move."""
+    lab.insist("admin", "drain", worker)
+    time.sleep(random.uniform(1, 6))
+    lab.insist("admin", "undrain", worker)
+
+
 def flip_bit(lab, random, node):
     lab.fault("corrupt", node, "--under", "blobs", "--seed", str(random.randrange(1000)))
 

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from . import capture
 from .record import AUDIT, Answer, Call, Disks, Doubt, Edit, Fault, Intrusion, Lasting, Memory, Meter
-from .record import Absence, Expiry, Outage, Panic, Record, Refusal, Replacement, Spared, Version
+from .record import Absence, Expiry, Outage, Panic, Record, Refusal, Replacement, Restoration, Spared, Version
 
 PROMISES = []
 ENDS = ("committed", "failed", "cancelled")
@@ -128,6 +128,8 @@ def p2_an_overwrite_is_whole_and_keeps_what_it_replaces(record):
 def p2_an_end_is_final(record):
     ends = {}
     for call, job in sightings(record):
+        if job["job"] in ends and is_undone(record, ends[job["job"]][0].end, call):
+            del ends[job["job"]]
         if job["job"] in ends:
             earlier, state = ends[job["job"]]
             if job["state"] != state and (job["state"] in ENDS or call.start > earlier.end):
@@ -145,7 +147,7 @@ def p2_no_job_is_forgotten(record):
     for call in answered(record.calls("jobs")):
         listed = {job["job"] for job in call.get("jobs")}
         for job, time in accepted.items():
-            if time < call.start and job not in listed:
+            if time < call.start and job not in listed and not is_undone(record, time, call):
                 yield f"job {job}, accepted at {time:.1f} s, was later not listed"
 
 
@@ -500,6 +502,11 @@ def sightings(record):
     for call in sorted(record.all(Call), key=lambda call: call.end):
         for job in call.get("jobs", [call.reply] if call.get("state") else []):
             yield call, job
+
+
+def is_undone(record, time, call):
+    """Whether a backup from before this time was restored between it and the call."""
+    return any(one.backup < time < one.time < call.start for one in record.restorations)
 
 
 def answered(calls):

@@ -185,6 +185,30 @@ class Expiry:
 
     outputs: list[str]
     trashed: list[str]
+    # When they had gone, and the age that `keep-outputs` was given.
+    time: float = 0
+    age_s: float = 0
+
+
+@dataclass
+class Restoration:
+    """A backup that was begun at `backup` was restored at `time`. It had these committed jobs, outputs and cohorts' files."""
+
+    backup: float
+    time: float
+    jobs: list[int]
+    outputs: list[str]
+    files: dict[str, list[str]]
+
+
+@dataclass
+class Recovery:
+    """A wait for what the cluster must do by itself, and what was still lacking if the wait was given up."""
+
+    cause: str
+    start: float
+    end: float
+    lacks: list[str]
 
 
 @dataclass
@@ -351,6 +375,10 @@ class Record:
     @cached_property
     def links(self) -> Links:
         return (self.all(Links) or [Links()])[-1]
+
+    @cached_property
+    def restorations(self) -> list[Restoration]:
+        return self.all(Restoration)
 
     def transfers(self):
         return capture.transfers(self.packets, self.setup.port_bytes_per_s, self.links.bytes_per_s)

@@ -8,7 +8,7 @@ from pathlib import Path
 from .. import hardware
 from ..judge import recount
 from ..record import Record
-from . import judge, recorder, truth
+from . import judge, recorder, truth, years
 
 
 def main() -> int:
@@ -25,8 +25,12 @@ def main() -> int:
     add("--port-kbit", type=int, default=8000, help="each port's rate, in kbit/s")
     add("--read-rates", help="of the workers' disks in turn, such as 200kB/s,1GB/s")
     add("--mornings", action="store_true", help="also look-ups, withdrawals, and files on the workers' own disks")
+    add("--years", nargs="*", choices=list(years.CHAPTERS), help="the mornings, and then these chapters, or all")
     hardware.add_arguments(parser)
     options = parser.parse_args()
+    options.years = list(years.CHAPTERS) if options.years == [] else options.years or []
+    if options.years:
+        options.mornings, options.disks = True, max(options.disks, 2)
     options.folder, options.programs = options.folder.resolve(), options.programs.resolve()
     if not options.folder.exists():
         recorder.record(options)

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
@@ -19,6 +20,8 @@ GUEST = "guest"
 SAMPLE_NAME = re.compile(rb"donor-\d+-z")
 MAX_FILES = 20
 
+Step = Callable[[Random], None]
+
 
 class Cohort:
     def __init__(self, lab: Lab, number: int, genome: dict[str, str], lanes: dict[str, list[cohort.Read]]) -> None:
@@ -30,8 +33,12 @@ class Cohort:
         self.ever_had: set[str] = set()
         self.withdrawn: set[str] = set()
         self.has_had_sheet = False
+        # The names that a sheet has given to the reads of others.
+        self.lent: set[str] = set()
         self.nights: list[Night] = []
         self.removed: set[int] = set()
+        # The pruner spares these.
+        self.pinned: set[int] = set()
         self.shared: set[int] = set()
         self.open_to_the_guest: set[int] = set()
 
@@ -68,20 +75,23 @@ class Cohort:
         losses = [({}, hers), ({}, [file])] * (len(self.files) > len(hers) + 3)
         self.change(random, *random.choice(growth * (len(self.files) < MAX_FILES) + losses))
 
-    def change(self, random: Random, new: dict[str, list[str]], gone: list[str]) -> None:
+    def change(self, random: Random, new: dict[str, list[str]], gone: list[str], source: Callable | None = None) -> None:
         """Adds files of these samples, with lanes that the cohort lacks, and drops others."""
-        lab, folder = self.lab, self.lab.folder / "input" / self.lab.unique("run")
-        folder.mkdir()
         unused = sorted(self.lanes.keys() - {lane for lanes in self.files.values() for lane in lanes.values()})
         random.shuffle(unused)
         added = {file: {sample: unused.pop() for sample in samples} for file, samples in new.items()}
+        self.put(random, added, gone, source)
+
+    def put(self, random: Random, added: dict[str, dict[str, str]], gone: list[str], source: Callable | None = None) -> None:
+        lab, folder = self.lab, self.lab.folder / "input" / self.lab.unique("run")
+        folder.mkdir()
         for file, lanes in added.items():
             self.write(folder / file, lanes)
         if not self.files:
             words = ["put", self.name, *(folder / file for file in added)]
         elif added:
-            source = self.source(random, folder, added)
-            words = ["add", self.name, "--replace", *(f"--remove={file}" for file in gone), *source]
+            files = (source or self.source)(random, folder, added)
+            words = ["add", self.name, "--replace", *(f"--remove={file}" for file in gone), *files]
         else:
             words = ["drop", self.name, *gone]
         start = lab.now()
@@ -126,12 +136,16 @@ class Cohort:
                 self.run_and_be_killed(random, night, flags)
             self.answer(night)
 
-    def plain_night(self, tells_changes: bool) -> Night:
-        night = Night(self.name, self.owner, "usual", {}, tells_changes, None, self.lab.now())
+    def plain_night(self, tells_changes: bool, sheet: dict[str, str] | None = None) -> Night:
+        night = Night(self.name, self.owner, "usual", sheet or {}, tells_changes, None, self.lab.now())
         with self.lab.acting_as(self.owner):
             self.run(night, [])
             self.answer(night)
         return night
+
+    def recount(self) -> None:
+        with self.lab.acting_as(self.owner):
+            self.run(Night(self.name, self.owner, "usual", {}, False, None, self.lab.now()), ["--reuse=none"])
 
     def answer(self, night: Night) -> None:
         """Repeats a night that has asked what to count from: first from the job that it names, and then from none."""
@@ -196,7 +210,7 @@ class Cohort:
         self.lab.insist("data", "rm", f"job-{job}")
 
     def prune(self, random: Random) -> None:
-        while len(kept := self.kept()) > 6:
+        while len(kept := [night for night in self.kept() if night.job not in self.pinned]) > 6:
             self.remove(random.choice(kept[:4] + kept).job)
 
     def browse(self, random: Random) -> None:
@@ -238,6 +252,21 @@ class Cohort:
             for words in forbidden:
                 call = lab.run(*words)
                 lab.note(Intrusion(str(call), call.status))
+
+
+def datasets(lab: Lab) -> list[dict]:
+    return lab.insist("data", "ls").get("datasets", [])
+
+
+def pending_erasures(lab: Lab, keys: list[str]) -> list[str]:
+    stores = [store for dataset in datasets(lab) for store in dataset["stores"]]
+    return [f"store {store['id']} has {key}: {store[key]}" for store in stores for key in keys if store[key]]
+
+
+def read_all(lab: Lab, cohorts: list[Cohort], among: set[int] | None = None) -> None:
+    jobs = [night.job for one in cohorts for night in one.kept() if among is None or night.job in among]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda job: fetch(lab, job, []), jobs))
 
 
 def random_route(random: Random) -> list[str]:

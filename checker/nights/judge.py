@@ -1,14 +1,15 @@
 """The promises about nights. Each is a function of the record and of samtools' counts, and yields its violations."""
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
 from .. import capture, judge
-from ..record import Call, Delivery, Erasure, Fault, Holding, LookUp, Night, Record, Withdrawal
+from ..record import Call, Delivery, Erasure, Expiry, Fault, Holding, LookUp, Night, Record, Recovery, Withdrawal
 from . import questions
 from .questions import Question
-from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, samples_of
+from .truth import OPTIONS, Allele, Samples, Truth, digest_of, files_of, is_within, samples_of
 
 # The promises of every other run that apply here too.
 GENERAL = [
@@ -38,6 +39,10 @@ class Case:
         self.nights = {night.job: night for night in record.all(Night) if night.job}
         self.deliveries = record.all(Delivery)
         self.removed = judge.saved_and_removed(record)[1]
+        for one in record.all(Withdrawal):
+            for name in (f"job-{output['job']}" for output in one.outputs if output["removed"] and one.removes_them):
+                self.removed[name] = min(one.start, self.removed.get(name, math.inf))
+        self.expiries, self.all_holdings = record.all(Expiry), record.all(Holding)
         self.possible: dict[int, list[Holding]] = {}
         self.unexplained: list[Delivery] = []
         for job, night in sorted(self.nights.items()):
@@ -59,7 +64,7 @@ class Case:
 
     def holdings(self, cohort: str, start: float, end: float) -> list[Holding]:
         """Those that the cohort may have had at some time in this span."""
-        history = [holding for holding in self.record.all(Holding) if holding.cohort == cohort]
+        history = [holding for holding in self.all_holdings if holding.cohort == cohort]
         ends = [holding.end for holding in history[1:]] + [math.inf]
         return [held for held, gone in zip(history, ends, strict=True) if held.start < end and start < gone]
 
@@ -121,7 +126,15 @@ class Case:
         return sorted((one for one in own if one.job in nights), key=lambda one: one.job)
 
     def is_removed(self, job: int | None, by: float) -> bool:
-        return self.removed.get(f"job-{job}", math.inf) < by
+        """Whether a user has removed its output, a restore has lost it, or it has expired since the last restore."""
+        restored = max((one.time for one in self.record.restorations if one.time < by), default=0)
+        has_expired = any(restored < one.time < by and f"job-{job}" in one.outputs for one in self.expiries)
+        return self.removed.get(f"job-{job}", math.inf) < by or has_expired or self.is_lost(job, by)
+
+    def is_lost(self, job: int | None, by: float) -> bool:
+        """Whether the backup that was last restored lacks its commit."""
+        last = [one for one in self.record.restorations if one.time < by][-1:]
+        return any(job in self.nights and self.nights[job].start < one.time and job not in one.jobs for one in last)
 
 
 def counted_by(night: Night, held: Holding) -> Samples:
@@ -169,23 +182,24 @@ def whoever_applies_her_changes_in_order_has_the_cohort(case: Case) -> Iterator[
     But if that goes back behind her last changes, the next night must make up for what it hides.
     """
     for any_night in {(night.cohort, night.user): night for night in case.nights.values()}.values():
-        has: set[str] | None = None
+        # What she may have, since a job that raced an edit may have counted either holding.
+        states: list[Samples] = []
         folders = {one.job: one for one in case.own_deliveries(any_night) if one.of_changes and one.found}
         for job, delivery in folders.items():
             night, changes = case.nights[job], listed(delivery)
-            cohorts = [set(counted_by(night, held)) for held in case.possible[job]]
-            if has is None:
+            cohorts = [counted_by(night, held) for held in case.possible[job]]
+            if not states:
                 # Her first changes may follow a whole output.
                 first = named_baseline(delivery)
-                wholes = [set(counted_by(case.nights[first], held)) for held in case.possible.get(first, [])]
-                has = min(wholes, key=lambda start: applied(start, changes) not in cohorts, default=set())
-            has = applied(has, changes)
-            if has not in cohorts:
+                states = [counted_by(case.nights[first], held) for held in case.possible.get(first, [])] or [{}]
+            outcomes = [(applied(has, changes, cohort), cohort) for has in states for cohort in cohorts]
+            states = [cohort for cohort in cohorts if (cohort, cohort) in outcomes]
+            if not states:
+                has, cohort = outcomes[-1]
                 if night.since is None:
-                    yield f"after {describe(delivery)} she is wrong about {sorted(has ^ cohorts[-1])}"
+                    yield f"after {describe(delivery)} she is wrong about {sorted(dict(has.items() ^ cohort.items()))}"
                 last = max((other for other in folders if other < job), default=0)
-                if not (night.since and night.since < last and last_outputs(case, night) == {(True, last)}):
-                    has = cohorts[-1]
+                states = [has for has, _ in outcomes] if goes_back_behind(case, night, last) else cohorts
 
 
 @promise
@@ -247,10 +261,8 @@ def no_look_up_fails_without_a_cause(case: Case) -> Iterator[str]:
         is_gone = case.is_removed(asked.job, asked.end) or case.is_removed(question.new_since, asked.end)
         is_invalid = any(None in case.answers(asked, held) for held in case.possible[asked.job])
         has_pileups = asked.job in versions and asked.user != "guest" and not question.leaves(region)
-        # Only those show that no read has an indel elsewhere in its repeat.
-        has_indel = any(len({len(bases) for bases in allele.split(":")[2:]}) > 1 for allele in question.alleles or [])
-        is_in_repeat = has_indel and "another position that has no row" in (asked.error or "")
-        if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat or any(case.needs_pileups(asked)))):
+        is_invalid |= any(is_shown_elsewhere(case, asked, held) for held in case.possible[asked.job])
+        if not is_gone and not is_invalid and (has_pileups or not (is_in_repeat(case, asked) or any(case.needs_pileups(asked)))):
             yield f"{asked} failed"
 
 
@@ -293,12 +305,19 @@ def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: C
         if set(one.files) != set(case.holdings(one.cohort, one.start, one.end)[-1].files):
             yield f"{title} left the files {one.files}"
         for job, night in case.nights.items():
-            is_kept = not night.error and job not in gone and not case.is_removed(job, one.end)
+            is_its_doing = case.removed.get(f"job-{job}") == one.start
+            is_kept = not night.error and job not in gone and (is_its_doing or not case.is_removed(job, one.end))
             if night.cohort == one.cohort and night.accepted < one.start and is_kept:
                 chosen = set(one.samples) & set(night.subset or one.samples)
                 has_her = all(samples_of(held.files, {}).keys() & chosen for held in case.possible[job])
                 if has_her and (job not in named or named[job]["removed"] != one.removes_them):
                     yield f"{title} says of job {job}, which has her: {named.get(job)}"
+                chosen = set(one.samples)
+                files = [lanes for held in case.all_holdings for lanes in held.files.values() if chosen & lanes.keys()]
+                hers = {pair for lanes in files for pair in lanes.items()}
+                counted = {pair for held in case.possible[job] for lanes in held.files.values() for pair in lanes.items()}
+                if named.get(job, {}).get("removed") and not hers & counted:
+                    yield f"{title} removed job {job}, which has no file of hers"
         gone |= {job for job in named if named[job]["removed"]}
 
 
@@ -309,19 +328,97 @@ def a_withdrawn_sample_is_erased_once_no_output_has_her(case: Case) -> Iterator[
         yield from (f"{trace} is left" for trace in erasure.traces)
 
 
+@promise
+def a_restore_brings_back_all_that_its_backup_knew(case: Case) -> Iterator[str]:
+    """But for the files of those who have withdrawn since. That the outputs can be read is a promise above."""
+    for one in case.record.restorations:
+        title = f"the restore at {one.time:.1f} s"
+        for job, night in case.nights.items():
+            if not night.error and night.end < one.backup and not case.is_lost(job, one.backup):
+                is_gone = case.is_removed(job, one.backup) or case.removed.get(f"job-{job}", math.inf) < one.time
+                if job not in one.jobs or not (is_gone or f"job-{job}" in one.outputs):
+                    yield f"{title} lacks job {job} or its output"
+        since = [left for left in case.record.all(Withdrawal) if one.backup < left.start < one.time]
+        withdrawn = {sample for left in since for sample in left.samples}
+        for cohort, files in one.files.items():
+            had = case.holdings(cohort, one.backup, one.backup)[-1].files
+            if not {file for file in had if had[file].keys() - withdrawn} <= set(files) <= set(had):
+                yield f"{title} gave {cohort} the files {files}, and not {sorted(had)}"
+
+
+@promise
+def only_outputs_that_are_too_old_expire(case: Case) -> Iterator[str]:
+    for expiry in case.expiries:
+        for job, night in case.nights.items():
+            if f"job-{job}" in expiry.outputs and expiry.time - night.start < expiry.age_s:
+                yield f"job {job} expired before it was {expiry.age_s} s old"
+
+
+@promise
+def copies_return_and_drains_end_under_any_load(case: Case) -> Iterator[str]:
+    for one in case.record.all(Recovery):
+        yield from (f"{one.end - one.start:.0f} s after {one.cause} at {one.start:.1f} s, {lack}" for lack in one.lacks)
+
+
+def is_in_repeat(case: Case, asked: LookUp) -> bool:
+    """Whether it was rightly refused since only pileups show that no read has an indel elsewhere in its repeat."""
+    question, region = Question(**asked.question), OPTIONS[case.nights[asked.job].options].region
+    # A carrier would have earned a row.
+    others = {one for one in questions.parse(question.spellings) if question.kind != "carriers" or not is_within(one, region)}
+    return "another position that has no row" in (asked.error or "") and any(others - rows for rows in case.rows(asked.job))
+
+
+def is_shown_elsewhere(case: Case, asked: LookUp, held: Holding) -> bool:
+    """Whether it was rightly refused since reads have an indel at a position that it does not name."""
+    others = questions.parse(Question(**asked.question).spellings)
+    lanes = {lane for own in counted_by(case.nights[asked.job], held).values() for lane in own}
+    is_shown = any(case.truth.alt_reads[lane][other] for lane in lanes for other in others)
+    return is_shown and "reads show this indel at another position" in (asked.error or "")
+
+
 def tries_before(case: Case, night: Night) -> list[Delivery]:
     """Its user's tries to get what her earlier jobs over the whole cohort were run for."""
     tries = [one for one in case.own_deliveries(night) if one.job < (night.job or math.inf) and one.start < night.end]
+    tries = [one for one in tries if not case.is_lost(one.job, night.start)]
     return [one for one in tries if one.of_changes == case.nights[one.job].tells_changes and not case.nights[one.job].subset]
 
 
 def settles(case: Case, got: Delivery, night: Night) -> bool:
-    """Whether the night must know of this delivery, which went back behind no changes with its options, nor any if it switched."""
+    """Whether the night must know of this delivery, and may not skip it for what its `--since` hides."""
+    if got.status != 0 or got.end >= night.start:
+        return False
     earlier = case.nights[got.job]
-    skipped = [one for one in tries_before(case, night) if one.of_changes and (earlier.since or got.job) < one.job < got.job]
-    switches = case.nights.get(earlier.since, earlier).options != earlier.options
-    is_aside = any(switches or case.nights[one.job].options == earlier.options for one in skipped)
-    return got.status == 0 and got.end < night.start and not is_aside
+    if not earlier.since:
+        return True
+    # To carry on from a job with the same options is to say that changes with others were not applied.
+    switches = case.nights[earlier.since].options != earlier.options
+    passed = [one for one in tries_before(case, night) if one.of_changes and one.found and earlier.since < one.job < got.job]
+    return not any(may_hide(case, got, one.job) for one in passed if switches or case.nights[one.job].options == earlier.options)
+
+
+def may_hide(case: Case, got: Delivery, passed: int) -> bool:
+    """Whether these changes undo some of a job that they went back behind, or the cluster cannot tell."""
+    last = case.nights[got.job]
+    first, _, _ = nights = [case.nights[last.since], case.nights[passed], last]
+    if any(night.sheet for night in nights):
+        return True
+    history = [contents(held) for held in case.holdings(last.cohort, first.start, got.end)]
+    if all(before < after for before, after in itertools.pairwise(history)):
+        return False
+    # After each of these, a store may hold the same file as another member, or has forgotten which it had.
+    calls = [call for call in case.record.all(Call) if first.start < call.end and call.start < got.end]
+    own = [call for call in calls if {last.cohort, f"data:{last.cohort}"} & set(call.words)]
+    if any(call.verb in ("withdraw", "readmit") or "--reuse=none" in call.words for call in own):
+        return True
+    if any(case.is_removed(night.job, got.end) for night in nights):
+        return True
+    changed = {file for held in case.holdings(last.cohort, first.start, nights[1].accepted) for file in contents(held) ^ history[0]}
+    later = [contents(held) for held in case.holdings(last.cohort, nights[1].start, last.accepted)]
+    return any(changed & (files ^ later[0]) for files in later)
+
+
+def contents(held: Holding) -> set[tuple]:
+    return {(file, *lanes.items()) for file, lanes in held.files.items()}
 
 
 def last_outputs(case: Case, night: Night) -> set[tuple[bool, int]]:
@@ -341,13 +438,17 @@ def starts(case: Case, night: Night) -> set[int]:
 
 
 def has_cause_to_ask(case: Case, night: Night) -> bool:
-    """Whether it may start from nothing after changes, or from a job that is gone, or may undo a later one."""
+    """Whether it may start from nothing after changes, or from a job that is gone or lost, or may undo a later one."""
 
     def may_differ(job: int) -> bool:
         other = case.nights[job]
         is_edited = len(case.holdings(night.cohort, other.start, night.end)) > 1
         return is_edited or bool(other.sheet or night.sheet)
 
+    tried = [one for one in case.own_deliveries(night) if one.of_changes and one.start < night.end]
+    last = max((one.job for one in tried if one.status == 0 and one.end < night.start), default=0)
+    if any(one.job >= last and case.is_lost(one.job, night.start) for one in tried):
+        return True
     for start in starts(case, night):
         later = [one for one in tries_before(case, night) if one.job > start]
         if start and case.nights[start].tells_changes:
@@ -358,8 +459,18 @@ def has_cause_to_ask(case: Case, night: Night) -> bool:
     return False
 
 
-def applied(samples: set[str], changes: dict[str, str]) -> set[str]:
-    return {name for name in samples | set(changes) if changes.get(name) != "withdrawn"}
+def goes_back_behind(case: Case, night: Night, last: int) -> bool:
+    """Whether its `--since` is older than her last changes, which the cluster must take her to have."""
+    if not night.since or night.since >= last:
+        return False
+    counts = night.options == case.nights[last].options or night.options != case.nights[night.since].options
+    return counts and any(one.job == last and settles(case, one, night) for one in tries_before(case, night))
+
+
+def applied(has: Samples, changes: dict[str, str], cohort: Samples) -> Samples:
+    """She takes each listed sample's reads from the cohort, as `new-samples` has them."""
+    taken = {name: cohort.get(name, frozenset()) for name in changes}
+    return {name: lanes for name, lanes in (has | taken).items() if changes.get(name) != "withdrawn"}
 
 
 def listed(delivery: Delivery) -> dict[str, str]:
@@ -421,6 +532,9 @@ def chances(case: Case) -> dict[str, int]:
         "guests who asked for pileups": sum(all(case.needs_pileups(asked)) for asked in of_guests),
         "most bytes of spare runs in a term": max((sent.get("spare_run", 0) for sent in moved), default=0),
         "most stand-ins of a cohort": max((dataset.get("stand_ins", 0) for dataset in datasets), default=0),
+        "restores": len(case.record.restorations),
+        "expired outputs": sum(len(expiry.outputs) for expiry in case.expiries),
+        "longest recovery in seconds": round(max((one.end - one.start for one in case.record.all(Recovery)), default=0)),
         "lost disks": sum(fault.words[0] == "lose-disk" for fault in case.record.all(Fault)),
         "pieces": sum(bool(delivery.region or delivery.samples) for delivery in folders),
         "folders of guests": sum(delivery.user == "guest" for delivery in folders),

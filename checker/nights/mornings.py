@@ -22,6 +22,10 @@ class MorningCohort(Cohort):
         super().__init__(lab, number, genome, lanes)
         self.seen = seen
         self.scattered: list[tuple[str, str, dict[str, str]]] = []
+        # The workers that were given each file of each folder, and those that get no new ones.
+        self.holders: dict[tuple[str, str], list[str]] = {}
+        self.avoided: set[str] = set()
+        self.readmits = True
 
     def may_rename(self, sample: str) -> bool:
         """Only the others are withdrawn, so that a name means the same reads in every output."""
@@ -30,13 +34,17 @@ class MorningCohort(Cohort):
     def source(self, random: Random, folder: Path, added: dict[str, dict[str, str]]) -> list:
         if random.random() < 0.4:
             return super().source(random, folder, added)
-        lab = self.lab
+        return self.scatter(random, folder, added)
+
+    def scatter(self, random: Random, folder: Path, added: dict[str, dict[str, str]]) -> list:
+        lab, workers = self.lab, [worker for worker in self.lab.workers if worker not in self.avoided]
         for file, lanes in added.items():
             self.write(folder / file, lanes, lambda: f"\tXP:Z:{random.randbytes(PADDING // 2).hex()}")
-            first = random.choice(lab.workers)
-            second = random.choice([worker for worker in lab.workers if lab.racks[worker] != lab.racks[first]])
+            first = random.choice(workers)
+            second = random.choice([worker for worker in workers if lab.racks[worker] != lab.racks[first]])
             for worker in first, second:
                 owners.place(folder / file, lab.node_folder(worker) / "input" / folder.name)
+            self.holders[file, folder.name] = [first, second]
             self.scattered.append((folder.name, file, lanes))
         return ["--adopt", folder.name, *added]
 
@@ -48,7 +56,7 @@ class MorningCohort(Cohort):
             self.withdraw(random.choice(candidates + 3 * sharing))
         elif luck < 0.3 and self.withdrawn:
             self.change(random, self.new_files([random.choice(sorted(self.withdrawn)), self.new_sample()]), [])
-        elif luck < 0.35 and self.withdrawn:
+        elif luck < 0.35 and self.withdrawn and self.readmits:
             sample = random.choice(sorted(self.withdrawn))
             self.set_withdrawn(self.withdrawn - {sample}, "readmit", sample)
         else:
@@ -81,20 +89,22 @@ class MorningCohort(Cohort):
     def withdraw(self, sample: str) -> None:
         self.note_withdrawal([sample], self.set_withdrawn(self.withdrawn | {sample}, "withdraw", sample))
 
+    def listed_files(self) -> list[str]:
+        return [file["name"] for file in self.lab.insist("data", "ls", self.name).get("files", [])]
+
     def note_withdrawal(self, samples: list[str], call: Call) -> None:
-        files = [file["name"] for file in self.lab.insist("data", "ls", self.name).get("files", [])]
-        outcome = call.get("outputs", []), "--outputs" in call.words, files
+        outcome = call.get("outputs", []), "--outputs" in call.words, self.listed_files()
         self.lab.note(Withdrawal(self.name, samples, call.start, call.end, *outcome))
 
     def own_copies(self) -> dict[str, str]:
         """The folder of each file that was adopted from the workers' own disks."""
         return {file: folder for folder, file, lanes in self.scattered if self.files.get(file) is lanes}
 
-    def adopt_again(self) -> None:
+    def adopt_again(self, files: list[str]) -> None:
         """An adoption does not learn of the copy on a worker that is down."""
-        for file, folder in self.own_copies().items():
+        for file in files:
             with self.lab.acting_as(self.owner):
-                call = self.lab.insist("data", "add", self.name, "--adopt", folder, file)
+                call = self.lab.insist("data", "add", self.name, "--adopt", self.own_copies()[file], file)
             self.lab.note(Edit(str(call), True, call.status, call.get("error")))
 
     def last_to_withdraw(self, random: Random) -> list[str]:
@@ -105,11 +115,12 @@ class MorningCohort(Cohort):
                 chosen.add(random.choice(sorted(names)))
         return sorted(chosen)[: len(samples_of(counted, {})) - 1]
 
-    def remove_outputs_of_the_withdrawn(self) -> None:
-        if self.withdrawn:
-            call = self.lab.insist("data", "withdraw", self.name, *sorted(self.withdrawn), "--outputs")
+    def remove_outputs_of(self, withdrawn: set[str]) -> None:
+        if withdrawn:
+            call = self.lab.insist("data", "withdraw", self.name, *sorted(withdrawn), "--outputs")
             self.lab.note(Edit(str(call), True, call.status, call.get("error")))
-            self.note_withdrawal(sorted(self.withdrawn), call)
+            self.note_withdrawal(sorted(withdrawn), call)
+            self.removed |= {output["job"] for output in call.get("outputs", []) if output["removed"]}
 
     def ask(self, random: Random) -> None:
         if not (kept := self.kept()):

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -33,6 +34,8 @@ class Question(NamedTuple):
     unfit: list[str] | None = None
     new_since: int | None = None
     frequencies: bool = False
+    # The other ways to write those alleles, by the reference.
+    spellings: list[str] | None = None
 
     def words(self) -> list[str]:
         lists = {"samples": self.samples, "exclude-samples": self.excluded, "alleles": self.alleles}
@@ -96,6 +99,8 @@ def draw(
         alleles = {*random.sample(seen, random.randint(1, 3)), *[unseen] * (random.random() < 0.5)}
         spelt = {":".join(map(str, allele)): is_fit(allele, genome) for allele in sorted(alleles, reverse=True)}
         asked = question._replace(alleles=list(spelt), unfit=[allele for allele in spelt if not spelt[allele]])
+        others = {other for allele in alleles for other in spellings(allele, genome)} - alleles
+        asked = asked._replace(spellings=[":".join(map(str, other)) for other in sorted(others)])
         choices += [asked, asked, question._replace(new_since=random.choice(jobs))]
     return random.choice(choices)
 
@@ -103,6 +108,20 @@ def draw(
 def is_fit(allele: Allele, genome: dict[str, str]) -> bool:
     contig, position, ref, alt = allele
     return genome[contig].startswith(ref, position - 1) and (ref[-1] != alt[-1] or position == 1)
+
+
+def spellings(allele: Allele, genome: dict[str, str]) -> Iterator[Allele]:
+    """The indels at other positions that make the same sequence of the contig."""
+    contig, position, ref, alt = allele
+    bases = genome[contig]
+    changed = bases[: position - 1] + alt + bases[position - 1 + len(ref) :]
+    for step in [-1, 1] * (len(ref) != len(alt)):
+        start = position - 1 + step
+        while 0 <= start <= len(bases) - len(ref):
+            if bases[: start + 1] != changed[: start + 1] or bases[start + len(ref) :] != changed[start + len(alt) :]:
+                break
+            yield contig, start + 1, bases[start : start + len(ref)], changed[start : start + len(alt)]
+            start += step
 
 
 def read(question: Question, folder: Path) -> bytes:

@@ -16,12 +16,14 @@ from random import Random
 from .. import faults, hardware
 from ..judge import ENDS
 from ..lab import Lab
-from ..record import Disks, Erasure, Night, Setup
+from ..record import Disks, Erasure, Setup
 from ..recorder import RACKS, collect, leader
 from ..stories import DOOMED_RACK
 from . import truth
-from .clients import GUEST, SAMPLE_NAME, Cohort, fetch
+from .clients import GUEST, SAMPLE_NAME, Cohort, Step, datasets, fetch, pending_erasures, read_all
 from .mornings import MorningCohort
+from .old_cohort import OldCohort
+from .years import Years
 
 # Stores are filled, merged and erased only in idle time. So the clients rest for a part of each period, and the faults do not.
 PERIOD_S, REST_S = 22, 7
@@ -31,8 +33,6 @@ DELETION_S = 45
 READ_GROUP = re.compile(rb"g(donor-\d+-z).(?:\1|\x01withdrawn \d)", re.DOTALL)
 BGZF_MAGIC = b"\x1f\x8b\x08\x04"
 
-Step = Callable[[Random], None]
-
 
 def record(options: Namespace) -> None:
     options.folder.mkdir(parents=True)
@@ -40,7 +40,7 @@ def record(options: Namespace) -> None:
     genome, lanes = truth.make_lanes(options.folder / "input", random)
     lab = Lab(options.programs, options.folder, options.workers, 3)
     lab.racks = {worker: f"rack-{number * RACKS // options.workers}" for number, worker in enumerate(lab.workers)}
-    also = ["mornings"] * options.mornings
+    also = ["mornings"] * options.mornings + options.years
     lab.note(Setup(options.seed, options.slots, options.port_kbit * 125, 0, 0, also, lab.racks))
     shape = [f"--workers={options.workers}", f"--threads={options.threads}", f"--racks={RACKS}"]
     switch = [f"--slots={options.slots}", f"--port-rate={options.port_kbit}kbit"]
@@ -48,13 +48,16 @@ def record(options: Namespace) -> None:
     others += ["--keep-files", "--worker-flag=--allow-stream"]
     others += [f"--speeds={options.read_rates}", "--cache-blobs"] * bool(options.read_rates)
     others += hardware.prepare(lab, options)
+    lab.scheduler_flags = [*switch, f"--expect-workers={options.workers}"]
+    lab.scheduler_flags += [flag for flag in others if flag.startswith("--uplink-slots")]
     lab.command("up", *shape, *switch, *others)
     try:
         cohorts = [Cohort(lab, number, genome, lanes) for number in range(options.cohorts)]
         if options.mornings:
             alt_reads = truth.Truth(truth.count_lanes(options.folder / "input")).alt_reads
             seen = sorted(allele for reads in alt_reads.values() for allele in reads.elements())
-            cohorts = [MorningCohort(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
+            kind = OldCohort if options.years else MorningCohort
+            cohorts = [kind(lab, number, genome, lanes, seen) for number in range(options.cohorts)]
             for worker in lab.workers:
                 lab.insist("share", lab.node_folder(worker) / "input", "group:everyone")
         for user in [GUEST, *(user for cohort in cohorts for user in (cohort.owner, cohort.reader))]:
@@ -67,6 +70,8 @@ def record(options: Namespace) -> None:
             # After a whole VCF the store fills in the background.
             cohort.plain_night(tells_changes=number % 2 == 1)
         load(lab, cohorts, options)
+        if options.years:
+            Years(lab, cohorts, random).play(options.years)
         lose_a_rack(lab, cohorts)
         if options.mornings:
             lose_another_rack(lab, cohorts)
@@ -110,7 +115,7 @@ def load(lab: Lab, cohorts: list[Cohort], options: Namespace) -> None:
 
     doomed = [worker for worker, rack in lab.racks.items() if rack == DOOMED_RACK]
     on_the_leader = [faults.pause, restart_schedulers, faults.kill, faults.cut_off, faults.wipe, faults.kill_everything]
-    on_workers = [faults.kill, faults.pause, faults.cut_off, drain, faults.cut_pair, faults.fill_disk]
+    on_workers = [faults.kill, faults.pause, faults.cut_off, faults.drain, faults.cut_pair, faults.fill_disk]
     on_the_leader = [faults.lose_a_worker_and_then_the_leader] * 2 * options.mornings + on_the_leader
     on_the_doomed = [hardware.lose_a_disk] * 2 * (options.disks > 1) + [faults.wipe, faults.roll_back]
     actors = [
@@ -140,27 +145,11 @@ def restart_schedulers(lab: Lab, _random: Random, _leader: str) -> None:
         pass
 
 
-def drain(lab: Lab, random: Random, worker: str) -> None:
-    """Makes the worker's ranges move."""
-    lab.insist("admin", "drain", worker)
-    time.sleep(random.uniform(1, 6))
-    lab.insist("admin", "undrain", worker)
-
-
-def datasets(lab: Lab) -> list[dict]:
-    return lab.insist("data", "ls").get("datasets", [])
-
-
-def read_all(lab: Lab, cohorts: list[Cohort]) -> None:
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda night: fetch(lab, night.job, []), [night for one in cohorts for night in one.kept()]))
-
-
 def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
     lab.wait_until(lambda: lab.all_up("workers"))
     lab.wait_until(lambda: all(job["state"] in ENDS for job in lab.insist("jobs").get("jobs", [])))
     for cohort in with_mornings(cohorts):
-        cohort.adopt_again()
+        cohort.adopt_again(list(cohort.own_copies()))
     # Three copies are in two racks at least. The count for a data set is no use, since some of its files are adopted.
     lab.wait_until(lambda: not any(map(lacks_copies, datasets(lab))), every_s=1)
     lab.fault("destroy", "rack-1")
@@ -178,8 +167,7 @@ def lose_another_rack(lab: Lab, cohorts: list[Cohort]) -> None:
     lab.wait_until(lambda: all(map(is_safe, datasets(lab))), every_s=1)
     lab.fault("kill", "rack-2")
     for cohort in cohorts:
-        with lab.acting_as(cohort.owner):
-            cohort.run(Night(cohort.name, cohort.owner, "usual", {}, False, None, lab.now()), ["--reuse=none"])
+        cohort.recount()
     lab.fault("restart", "rack-2")
     lab.wait_until(lambda: lab.all_up("workers"))
 
@@ -193,12 +181,10 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     """First a version stays, which must outlive the rewriting of its batches. Then everyone is withdrawn."""
 
     def withdrawn() -> set[str]:
-        return {name for cohort in cohorts for name in cohort.ever_had - set(truth.samples_of(cohort.counted(), {}))}
+        gone = {name for cohort in cohorts for name in cohort.ever_had - set(truth.samples_of(cohort.counted(), {}))}
+        return gone.difference(*(cohort.lent for cohort in cohorts))
 
-    def pending() -> list[str]:
-        stores = [store for dataset in datasets(lab) for store in dataset["stores"]]
-        keys = ["former_files", "files_to_erase", "summary_to_erase", "workers_to_catch_up"]
-        return [f"store {store['id']} has {key}: {store[key]}" for store in stores for key in keys if store[key]]
+    pending = partial(pending_erasures, lab, ["former_files", "files_to_erase", "summary_to_erase", "workers_to_catch_up"])
 
     def remove_outputs(spared: set[int], blobs: set[str]) -> None:
         in_files = {name for cohort in cohorts for name in truth.samples_of(cohort.files, {})}
@@ -206,7 +192,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         before, away = len(left()), random.choice(lab.workers)
         lab.fault("kill", away)
         for one in with_mornings(cohorts):
-            one.remove_outputs_of_the_withdrawn()
+            one.remove_outputs_of(one.withdrawn)
         for dataset in datasets(lab):
             if dataset["name"].startswith("job-") and int(dataset["name"][4:]) not in spared:
                 lab.insist("data", "rm", dataset["name"])

@@ -4,17 +4,18 @@ import unittest
 from collections import Counter
 from dataclasses import replace
 
-from ..record import Call, Delivery, Erasure, Holding, LookUp, Night, Record, Withdrawal
+from ..judge import p2_an_end_is_final, p2_no_job_is_forgotten
+from ..record import Call, Delivery, Erasure, Expiry, Holding, LookUp, Night, Record, Recovery, Restoration, Withdrawal
 from . import judge
-from .questions import CARRIERS, Question
+from .questions import CARRIERS, Question, spellings
 from .truth import OPTIONS, Truth, digest_of, text_of
 
 
-def lane(position, reads):
-    return {("chr2", position): Counter({"depth": 9, (("A", "C"), "forward"): reads})}
+def lane(position, reads, alt="C"):
+    return {("chr2", position): Counter({"depth": 9, (("A", alt), "forward"): reads})}
 
 
-TRUTH = Truth({"a": lane(1, 3), "b": lane(2, 4), "c": lane(3, 2), "d": lane(3, 1)})
+TRUTH = Truth({"a": lane(1, 3), "b": lane(2, 4), "c": lane(3, 2), "d": lane(3, 1), "e": lane(5, 3, "AC")})
 
 
 def table(columns=None, **samples):
@@ -85,6 +86,20 @@ HONEST = [
     night(7, 63, subset=["al"], error="the input lacks al"),
 ]
 WITHOUT_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}})
+WITH_ANOTHER_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "a", "cy": "d"}})
+WITH_DI = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "b", "cy": "d"}, "4": {"di": "a"}})
+IN_REPEAT = "reads may show this indel at another position that has no row"
+WITH_INDEL = [Holding("other", 0, 1, {"1": {"al": "e"}}), night(4, 2, cohort="other", tells_changes=False)]
+INDEL = Question("sites", alleles=["chr2:5:A:AC"], spellings=["chr2:6:C:CC"])
+RESTORE = Restoration(50, 80, [1, 2, 3], ["job-2", "job-3"], {"cohort": ["2", "3"]})
+SINCE_3 = [night(9, 76), delivery(9, 78, changes("job-3", ""))]
+# Each may follow the honest record.
+SEQUELS = [
+    [*WITH_INDEL, look_up(4, INDEL, None, error=IN_REPEAT)],
+    [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
+    [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
+    [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
+]
 FORGERIES = {
     judge.all_that_a_job_delivers_is_of_the_cohort_as_it_was_when_it_was_accepted: [
         [delivery(1, 50, SECOND)],
@@ -108,11 +123,36 @@ FORGERIES = {
         [delivery(3, 50, changes("job-2", ""))],
         [night(4, 50), delivery(4, 52, CHANGES)],
         [night(4, 50, since=1), delivery(4, 52, changes("job-3", ""))],
+        # Changes that went back behind others are not skipped if they hide nothing.
+        *(
+            [*edits, night(8, 72, since=2), delivery(8, 74, changes("job-2", "")), *SINCE_3]
+            for edits in ([], [WITH_DI])
+        ),
     ],
     judge.whoever_applies_her_changes_in_order_has_the_cohort: [
         # Nothing says that `bo` has left, after a night that starts from nothing or counts from a whole output.
         [WITHOUT_BO, night(8, 72, options="fraction"), delivery(8, 74, changes("none", "cy\tadded\n"))],
         [WITHOUT_BO, night(8, 72), delivery(8, 74, SECOND), night(9, 76), delivery(9, 78, changes("job-8", ""))],
+        # Or that she has other reads.
+        [WITH_ANOTHER_BO, night(8, 72), delivery(8, 74, changes("job-3", "cy\tchanged\n"))],
+        # Or that `di` has gone with a restore.
+        [
+            WITH_DI,
+            night(8, 72),
+            delivery(8, 74, changes("job-3", "di\tadded\n")),
+            RESTORE,
+            replace(HONEST[3], start=81, end=81),
+            night(9, 82),
+            delivery(9, 84, changes("job-3", "")),
+        ],
+        # Nor is `bo` told of after changes with new options that went back behind her last.
+        [
+            WITHOUT_BO,
+            night(8, 72, since=1, options="fraction"),
+            delivery(8, 74, changes("job-1", "al\twithdrawn\n")),
+            night(9, 76, options="fraction"),
+            delivery(9, 78, changes("job-8", "")),
+        ],
         # Or from changes that went back behind her last.
         [
             WITHOUT_BO,
@@ -130,10 +170,12 @@ FORGERIES = {
     judge.an_output_can_be_fetched_until_it_is_removed: [
         [delivery(1, 50, None, status=1)],
         [delivery(3, 50, None, status=1, samples=["bo"])],
+        [Expiry(["job-3"], [], 70, 10), RESTORE, delivery(3, 82, None, status=1)],
     ],
     judge.no_night_fails_without_a_cause: [
         [night(4, 50, error="a blob is missing")],
         [night(4, 50, error="give --since none")],
+        [RESTORE, night(None, 82, error="give --since none")],
         # Neither a whole output with new options, nor later changes of the same cohort, are a cause to ask.
         [
             night(8, 72, options="fraction", tells_changes=False),
@@ -162,7 +204,13 @@ FORGERIES = {
         [look_up(5, FREQUENCIES._replace(samples=["cy"]), FREQUENCIES_5)],
         [look_up(6, SITES, SITES_3)],
     ],
-    judge.no_look_up_fails_without_a_cause: [[look_up(1, SITES, None)], [look_up(3, DEPTH, None)]],
+    judge.no_look_up_fails_without_a_cause: [
+        [look_up(1, SITES, None)],
+        [look_up(3, DEPTH, None)],
+        [*WITH_INDEL, look_up(4, INDEL._replace(spellings=[]), None, error=IN_REPEAT)],
+        [*WITH_INDEL, look_up(4, INDEL._replace(kind="carriers"), None, error=IN_REPEAT)],
+        [*WITH_INDEL, look_up(4, INDEL, None, error="reads show this indel at another position")],
+    ],
     judge.a_share_of_an_output_gives_only_its_rows: [
         [look_up(3, DEPTH, DEPTH_3, user="guest")],
         [look_up(1, ROWLESS, ROWLESS_1, user="guest")],
@@ -180,7 +228,16 @@ FORGERIES = {
         [withdrawal([])],
         [withdrawal([{"job": 1, "removed": False}], removes_them=True)],
         [withdrawal([{"job": 1, "removed": False}], files="123")],
+        [Withdrawal("cohort", ["al"], 62, 63, [{"job": 3, "removed": True}], True, ["2", "3"])],
     ],
+    judge.a_restore_brings_back_all_that_its_backup_knew: [
+        [replace(RESTORE, jobs=[1, 2])],
+        [replace(RESTORE, outputs=["job-2"])],
+        [replace(RESTORE, files={"cohort": ["2"]})],
+        [replace(RESTORE, files={"cohort": ["1", "2", "3"]})],
+    ],
+    judge.only_outputs_that_are_too_old_expire: [[Expiry(["job-6"], [], 70, 10)]],
+    judge.copies_return_and_drains_end_under_any_load: [[Recovery("a loss", 70, 250, ["job-3 has 1 of 2 copies"])]],
     judge.a_withdrawn_sample_is_erased_once_no_output_has_her: [
         [Erasure(["al"], ["worker-1/trash/7 al"], [], 3)],
         [Erasure(["al"], [], ["store 1 has files_to_erase: 1"], 3)],
@@ -190,8 +247,24 @@ FORGERIES = {
 
 class Judge(unittest.TestCase):
     def test_an_honest_record_breaks_no_promise(self):
-        case = judge.Case(Record(HONEST), TRUTH)
-        self.assertEqual([line for promise in judge.PROMISES for line in promise(case)], [])
+        for sequel in [[], *SEQUELS]:
+            case = judge.Case(Record(HONEST + sequel), TRUTH)
+            self.assertEqual([line for promise in judge.PROMISES for line in promise(case)], [])
+
+    def test_an_indel_has_a_spelling_at_each_place_of_its_repeat(self):
+        genome = {"c": "GTACACGT"}
+        self.assertEqual([*spellings(("c", 2, "TAC", "T"), genome)], [("c", 3, "ACA", "A"), ("c", 4, "CAC", "C")])
+        self.assertEqual([*spellings(("c", 3, "A", "AA"), genome)], [("c", 2, "T", "TA")])
+        self.assertEqual([*spellings(("c", 2, "T", "TG"), genome)], [])
+
+    def test_a_restore_excuses_only_what_came_after_its_backup(self):
+        def listing(time, *states):
+            return Call(["jobs"], time, time + 1, 0, False, {"jobs": [{"job": 3, "state": state} for state in states]}, "")
+
+        for check, later in (p2_an_end_is_final, listing(90, "failed")), (p2_no_job_is_forgotten, listing(90)):
+            for time, is_broken in (40, True), (60, False), (85, True):
+                run = Call(["run"], time, time + 1, 0, False, {"job": 3, "state": "committed"}, "")
+                self.assertEqual(bool(list(check(Record([run, RESTORE, later])))), is_broken)
 
     def test_every_promise_catches_its_forgeries(self):
         for promise in judge.PROMISES:

@@ -74,12 +74,12 @@ def samples_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> Sampl
     return samples
 
 
-def files_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> dict[str, set[frozenset]]:
-    """What is counted of each sample's files. She has changed if that has, also by the withdrawal of another."""
-    found: dict[str, set[frozenset]] = {}
+def files_of(files: dict[str, dict[str, str]], sheet: dict[str, str]) -> dict[str, set[tuple]]:
+    """Each sample's files, and what is counted of them. She changes with those, also by the withdrawal of another."""
+    found: dict[str, set[tuple]] = {}
     for file, lanes in files.items():
         for sample in lanes:
-            found.setdefault(sheet.get(file, sample), set()).add(frozenset(lanes.items()))
+            found.setdefault(sheet.get(file, sample), set()).add((file, frozenset(lanes.items())))
     return found
 
 
