@@ -94,13 +94,12 @@ pub(crate) fn spec(token: String, inputs: Vec<Input>) -> JobSpec {
 impl World {
     /// Puts a data set in the catalog that every analyst may read.
     pub fn add_public(&mut self, dataset: Arc<Dataset>) {
+        self.add_public_of(String::new(), dataset);
+    }
+
+    pub fn add_public_of(&mut self, owner: String, dataset: Arc<Dataset>) {
         let resource = Resource::Dataset(dataset.name.clone());
-        self.commit(&Change::Add {
-            dataset,
-            owner: String::new(),
-            token: String::new(),
-            absences: [].into(),
-        });
+        self.commit(&Change::Add { dataset, owner, token: String::new(), absences: [].into() });
         let with = vec![Principal::Group(Principal::EVERYONE.into())];
         self.commit(&Change::Share(Sharing { resource, with }));
     }
@@ -150,6 +149,13 @@ impl World {
             && self.may_fail(name, &refusal.reason)
         {
             self.marks.note("job was refused for its adoption");
+            return self.client_mut(node).script.clear();
+        }
+        if let Some(Request::Submit(spec)) = self.client(node).script.front()
+            && matches!(reply, Err(Refusal { code: RefusalCode::Forbidden, .. }))
+            && self.lacks_right(spec)
+        {
+            self.marks.note("job was refused for its folder");
             return self.client_mut(node).script.clear();
         }
         let client = self.nodes[node].client.as_mut().expect("only clients ask");
@@ -227,6 +233,9 @@ impl World {
             (_, Reply::Dataset(dataset, _)) => {
                 client.wanted = blobs(&dataset.files).collect();
                 client.script.push_front(Request::Fetch(client.wanted.iter().copied().collect()));
+            }
+            (Some(Request::Unshare(Sharing { resource: Resource::Folder(folder), .. })), _) => {
+                self.note_unshared(&folder)
             }
             (_, Reply::Forecast(forecast)) => client.forecast = Some(forecast),
             (_, Reply::Datasets(datasets)) => client.datasets = datasets,

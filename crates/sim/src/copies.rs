@@ -26,6 +26,7 @@ impl World {
         let disk = &mut self.worker(node).disk;
         disk.blobs.remove(&blob);
         disk.unreadable.insert(blob);
+        self.checker.lost_at.insert(blob, self.now);
         self.report(node, ToLeader::LostBlob(blob));
         let span = self.between(0, 15_000);
         self.after(span, move |world| {
@@ -58,7 +59,8 @@ impl World {
     /// and its blobs may only go to the trash, since a history that was lost may want them.
     pub fn check_expiry(&mut self, name: &str, blobs: Vec<BlobId>) {
         if let Some(keep) = self.settings.keep_outputs.filter(|_| !Attachment::is_dataset(name)) {
-            assert!(self.now - self.checker.promised_at[name] >= keep, "{name} expired early");
+            let age = self.now - self.checker.promised_at[name];
+            assert!(age >= keep, "{name} expired after {age:?} of {keep:?}");
         }
         if self.checker.forgotten.is_some() && blobs.iter().any(|blob| blob.0 < FIRST_NEW_ID) {
             self.marks.note("an older blob expired");
@@ -84,6 +86,7 @@ impl World {
             self.files_of_stand_in(blob).next().is_none() || self.checker.forgotten.is_some(),
             "the stand-in {blob} was deleted for good, and no user has removed its file"
         );
+        self.check_unlinking_from_store(blob);
         self.worker(node).disk.trash.remove(&blob);
         self.take_off_disk(node, blob);
     }

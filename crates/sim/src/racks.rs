@@ -1,5 +1,6 @@
 //! Racks in randomized runs, and the checks of where copies lie.
 
+use crate::cohort::STORE;
 use crate::world::{Node, World};
 use rand::Rng;
 use sluice_protocol::{BlobId, Copies};
@@ -99,12 +100,19 @@ impl World {
 
     /// Describes a promised blob that a cluster at rest should have put on more machines or racks.
     pub fn misplaced_blob(&self) -> Option<String> {
+        self.misplaced_among(|_| true)
+    }
+
+    pub fn misplaced_among(&self, is_chosen: impl Fn(BlobId) -> bool) -> Option<String> {
         let in_service = BTreeSet::from_iter(self.in_service().map(|node| &node.machine));
         self.checker.promised.iter().find_map(|(name, blobs)| {
             let copies = self.quorum.meta.datasets.get(name).map(|entry| entry.dataset.copies);
-            let has_third = copies == Some(Copies::Default) && in_service.len() >= 3;
+            // A store may choose a third home that a lasting cut keeps from some of its blobs.
+            let is_cut = self.transfers.blocked_pairs.values().any(|until| until.0 == u64::MAX);
+            let wants_third = copies == Some(Copies::Default) || name == STORE && !is_cut;
+            let has_third = wants_third && in_service.len() >= 3;
             let wanted = if has_third { 3 } else { 2 + self.checker.extra_copies };
-            blobs.iter().find_map(|blob| {
+            blobs.iter().filter(|blob| is_chosen(**blob)).find_map(|blob| {
                 let machines = self.machines_with(*blob);
                 let is_in_one_rack = self
                     .share_one_rack(machines.clone(), |node| node.worker.as_ref()?.rack.as_ref());

@@ -264,6 +264,30 @@ fn every_version_of_a_cohort_store_is_right_and_what_is_withdrawn_is_erased() {
 }
 
 #[test]
+fn every_promise_holds_when_versions_of_a_cohort_store_expire() {
+    let rare = ["a version expired", "batches were merged", "members were erased"];
+    check_seeds(Variation::ExpiringCohort, 1_000, &rare);
+}
+
+#[test]
+fn every_promise_holds_when_disks_are_lost_under_steady_load() {
+    let rare = [
+        "nights never rested",
+        "threads were full",
+        "the switch was full",
+        "a night committed after a known loss",
+        "a batch was rewritten after a known loss",
+    ];
+    check_seeds(Variation::SteadyLoad, 300, &rare);
+}
+
+#[test]
+fn every_promise_holds_when_folders_are_unshared() {
+    let rare = ["job was refused for its folder", "job failed for its folder", "job committed"];
+    check_seeds(Variation::Rights, 2_000, &rare);
+}
+
+#[test]
 fn every_promise_holds_when_jobs_have_attachments() {
     check_all_seeds(
         Variation::Attachments,

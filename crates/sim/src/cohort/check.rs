@@ -3,18 +3,20 @@
 //! - P1: a batch has each byte of its files once, and a version stands for exactly the files that its job
 //!   was accepted with. That holds for as long as it is kept, whatever becomes of its batches.
 //! - P3: every blob is confirmed on two machines, and keeps its copies.
-//! - In the end no disk and no trash has anything of a file that neither the data set nor a version has.
+//! - Only a user's removal unlinks a blob.
+//! - In the end no disk has anything of a file that neither the data set nor a version has. Nor has a trash,
+//!   unless such a version has expired.
 
 use super::tasks::{Held, MadeSummary, MappedFile, Records, sum_of, totals};
-use super::{DATASET, READER};
+use super::{DATASET, READER, STORE};
 use crate::bases::labels_in;
-use crate::world::World;
+use crate::world::{World, ms};
 use rustc_hash::FxHashMap;
 use sluice_coordinator::cohort::{Store, StoreChange, Version};
 use sluice_coordinator::{Change, Ending};
 use sluice_protocol::{
     BasePart, Baseline, BlobId, CohortStep, CohortUse, FoundFile, FromLeader, JobId, Member,
-    MemberId, Partition, ReviewOrder,
+    MemberId, Members, Partition, ReviewOrder,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -32,6 +34,14 @@ pub(crate) struct Stores {
     expected: BTreeMap<JobId, BTreeSet<MappedFile>>,
     /// The jobs whose versions are committed, and not removed.
     kept: BTreeSet<JobId>,
+    /// Those whose versions have expired.
+    expired: BTreeSet<JobId>,
+    /// The members of every version that was committed.
+    versions: BTreeMap<JobId, Members>,
+    /// Every blob that the store has ever had.
+    committed: BTreeSet<BlobId>,
+    /// How many ranges the nights ask for.
+    pub(super) ranges: u32,
     /// The owner's jobs that she has had delivered.
     delivered: BTreeSet<JobId>,
     /// A biobank's new files, and the bytes a second at which each worker can read them.
@@ -67,6 +77,18 @@ impl Stores {
             self.last_batch = records.into();
         }
         self.last_batch.clone()
+    }
+
+    /// The members of which a blob was made.
+    fn members_of(&self, blob: BlobId) -> impl Iterator<Item = &(Member, MappedFile)> {
+        let records: Vec<_> = match self.blobs.get(&blob) {
+            Some((.., Held::Batch(records))) => records.values().collect(),
+            Some((.., Held::Summary(summary))) => {
+                summary.members.iter().map(|member| &self.members[&member]).collect()
+            }
+            None => Vec::new(),
+        };
+        records.into_iter().map(|record| &**record)
     }
 
     /// The files that a reader of one range of a version would find.
@@ -148,17 +170,26 @@ impl World {
                     "the version of job {job} was refused"
                 );
                 self.check_version(&new.version, Some(*job));
+                self.check_copies_of_version(*job);
                 self.checker.stores.kept.insert(*job);
+                self.checker.stores.versions.insert(*job, new.version.members.clone());
             }
             Change::End { .. } => {}
             Change::Delivered(job) => _ = self.checker.stores.delivered.insert(*job),
             Change::Remove(name) | Change::Expire(name) => {
-                self.checker.stores.kept.retain(|job| *name != format!("job-{job}"));
+                let Stores { kept, expired, .. } = &mut self.checker.stores;
+                for job in kept.extract_if(.., |job| *name == format!("job-{job}")) {
+                    if let Change::Expire(_) = change {
+                        expired.insert(job);
+                        self.marks.note("a version expired");
+                    }
+                }
             }
             Change::Store(_, change) => match &**change {
                 StoreChange::Append { blobs, .. } => self.check_append(blobs),
                 StoreChange::Merge { replaced, blobs, .. } => {
                     self.check_confirmed(blobs.iter().map(|part| part.blob));
+                    self.check_copies_of_merge(blobs);
                     self.marks.note(if replaced.len() > 1 {
                         "batches were merged"
                     } else {
@@ -302,31 +333,96 @@ impl World {
             store.batches().iter().flat_map(|batch| &batch.blobs).chain(summaries)
         });
         if !stores.expected.is_empty() {
-            self.checker
-                .promised
-                .insert("the cohort store".into(), blobs.map(|part| part.blob).collect());
+            let blobs = Vec::from_iter(blobs.map(|part| part.blob));
+            self.checker.stores.committed.extend(&blobs);
+            self.checker.promised.insert(STORE.into(), blobs);
         }
+    }
+
+    /// P3: a night commits only when its older batches have two copies as well.
+    fn check_copies_of_version(&mut self, job: JobId) {
+        if !self.are_losses_known() {
+            return;
+        }
+        let (store, version) = self.quorum.meta.version_of(job).expect("it has been committed");
+        for range in 0..store.range_count() {
+            for BasePart { blob, .. } in store.blobs_of(&version.members, range) {
+                let copies = self.machines_with(blob).len();
+                assert!(copies >= 2, "P3: job {job} has committed on one copy of blob {blob}");
+            }
+        }
+        self.marks.note("a night committed after a known loss");
+    }
+
+    /// P3: a rewritten batch has all of its copies if one that it replaces has.
+    fn check_copies_of_merge(&mut self, new: &[BasePart]) {
+        if !self.are_losses_known() {
+            return;
+        }
+        let batches = self.quorum.meta.stores.values().flat_map(|store| store.batches());
+        let staying =
+            BTreeSet::from_iter(batches.flat_map(|batch| &batch.blobs).map(|part| part.blob));
+        for old in self.checker.promised[STORE].iter().filter(|old| !staying.contains(old)) {
+            if let (_, range, Held::Batch(_)) = &self.checker.stores.blobs[old]
+                && let Some(BasePart { blob, .. }) = new.get(*range as usize)
+                // The leader may not have heard of a copy that has just arrived.
+                && self.now - self.checker.stored_at[old] > ms(500)
+                && self.misplaced_among(|blob| blob == *old).is_none()
+            {
+                let copies = self.machines_with(*blob).len();
+                assert!(
+                    copies >= 3,
+                    "P3: blob {blob} has {copies} copies, and replaces one with three"
+                );
+                self.marks.note("a batch was rewritten after a known loss");
+            }
+        }
+    }
+
+    /// A batch, or an expired version, is unlinked only for a member whose file and versions users have all removed.
+    pub(crate) fn check_unlinking_from_store(&self, blob: BlobId) {
+        let stores = &self.checker.stores;
+        if !stores.committed.contains(&blob) || !self.checks_invariants {
+            return;
+        }
+        let listed = self.files_needed_by([].iter());
+        let is_erased = stores.members_of(blob).any(|(member, file)| {
+            !listed.contains(&(&file.name, file.bytes))
+                && stores
+                    .kept
+                    .union(&stores.expired)
+                    .all(|job| !stores.versions[job].contains(member.id))
+        });
+        let (job, _, held) = &stores.blobs[&blob];
+        let is_guarded = matches!(held, Held::Batch(_)) || stores.expired.contains(job);
+        assert!(
+            is_erased || !is_guarded,
+            "S11: blob {blob} of the store was unlinked without a removal"
+        );
+    }
+
+    /// The names and lengths of the data set's files, and of these jobs'.
+    fn files_needed_by<'a>(
+        &'a self,
+        jobs: impl Iterator<Item = &'a JobId>,
+    ) -> BTreeSet<(&'a String, u64)> {
+        let counted = jobs.flat_map(|job| &self.checker.stores.expected[job]);
+        let files = self.checker.versions.files.get(DATASET).into_iter().flatten();
+        let files = files.map(|file| (&file.name, file.bytes));
+        files.chain(counted.map(|file| (&file.name, file.bytes))).collect()
     }
 
     /// Describes what a cluster at rest should have erased or merged.
     pub(crate) fn leftover_in_stores(&self) -> Option<String> {
-        let (stores, files) = (&self.checker.stores, self.checker.versions.files.get(DATASET)?);
-        let counted = stores.kept.iter().flat_map(|job| &stores.expected[job]);
-        let counted = counted.map(|file| (&file.name, file.bytes));
-        let needed =
-            BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.bytes)).chain(counted));
+        let stores = &self.checker.stores;
+        let needed = self.files_needed_by(stores.kept.iter());
+        let reprieved = self.files_needed_by(stores.kept.union(&stores.expired));
         for (node, worker) in
             self.nodes.iter().filter_map(|node| Some((node, node.worker.as_ref()?)))
         {
             for blob in worker.disk.blobs.iter().chain(&worker.disk.trash) {
-                let records: Vec<_> = match stores.blobs.get(blob) {
-                    Some((.., Held::Batch(records))) => records.values().collect(),
-                    Some((.., Held::Summary(summary))) => {
-                        summary.members.iter().map(|member| &stores.members[&member]).collect()
-                    }
-                    None => continue,
-                };
-                let mut files = records.into_iter().map(|record| &record.1);
+                let needed = if worker.disk.blobs.contains(blob) { &needed } else { &reprieved };
+                let mut files = stores.members_of(*blob).map(|(_, file)| file);
                 if let Some(file) = files.find(|file| !needed.contains(&(&file.name, file.bytes))) {
                     return Some(format!("{} still has {file:?} in blob {blob}", node.name));
                 }

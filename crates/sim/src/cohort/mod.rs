@@ -13,7 +13,7 @@ pub(crate) use check::Stores;
 
 use crate::client::{Client, put, spec};
 use crate::worker::key;
-use crate::world::{Node, OPERATOR, World};
+use crate::world::{Node, OPERATOR, World, ms};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use sluice_protocol::{
@@ -22,6 +22,8 @@ use sluice_protocol::{
 };
 
 pub(crate) const DATASET: &str = "cohort";
+/// The name under which the blobs of the store are promised.
+pub(crate) const STORE: &str = "the cohort store";
 const OWNER: &str = "user0";
 /// She may read the data set, and so is refused whenever its store would have to be written to.
 const READER: &str = "reader";
@@ -49,6 +51,7 @@ impl World {
     pub(crate) fn add_cohort_nights(&mut self) {
         self.has_edits = true;
         let (ranges, mut names, mut earlier) = (self.rng.random_range(1..5), Vec::new(), None);
+        self.checker.stores.ranges = ranges;
         for night in 0..self.rng.random_range(2..8) {
             let token = format!("night{night}");
             let mut client = Client::new(self.edit_of_cohort(&token, &mut names));
@@ -68,6 +71,27 @@ impl World {
             let delay = self.between(0, 60_000);
             self.after(delay, World::remove_an_output);
         }
+    }
+
+    /// Has the owner edit the cohort and count it again, as soon as each night has ended.
+    pub(crate) fn add_endless_nights(&mut self) {
+        let node = self.add(Node::client(OWNER, "load", Client::default()));
+        self.start(node);
+        self.follow_night(node, 100);
+    }
+
+    fn follow_night(&mut self, node: usize, night: u32) {
+        if self.client(node).is_done() {
+            let files = self.checker.versions.files[DATASET].iter();
+            let (token, mut names) =
+                (format!("night{night}"), files.map(|file| file.name.clone()).collect());
+            let mut script = self.edit_of_cohort(&token, &mut names);
+            script.push(self.night(token, self.checker.stores.ranges));
+            let client = self.client_mut(node);
+            (client.script, client.status) = (script.into(), None);
+            self.ask(node);
+        }
+        self.after(ms(200), move |world| world.follow_night(node, night + 1));
     }
 
     /// Adds a client that begins a moment after another is done. The cluster may be idle in between.
