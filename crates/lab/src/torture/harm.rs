@@ -32,6 +32,8 @@ pub enum Harm {
     /// Damages what a worker keeps for later jobs.
     FlipKeptBit,
     PauseBothEnds,
+    /// The same, until the leader holds their slot no longer and has given it to another.
+    PauseBothEndsPastTheHold,
     /// A long transfer goes on where no abort can reach it.
     CutBothEndsFromSchedulers,
     /// Its last packets are still queued at its port when the leader hears of its death.
@@ -87,6 +89,11 @@ impl Harm {
         deck
     }
 
+    /// The deck of a run in which the ends alone must keep the bound.
+    pub fn long_pauses() -> Vec<Harm> {
+        vec![Harm::PauseBothEndsPastTheHold; 6]
+    }
+
     pub fn loses_data(self) -> bool {
         matches!(self, Harm::Wipe(_) | Harm::RollBack(_) | Harm::FlipBit(_) | Harm::LoseMachine)
     }
@@ -94,7 +101,9 @@ impl Harm {
     /// Whether the two may overlap. Nothing may disturb a silence, and data is lost one node at a
     /// time.
     pub fn goes_with(self, other: Harm) -> bool {
-        let comes_alone = |harm| matches!(harm, Harm::LoseQuorum | Harm::Amnesia);
+        let comes_alone = |harm| {
+            matches!(harm, Harm::LoseQuorum | Harm::Amnesia | Harm::PauseBothEndsPastTheHold)
+        };
         // A client that is paused on a crawling link is unknown to a new leader.
         let are_both = |one, another| [[one, another], [another, one]].contains(&[self, other]);
         let clash = are_both(Harm::CrawlingLink, Harm::PauseBothEnds)

@@ -89,6 +89,11 @@ pub struct Options {
     // journal/bugs/crawling-port-outlasts-the-margin.md.
     #[arg(long)]
     slowness: bool,
+    /// Deal only pauses of both ends of a transfer that outlast the leader's hold on its slot
+    // Checks that the ends heed their leases. It is off since each such fault takes half a minute. Turn it
+    // on after a change to leases. See journal/tests-that-lost-strength.md.
+    #[arg(long, conflicts_with = "slowness")]
+    long_pauses: bool,
     /// Put the workers in three racks whose uplinks have one slot less than the core, and give every
     /// other one a port of two fifths of the rate
     // Checks the weighted promise on every link under faults. It is off so that the other runs keep
@@ -240,7 +245,13 @@ impl Options {
     }
 
     fn deck(&self) -> Vec<Harm> {
-        if self.slowness { Harm::slow_deck() } else { Harm::deck(self.nightly > 0) }
+        if self.slowness {
+            Harm::slow_deck()
+        } else if self.long_pauses {
+            Harm::long_pauses()
+        } else {
+            Harm::deck(self.nightly > 0)
+        }
     }
 
     fn running(&self) -> usize {

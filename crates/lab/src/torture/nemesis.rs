@@ -17,6 +17,7 @@ use crate::{Fault, Node, Transfer};
 use anyhow::Result;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
 use sluice_protocol::SESSION_TIMEOUT;
+use sluice_slots::tuning::SILENT_SENDER_HOLD;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -54,9 +55,13 @@ impl<'a> Nemesis<'a> {
         while let Some(harm) = hand.pop() {
             let began_s = self.arena.recorder.now_s();
             let mut blow = Blow { span: began_s..began_s, harm, what: Vec::new(), hit: false };
-            let (now, later) = self.choose(harm)?;
+            let (now, mut later) = self.choose(harm)?;
             self.inflict(&mut blow, &now)?;
             self.keep_silence(&mut blow)?;
+            if harm == Harm::PauseBothEndsPastTheHold {
+                blow.hit &= self.outlast_the_hold()?;
+                self.inflict(&mut blow, &std::mem::take(&mut later))?;
+            }
             pending.push((blow, later));
             // Some end within a lease, and some outlast a session and an election.
             self.pause(match harm {
@@ -81,6 +86,22 @@ impl<'a> Nemesis<'a> {
         }
         self.wounds.iter_mut().for_each(|wound| _ = wound.since.get_or_insert_with(Instant::now));
         self.arena.start_all()
+    }
+
+    /// Waits until the slot of a silent sender is free, and then until others fill every slot. Says if they did.
+    fn outlast_the_hold(&self) -> Result<bool> {
+        sleep(SESSION_TIMEOUT + SILENT_SENDER_HOLD);
+        let (lab, began) = (&self.arena.lab, Instant::now());
+        while began.elapsed() < Duration::from_secs(15) {
+            let since_ns = unix_ns(SystemTime::now());
+            sleep(Duration::from_millis(30));
+            let mut transfers = lab.transfers()?;
+            transfers.retain(|transfer| (transfer.first_ns..transfer.last_ns).contains(&since_ns));
+            if transfers.len() >= lab.shape().slots as usize {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn deal(&mut self) -> Vec<Harm> {
@@ -193,7 +214,9 @@ impl<'a> Nemesis<'a> {
                 ReadRate(node, Some(30_000)),
                 ReadRate(node, lab.shape().machine(node).read_rate),
             ),
-            Harm::PauseBothEnds => each(&self.ends_of_a_long_transfer()?, Pause, Resume),
+            Harm::PauseBothEnds | Harm::PauseBothEndsPastTheHold => {
+                each(&self.ends_of_a_long_transfer()?, Pause, Resume)
+            }
             Harm::CutBothEndsFromSchedulers => {
                 cut(&self.ends_of_a_long_transfer()?, &self.schedulers(), false)
             }
