@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks that the tests can fail. It breaks a copy of HEAD with each patch in scripts/mutations, and
-# demands that the torture test finds a violation, or else the simulator, the model of the counting
-# rules or the suite of fencing where the patch says so. It also says how many of the simulator's seeds fail.
+# demands that the torture test finds a violation, or else the simulator or the model of the counting
+# rules where the patch says so. It also says how many of the simulator's seeds fail.
 # SEEDS is how many of each variation are run.
 #
 #   scripts/mutation-tests.sh [NAME...]      the names of the patches; all by default
@@ -22,13 +22,13 @@ for name in "${names[@]}"; do
     mkdir "$name"
     if is_for model; then
         env -u SEED cargo test --quiet --release --workspace --test model >"$name/model" 2>&1 || true
-    elif is_for "suite of fencing"; then
-        cargo test --quiet --release --workspace --test fencing paused_past_its_lease >"$name/fencing" 2>&1 || true
     else
         # With --workspace and a test, all three commands ask for the same features, and share one build.
         cargo build --quiet --release --workspace --bin sluice --bin sluice-lab --test randomized
         cp target/release/sluice target/release/sluice-lab "$name"
-        "$name/sluice-lab" torture --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
+        deck=()
+        if is_for "long pauses"; then deck=(--long-pauses); fi
+        "$name/sluice-lab" torture "${deck[@]}" --seed "${SEED:-1}" --timeout 40s --json >"$name/figures" 2>"$name/said" &
         # All seeds share one pool of threads, whose output would be captured by the first test, and lost if that passed.
         env -u SEED SEEDS="${SEEDS:-1000}" cargo test --quiet --release --workspace --test randomized every_promise -- --nocapture >"$name/simulator" 2>&1 || true
     fi
@@ -42,14 +42,11 @@ for name in "${names[@]}"; do
     if is_for model; then
         grep -m1 -A1 '^engine:' "$name/model" || missed=1
         continue
-    elif is_for "suite of fencing"; then
-        grep -m1 'test result: FAILED' "$name/fencing" || missed=1
-        continue
     fi
     echo "simulator: $(grep -o -m1 '[0-9]* seeds failed' "$name/simulator" || grep -m1 'test result' "$name/simulator")"
     echo "torture: $(grep -o '"violations":[0-9]*' "$name/figures")"
     if is_for simulator; then
-        grep -m1 -E '^assertion.*P[1-6]:' "$name/simulator" || missed=1
+        grep -m1 -E '^(assertion.*)?(P[1-6]|S11|X16):' "$name/simulator" || missed=1
     else
         grep -E '^P[1-6]' "$name/said" | sort -u -k1,1 | grep . || missed=1
     fi

@@ -4,13 +4,15 @@ use crate::client::{Client, shared_files, spec};
 use crate::worker::SHARED_PATH;
 use crate::world::{Node, World, ms};
 use rand::Rng;
-use sluice_protocol::Request;
+use rand::seq::IteratorRandom;
+use sluice_protocol::{BlobId, Request};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-/// How long the copies of one disk may take to return, at 500 kB/s in a single slot that the load shares.
-const SECOND_COPIES_S: u32 = 120;
+/// How long the next of the lost copies may take, since all of them take as long as there are bytes.
+const NEXT_SECOND_COPY: Duration = Duration::from_secs(90);
 /// Third copies also take turns with those of the load's own outputs.
-const ALL_COPIES_S: u32 = 1200;
+const NEXT_THIRD_COPY: Duration = Duration::from_secs(900);
 const LOSSES: usize = 3;
 
 impl World {
@@ -18,28 +20,45 @@ impl World {
     pub fn lose_disks_under_steady_load(&mut self, workers: usize) {
         self.begin_steady_load(workers);
         for _ in 0..LOSSES {
-            let (pause, lost) = (self.between(2000, 10_000), self.rng.random_range(0..workers));
+            let (pause, count) = (self.between(2000, 10_000), self.rng.random_range(1..=2));
             self.run(pause, |_| false);
             let blobs = BTreeSet::from_iter(self.checker.promised.values().flatten().copied());
-            for blob in self.worker(lost).disk.blobs.clone() {
-                self.lose(lost, blob);
-            }
-            self.worker(lost).disk.trash.clear();
-            let outage = self.between(100, 20_000);
-            self.restart(lost, outage);
+            let lost = (0..workers).choose_multiple(&mut self.rng, count);
+            lost.iter().for_each(|worker| self.replace_disk(*worker));
             self.checker.losses_are_known_from = Some(self.now + ms(500));
-            for waited_s in 0.. {
-                let is_single = |blob| blobs.contains(&blob) && self.machines_with(blob).len() < 2;
-                if let Some(short) = self.misplaced_among(is_single) {
-                    assert!(waited_s < SECOND_COPIES_S, "{short}, under steady load");
-                } else if let Some(short) = self.misplaced_among(|blob| blobs.contains(&blob)) {
-                    assert!(waited_s < ALL_COPIES_S, "{short}, under steady load");
-                } else if self.nodes[lost].running {
-                    break;
-                }
-                self.run(ms(1000), |_| false);
-            }
+            self.await_copies(&blobs);
+            assert!(
+                self.run(ms(30_000), |world| lost
+                    .iter()
+                    .all(|worker| world.nodes[*worker].running))
+            );
         }
+    }
+
+    fn await_copies(&mut self, blobs: &BTreeSet<BlobId>) {
+        let (mut fewest_lacking, mut gained) = (usize::MAX, self.now);
+        while let Some(short) = self.misplaced_among(|blob| blobs.contains(&blob)) {
+            let promised =
+                self.checker.promised.values().flatten().filter(|blob| blobs.contains(blob));
+            let copies = Vec::from_iter(promised.map(|blob| self.machines_with(*blob).len()));
+            let lacking = copies.iter().map(|copies| 3 - copies.min(&3)).sum();
+            if lacking < fewest_lacking {
+                (fewest_lacking, gained) = (lacking, self.now);
+            }
+            let limit = if copies.contains(&1) { NEXT_SECOND_COPY } else { NEXT_THIRD_COPY };
+            assert!(self.now - gained < limit, "{short}, under steady load");
+            self.run(ms(1000), |_| false);
+        }
+    }
+
+    /// The new one has only those blobs of which the old one had the last copy.
+    fn replace_disk(&mut self, worker: usize) {
+        for blob in self.worker(worker).disk.blobs.clone() {
+            self.lose(worker, blob);
+        }
+        self.worker(worker).disk.trash.clear();
+        let outage = self.between(100, 20_000);
+        self.restart(worker, outage);
     }
 
     fn begin_steady_load(&mut self, workers: usize) {

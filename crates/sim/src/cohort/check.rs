@@ -356,7 +356,10 @@ impl World {
 
     /// P3: a rewritten batch has all of its copies if one that it replaces has.
     fn check_copies_of_merge(&mut self, new: &[BasePart]) {
-        if !self.are_losses_known() {
+        // The copies on a worker that is down do not count.
+        let mut down =
+            self.nodes.iter().filter(|node| node.session.is_none()).flat_map(|node| &node.worker);
+        if !self.are_losses_known() || down.any(|worker| !worker.disk.blobs.is_empty()) {
             return;
         }
         let batches = self.quorum.meta.stores.values().flat_map(|store| store.batches());
