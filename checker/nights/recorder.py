@@ -182,6 +182,9 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
 
     def withdrawn() -> set[str]:
         gone = {name for cohort in cohorts for name in cohort.ever_had - set(truth.samples_of(cohort.counted(), {}))}
+        if lab.has_gone_back:
+            # For a newer backup's sake, pileups of a file that was merely dropped may stay in the trash.
+            gone &= {name for cohort in cohorts for name in cohort.withdrawn}
         return gone.difference(*(cohort.lent for cohort in cohorts))
 
     pending = partial(pending_erasures, lab, ["former_files", "files_to_erase", "summary_to_erase", "workers_to_catch_up"])
@@ -202,6 +205,8 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
         faults.kill(lab, random, leader(lab))
         lab.fault("restart", away)
         lab.wait_until(lambda: lab.all_up("workers") and not pending(), every_s=1)
+        if lab.has_gone_back and not spared:
+            lab.insist("admin", "purge")
         limit = lab.now() + DELETION_S
         while left() and lab.now() < limit:
             time.sleep(2)

@@ -19,7 +19,7 @@ from ..history import Restore
 from ..lab import Lab
 from ..record import Expiry, Fault, Recovery, Restoration
 from ..recorder import leader
-from .clients import GUEST, Step, datasets, pending_erasures, read_all
+from .clients import GUEST, Cohort, Step, datasets, pending_erasures, read_all
 from .old_cohort import Files, OldCohort
 
 
@@ -252,6 +252,11 @@ class Years:
 
     def expire(self) -> None:
         """Some or all outputs expire, the nights go on, and a backup brings those outputs back."""
+        # The expiry of a withdrawn person's last output erases her, and so is final.
+        for cohort in self.cohorts:
+            cohort.remove_outputs_of(cohort.withdrawn)
+        with self.steady_load(Cohort.edit):
+            time.sleep(self.random.uniform(3, 8))
         lab, before, backup = self.lab, set(self.outputs()), self.back_up()
         age_s = self.random.choice([1, 10])
         lab.insist("admin", "keep-outputs", f"{age_s}s")
