@@ -107,9 +107,7 @@ impl World {
         let in_service = BTreeSet::from_iter(self.in_service().map(|node| &node.machine));
         self.checker.promised.iter().find_map(|(name, blobs)| {
             let copies = self.quorum.meta.datasets.get(name).map(|entry| entry.dataset.copies);
-            // A store may choose a third home that a lasting cut keeps from some of its blobs.
-            let is_cut = self.transfers.blocked_pairs.values().any(|until| until.0 == u64::MAX);
-            let wants_third = copies == Some(Copies::Default) || name == STORE && !is_cut;
+            let wants_third = copies == Some(Copies::Default) || name == STORE;
             let has_third = wants_third && in_service.len() >= 3;
             let wanted = if has_third { 3 } else { 2 + self.checker.extra_copies };
             blobs.iter().filter(|blob| is_chosen(**blob)).find_map(|blob| {

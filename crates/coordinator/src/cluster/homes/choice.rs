@@ -141,7 +141,7 @@ impl Cluster {
     pub(super) fn can_complete(&self, id: RangeId, worker: NodeId) -> bool {
         let Some(next) = self.lacking(id, worker).next() else { return true };
         let (workers, now) = (&self.workers, self.now);
-        let others = self.replicas.holdings.holders(id);
+        let others = self.replicas.holders(next.blob).iter().copied();
         let mut others = others.filter(|other| *other != worker && workers[*other].up).peekable();
         workers[worker].is_schedulable(now)
             && workers[worker].free_bytes > next.bytes
