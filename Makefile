@@ -18,7 +18,7 @@ ifeq ($(shell stat -f -c %T "$${TMPDIR:-/tmp}" 2>/dev/null),tmpfs)
 export TMPDIR := /var/tmp
 endif
 
-.PHONY: build demo dist golden test test-deploy test-known-issues lint setup
+.PHONY: build demo dist golden test test-deploy test-known-issues test-years lint setup
 
 build:
 	@scripts/setup.sh build
@@ -40,6 +40,11 @@ test:
 # The tests that are expected to fail. This fails if one of them passes.
 test-known-issues:
 	@$(MAKE) --no-print-directory test JOBS=known-issues
+
+# Cohort stores and adopted files through restores, expiries, retirements and lost disks. A run that fails keeps its folder.
+SEED := 1
+test-years: build setup
+	run=$$(mktemp -d) && echo "$$run" && python3 -B -m checker.nights "$$run/years" --seed $(SEED) --seconds 10 --years && rm -r "$$run"
 
 test-deploy:
 	@$(MAKE) --no-print-directory test JOBS="deploy packages"

@@ -188,13 +188,15 @@ def p3_what_was_saved_is_listed_and_readable_until_it_is_removed(record):
     for call in filter(lists_all_data_sets, record.all(Call)):
         for name in kept_during(call) - {dataset["name"] for dataset in call.get("datasets")}:
             yield f"{name}, saved at {saved[name]:.1f} s, was later not listed"
-    last_tries = {}
-    for call in record.calls("get", "fetch"):
-        last_tries[data_set_read_by(call)] = call
-    # A download that an edit overtakes may fail, and so may a fetch onto the job's own input.
-    excused = doubts(record).keys() | {version.subject for version in record.all(Version)}
-    for name, call in last_tries.items():
-        if call.status != 0 and name in kept_during(call) and call.subject not in excused:
+    reads, doubtful = record.calls("get", "fetch"), doubts(record)
+    last_tries = {data_set_read_by(call): call for call in reads}
+    for call in reads:
+        name = data_set_read_by(call)
+        # A download that an edit overtakes may fail, and so may a fetch onto the job's own input.
+        edits = [edit for edit in record.all(Version) if edit.subject == name]
+        is_excused = call.subject in doubtful or any(edit.start < call.end and call.start < edit.end for edit in edits)
+        has_failed = call.status == 1 or (call.status != 0 and call is last_tries[name])
+        if has_failed and name in kept_during(call) and not is_excused:
             yield f"{call} could not read {name}: {call.get('error')}"
 
 

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 
-from .record import Answer, Call, Detour, Fault, encode
+from .record import Answer, Call, Detour, Fault, Recovery, encode
 
 # No call may take longer than this, whatever faults it meets, and nor may a step of the recovery.
 TIMEOUT_S = 180
@@ -151,6 +151,11 @@ class Lab:
         while not (is_true := condition()) and self.now() < deadline:
             time.sleep(every_s)
         return bool(is_true)
+
+    def await_recovery(self, cause, lacks):
+        """Waits until `lacks` names nothing, and records whether that came."""
+        start, has_come = self.now(), self.wait_until(lambda: not lacks(), every_s=1)
+        self.note(Recovery(cause, start, self.now(), [] if has_come else lacks() or ["it came too late"]))
 
     def all_up(self, role):
         nodes = self.call("nodes").get(role, [])

@@ -166,6 +166,8 @@ FORGERIES = {
         [call(8, "data ls", {"datasets": []})],
         [call(8, "fetch 1", FAILURE, 1)],
         [call(8, "data put reads", {}, subject="reads")],
+        [call(8, "fetch 1", FAILURE, 1), call(9, "fetch 1", COMMITTED)],
+        [Version("kept", 34, 35, []), call(37, "data get kept", FAILURE, 1, subject="kept")],
     ],
     judge.p3_lost_copies_are_made_anew: [
         [Disks("repaired", {"worker-0": ["7"]})],

@@ -1,6 +1,6 @@
 # Three independent tests of df2fab9d
 
-Each worked from the promises and the list of known bugs, on the unchanged programs. The numbers of promises are those of that list, and not yet those of `checker/PROMISES.md`.
+Each worked from the promises and the list of known bugs, on the unchanged programs. The numbers of promises are those of that list, which `checker/PROMISES.md` now has too.
 
 ## Clients' requests under faults
 

@@ -136,8 +136,8 @@ class Cohort:
                 self.run_and_be_killed(random, night, flags)
             self.answer(night)
 
-    def plain_night(self, tells_changes: bool, sheet: dict[str, str] | None = None) -> Night:
-        night = Night(self.name, self.owner, "usual", sheet or {}, tells_changes, None, self.lab.now())
+    def plain_night(self, tells_changes: bool, sheet: dict[str, str] | None = None, options: str = "usual") -> Night:
+        night = Night(self.name, self.owner, options, sheet or {}, tells_changes, None, self.lab.now())
         with self.lab.acting_as(self.owner):
             self.run(night, [])
             self.answer(night)

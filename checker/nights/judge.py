@@ -105,6 +105,8 @@ class Case:
                 if since and self.may_have_had_otherwise(night, since, name, now.get(name)):
                     if (change == "withdrawn") == (name not in samples):
                         changes[name] = change
+                elif change == "changed" and name in samples and since and self.was_put_back(night, since, now[name]):
+                    changes.setdefault(name, change)
             new = {name: lanes for name, lanes in samples.items() if name in changes}
             lines = [("#since", f"job-{since}" if since else "none"), ("sample", "change"), *sorted(changes.items())]
             yield {
@@ -112,6 +114,11 @@ class Case:
                 "sites": self.truth.digest(samples, options, columns=[]),
                 "new-samples": self.truth.digest(new, options),
             }
+
+    def was_put_back(self, night: Night, since: int, files: set[tuple]) -> bool:
+        """Whether one of her files was replaced after that job, and has been added again."""
+        between = self.holdings(night.cohort, self.nights[since].start, night.accepted)
+        return any(held.files.get(file) and not hers & held.files[file].items() for file, hers in files for held in between)
 
     def may_have_had_otherwise(self, night: Night, since: int, sample: str, files: object) -> bool:
         """Whether its user has tried to get changes after that job in which the sample had other files."""
@@ -361,11 +368,9 @@ def copies_return_and_drains_end_under_any_load(case: Case) -> Iterator[str]:
 
 
 def is_in_repeat(case: Case, asked: LookUp) -> bool:
-    """Whether it was rightly refused since only pileups show that no read has an indel elsewhere in its repeat."""
-    question, region = Question(**asked.question), OPTIONS[case.nights[asked.job].options].region
-    # A carrier would have earned a row.
-    others = {one for one in questions.parse(question.spellings) if question.kind != "carriers" or not is_within(one, region)}
-    return "another position that has no row" in (asked.error or "") and any(others - rows for rows in case.rows(asked.job))
+    """Whether it was rightly refused since an indel's repeat leaves the region that its job has counted."""
+    others, region = questions.parse(Question(**asked.question).spellings), OPTIONS[case.nights[asked.job].options].region
+    return "another position that has no row" in (asked.error or "") and not all(is_within(one, region) for one in others)
 
 
 def is_shown_elsewhere(case: Case, asked: LookUp, held: Holding) -> bool:

@@ -53,12 +53,20 @@ class OldCohort(MorningCohort):
     def rename(self, random: Random) -> None:
         files = self.files
         named = [(file, *files[file]) for file in self.singles(True) if len(files.get(file, {})) == 1]
+        if self.avoided:
+            return
         if len(named) > 1 and random.random() < 0.5:
             (one, her), (other, him) = random.sample(named, 2)
             self.sheet = {one: him, other: her}
             self.lent |= {her, him}
         else:
             super().rename(random)
+
+    def random_night(self, random: Random, user: str) -> None:
+        # An edit may overtake a sheet. That night must fail, but first waits to try the lost workers' copies too.
+        if self.avoided:
+            self.sheet = {}
+        super().random_night(random, user)
 
     def put_back(self) -> None:
         """Gives the workers the adopted files that they have lost."""
@@ -85,6 +93,9 @@ class OldCohort(MorningCohort):
         lost = {file for file, lanes in self.files.items() if later.get(file) is not lanes} - set(self.own_copies())
         gone = lost | {file for file, lanes in self.counted().items() if not lanes}
         self.change(random, self.new_files([self.new_sample()]), sorted(gone))
+        # A store lacks the batches that were erased since, until a night takes their files in again. A region has its own.
+        for options in "usual", "region":
+            self.plain_night(True, options=options)
 
     def withdraw_one_of_a_swapped_pair(self, random: Random) -> None:
         """Each one's file has the other's name in its header, as the sheet says. His must stay, and be counted as his."""

@@ -151,7 +151,7 @@ def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
     for cohort in with_mornings(cohorts):
         cohort.adopt_again(list(cohort.own_copies()))
     # Three copies are in two racks at least. The count for a data set is no use, since some of its files are adopted.
-    lab.wait_until(lambda: not any(map(lacks_copies, datasets(lab))), every_s=1)
+    await_copies(lab, "the last fault", lacks_copies)
     lab.fault("destroy", "rack-1")
     read_all(lab, cohorts)
     lab.fault("restart", "rack-1")
@@ -160,16 +160,16 @@ def lose_a_rack(lab: Lab, cohorts: list[Cohort]) -> None:
 
 def lose_another_rack(lab: Lab, cohorts: list[Cohort]) -> None:
     """Every file is read again, though some have now lost both of their own copies and have only a stand-in."""
-
-    def is_safe(dataset: dict) -> bool:
-        return dataset["copies"] >= 2 and not lacks_copies(dataset)
-
-    lab.wait_until(lambda: all(map(is_safe, datasets(lab))), every_s=1)
+    await_copies(lab, "the loss of a rack", lambda dataset: dataset["copies"] < 2 or lacks_copies(dataset))
     lab.fault("kill", "rack-2")
     for cohort in cohorts:
         cohort.recount()
     lab.fault("restart", "rack-2")
     lab.wait_until(lambda: lab.all_up("workers"))
+
+
+def await_copies(lab: Lab, cause: str, is_short: Callable[[dict], bool]) -> None:
+    lab.await_recovery(cause, lambda: [f"{dataset['name']} lacks copies" for dataset in filter(is_short, datasets(lab))])
 
 
 def lacks_copies(dataset: dict) -> bool:

@@ -15,7 +15,7 @@ def lane(position, reads, alt="C"):
     return {("chr2", position): Counter({"depth": 9, (("A", alt), "forward"): reads})}
 
 
-TRUTH = Truth({"a": lane(1, 3), "b": lane(2, 4), "c": lane(3, 2), "d": lane(3, 1), "e": lane(5, 3, "AC")})
+TRUTH = Truth({"a": lane(1, 3), "b": lane(2, 4), "c": lane(3, 2), "d": lane(3, 1), "e": lane(5000, 3, "AC")})
 
 
 def table(columns=None, **samples):
@@ -90,12 +90,12 @@ WITH_ANOTHER_BO = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "a", 
 WITH_DI = Holding("cohort", 70, 71, {"2": {"cy": "c"}, "3": {"bo": "b", "cy": "d"}, "4": {"di": "a"}})
 IN_REPEAT = "reads may show this indel at another position that has no row"
 WITH_INDEL = [Holding("other", 0, 1, {"1": {"al": "e"}}), night(4, 2, cohort="other", tells_changes=False)]
-INDEL = Question("sites", alleles=["chr2:5:A:AC"], spellings=["chr2:6:C:CC"])
+INDEL = Question("sites", alleles=["chr2:5000:A:AC"], spellings=["chr2:5001:C:CC"])
 RESTORE = Restoration(50, 80, [1, 2, 3], ["job-2", "job-3"], {"cohort": ["2", "3"]})
 SINCE_3 = [night(9, 76), delivery(9, 78, changes("job-3", ""))]
 # Each may follow the honest record.
 SEQUELS = [
-    [*WITH_INDEL, look_up(4, INDEL, None, error=IN_REPEAT)],
+    [WITH_INDEL[0], replace(WITH_INDEL[1], options="region"), look_up(4, INDEL, None, error=IN_REPEAT)],
     [RESTORE, delivery(6, 82, None, status=1), Recovery("a loss", 82, 90, [])],
     [Expiry(["job-3"], [], 70, 10), delivery(3, 72, None, status=1)],
     [night(8, 72), delivery(8, 74, changes("job-3", "")), RESTORE, night(None, 82, error="give --since none")],
@@ -116,6 +116,7 @@ FORGERIES = {
             night(4, 72),
             delivery(4, 74, changes("job-3", "bo\twithdrawn\n") | {"sites": table([], cy="cd")}),
         ],
+        [night(4, 72), delivery(4, 74, changes("job-3", "bo\tchanged\n", bo="b"))],
         # Either would be right for a job that races the edit, but not both.
         [night(4, 19.5), delivery(4, 50, FIRST), delivery(4, 52, SECOND)],
     ],
@@ -207,8 +208,7 @@ FORGERIES = {
     judge.no_look_up_fails_without_a_cause: [
         [look_up(1, SITES, None)],
         [look_up(3, DEPTH, None)],
-        [*WITH_INDEL, look_up(4, INDEL._replace(spellings=[]), None, error=IN_REPEAT)],
-        [*WITH_INDEL, look_up(4, INDEL._replace(kind="carriers"), None, error=IN_REPEAT)],
+        [*WITH_INDEL, look_up(4, INDEL, None, error=IN_REPEAT)],
         [*WITH_INDEL, look_up(4, INDEL, None, error="reads show this indel at another position")],
     ],
     judge.a_share_of_an_output_gives_only_its_rows: [

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from .. import faults
 from ..history import Restore
 from ..lab import Lab
-from ..record import Expiry, Fault, Recovery, Restoration
+from ..record import Expiry, Fault, Restoration
 from ..recorder import leader
 from .clients import GUEST, Cohort, Step, datasets, pending_erasures, read_all
 from .old_cohort import Files, OldCohort
@@ -73,11 +73,6 @@ class Years:
         for actor in running:
             actor.result()
 
-    def await_recovery(self, cause: str, lacks: Callable[[], list[str]]) -> None:
-        start = self.lab.now()
-        has_come = self.lab.wait_until(lambda: not lacks(), every_s=1)
-        self.lab.note(Recovery(cause, start, self.lab.now(), [] if has_come else lacks() or ["it came too late"]))
-
     def status_of(self, worker: str) -> dict:
         return next((node for node in self.lab.insist("nodes").get("workers", []) if node["name"] == worker), {})
 
@@ -104,7 +99,7 @@ class Years:
         for cohort in self.cohorts:
             cohort.avoided = set()
             cohort.put_back()
-        self.await_recovery("the return of all workers", self.short_of_copies)
+        self.lab.await_recovery("the return of all workers", self.short_of_copies)
 
     def lose_two(self, first_loss: Callable[["Years", str], None]) -> None:
         """Both holders of an adopted file are lost in turn. Then every output and every file is read."""
@@ -119,7 +114,8 @@ class Years:
             read_all(lab, self.cohorts)
         for cohort in self.cohorts:
             cohort.recount()
-        lab.fault("destroy", first)
+        for dead in filter(Path.is_file, lab.node_folder(first).glob("disk/mount-*")):
+            dead.unlink()
         for worker in first, second:
             lab.fault("restart", worker)
         lab.wait_until(lambda: lab.all_up("workers"))
@@ -127,7 +123,7 @@ class Years:
 
     def destroy(self, worker: str) -> None:
         self.lab.fault("destroy", worker)
-        self.await_recovery(
+        self.lab.await_recovery(
             f"the loss of {worker}",
             lambda: ["it is shown as up"] if self.status_of(worker).get("up") else self.short_of_copies(),
         )
@@ -135,7 +131,7 @@ class Years:
     def retire(self, worker: str) -> None:
         """Nothing but the word `drained` is waited for."""
         self.lab.insist("admin", "drain", worker)
-        self.await_recovery(f"the drain of {worker}", lambda: ["it is not drained"] * (not self.status_of(worker).get("drained")))
+        self.lab.await_recovery(f"the drain of {worker}", lambda: ["it is not drained"] * (not self.status_of(worker).get("drained")))
         self.lab.fault("destroy", worker)
 
     def retire_and_forget(self, worker: str) -> None:
@@ -148,7 +144,7 @@ class Years:
         inputs = sorted(self.lab.node_folder(worker).glob("input/*"))
         for place in unmount(self.lab, self.random.choice([mounts, mounts[:1], mounts[-1:]]), inputs).values():
             shutil.rmtree(place, ignore_errors=True)
-        self.await_recovery(
+        self.lab.await_recovery(
             f"the death of disks of {worker}",
             lambda: self.short_of_copies() if self.status_of(worker).get("failed_disks") else ["none is shown as failed"],
         )
@@ -161,7 +157,7 @@ class Years:
             shutil.rmtree(place)
         self.lab.wait_until(lambda: not self.status_of(worker).get("up"), every_s=0.1)
         self.lab.fault("restart", worker)
-        self.await_recovery(f"the new disk of {worker}", self.short_of_copies)
+        self.lab.await_recovery(f"the new disk of {worker}", self.short_of_copies)
 
     def mount_late(self) -> None:
         """All workers start without one disk, and some without their adopted files. The nights do not wait for the operator."""
@@ -236,7 +232,7 @@ class Years:
             time.sleep(self.random.uniform(2, 8))
         for cohort in self.cohorts:
             cohort.erase_a_newcomer(self.random)
-        self.await_recovery("a withdrawal", partial(pending_erasures, self.lab, ["files_to_erase"]))
+        self.lab.await_recovery("a withdrawal", partial(pending_erasures, self.lab, ["files_to_erase"]))
         return backup
 
     def go_back(self) -> None:
@@ -260,7 +256,7 @@ class Years:
         lab, before, backup = self.lab, set(self.outputs()), self.back_up()
         age_s = self.random.choice([1, 10])
         lab.insist("admin", "keep-outputs", f"{age_s}s")
-        self.await_recovery("keep-outputs", lambda: ["no output has expired"] * (before <= set(self.outputs())))
+        self.lab.await_recovery("keep-outputs", lambda: ["no output has expired"] * (before <= set(self.outputs())))
         lab.insist("admin", "keep-outputs", "forever")
         expired = before - set(self.outputs())
         lab.note(Expiry(sorted(expired), [], lab.now(), age_s))

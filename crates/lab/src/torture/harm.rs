@@ -91,7 +91,7 @@ impl Harm {
 
     /// The deck of a run in which the ends alone must keep the bound.
     pub fn long_pauses() -> Vec<Harm> {
-        vec![Harm::PauseBothEndsPastTheHold; 6]
+        vec![Harm::PauseBothEndsPastTheHold; 16]
     }
 
     pub fn loses_data(self) -> bool {
