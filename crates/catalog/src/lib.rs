@@ -628,13 +628,19 @@ impl MetaState {
             }
             Change::BeginUpload(pending) => self.uploads.push(pending.clone()),
             Change::EndUpload(first) => self.end_upload(*first),
-            Change::RegisterWorker(worker) => self.workers.register(worker),
+            Change::RegisterWorker(worker) => {
+                self.seek_on_newcomer(worker);
+                self.workers.register(worker)
+            }
             Change::Roster(change) => {
                 self.workers.apply(change);
                 if let RosterChange::Forget(worker) = change
                     && !self.workers.contains(worker)
                 {
                     self.forget_worker(worker);
+                    if !self.replays(6) {
+                        self.stop_seeking_on(worker);
+                    }
                 }
             }
             Change::Delivering(job) => self.begin_handover(*job),

@@ -25,6 +25,9 @@ pub struct CopySearch {
     pub workers: BTreeSet<String>,
     /// Hashes of the files' names, since a file may be dropped for privacy.
     names: Vec<u64>,
+    /// So many expected workers had never joined. The next newcomers are asked in their places.
+    #[serde(with = "sluice_protocol::encoding::since::Field::<7>")]
+    pub vacancies: usize,
 }
 
 impl CopySearch {
@@ -36,7 +39,7 @@ impl CopySearch {
     ) -> Self {
         let names = files.iter().map(|file| name_key(&file.name)).collect();
         let by_operator = files.iter().all(|file| file.by_operator);
-        CopySearch { number, folder, by_operator, workers, names }
+        CopySearch { number, folder, by_operator, workers, names, vacancies: 0 }
     }
 }
 
@@ -71,8 +74,24 @@ impl Entry {
 
     fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
         let equal = self.places().of_content(copy.bytes, copy.hash);
-        // The copies of two equal files might be one file on that worker.
-        let [place] = Vec::from_iter(equal.take(2))[..] else { return };
+        let equal = Vec::from_iter(equal.map(|place| (place, &self.dataset.files[place])));
+        // The copies of two equal files might be one file on that worker's machine.
+        let is_taken = |file: &DataFile| {
+            file.name != copy.name
+                && file.adopted_copies().any(|(holder, other)| {
+                    other.stamp.stands(copy.file.stamp)
+                        || holder == worker
+                            && other
+                                .stamp
+                                .inode()
+                                .is_none_or(|inode| Some(inode) == copy.file.stamp.inode())
+                })
+        };
+        let named = equal.iter().find(|(_, file)| file.name == copy.name);
+        let Some(&(place, _)) = named.filter(|_| !equal.iter().any(|(_, file)| is_taken(file)))
+        else {
+            return;
+        };
         let file = &mut Arc::make_mut(&mut self.dataset).files[place];
         let before = file.clone();
         if (&file.name, file.hash) == (&copy.name, Some(copy.hash))
@@ -120,8 +139,37 @@ impl MetaState {
             }
         }
         // A worker that has been forgotten will not answer.
-        entry
-            .searches
-            .retain(|search| search.workers.iter().any(|worker| self.workers.contains(worker)));
+        entry.searches.retain(|search| {
+            search.vacancies > 0
+                || search.workers.iter().any(|worker| self.workers.contains(worker))
+        });
+    }
+
+    /// A worker is about to be registered.
+    pub(super) fn seek_on_newcomer(&mut self, worker: &String) {
+        let entries = self.datasets.values_mut().filter(|_| !self.workers.contains(worker));
+        for search in
+            entries.flat_map(|entry| &mut entry.searches).filter(|search| search.vacancies > 0)
+        {
+            let search = Arc::make_mut(search);
+            search.vacancies -= 1;
+            search.workers.insert(worker.clone());
+        }
+    }
+
+    /// A worker will never say which copies it had. The files that have stand-ins for its sake keep those.
+    pub(super) fn stop_seeking_on(&mut self, worker: &String) {
+        let contents = || self.stand_ins.iter().map(|own| (own.bytes, own.hash));
+        for entry in self.datasets.values_mut() {
+            let searches = entry.searches.iter().filter(|search| search.workers.contains(worker));
+            let is_unheard =
+                entry.adoption.as_ref().is_some_and(|lazy| !lazy.has_heard_all_of(worker));
+            let sought = searches.flat_map(|search| entry.sought_on(search, worker));
+            let lazy = entry
+                .files_by_holders_or_content(std::iter::empty(), contents().filter(|_| is_unheard));
+            let single = sought.chain(lazy).filter(|file| entry.wanted_copies(file) == 1);
+            let kept = Vec::from_iter(single.filter_map(|file| self.stand_ins.of(file)));
+            entry.history.depleted.extend(kept.iter().map(|own| (own.hash, (own.bytes, 2))));
+        }
     }
 }

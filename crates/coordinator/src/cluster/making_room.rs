@@ -1,4 +1,4 @@
-//! Third copies give their room up to blobs that would otherwise stay on too few machines.
+//! Third copies give their room up to blobs that would otherwise stay on too few machines, or in one rack.
 //!
 //! One goes to the trash only once the blob's other copies have been read, and only from a worker on which that
 //! makes enough room. It is made again when that worker has more than its reserve.
@@ -56,16 +56,23 @@ impl Cluster {
         let (now, blobs) = (self.now, std::mem::take(&mut self.repair.cramped.blobs));
         let (mut rooms, stand_ins) = (BTreeMap::<NodeId, Room>::new(), self.bytes_of_stand_ins());
         for blob in blobs {
-            let spread = self.spread_of_staying(&self.holders_of_content(blob));
-            let lacks_machines = spread.machines() < self.needed_copies(blob).into()
-                && !self.is_complete(blob)
-                && !self.replicas.is_copying(blob);
-            let Some(item) = self.replicas.catalog_item(blob).filter(|_| lacks_machines) else {
+            let holders = self.holders_of_content(blob);
+            let spread = self.spread_of_staying(&holders);
+            let is_stuck = !self.is_confirmable(blob) && !self.replicas.is_copying(blob);
+            let Some(item) = self.replicas.catalog_item(blob).filter(|_| is_stuck) else {
                 continue;
             };
-            for (id, worker) in
-                self.workers.schedulable(now).filter(|(_, worker)| !spread.contains(worker.port))
-            {
+            let lacks_machines = spread.machines() < self.needed_copies(blob).into();
+            let mut targets =
+                Vec::from_iter(self.workers.schedulable(now).filter(|(id, worker)| {
+                    (spread.would_gain_from(worker.port)
+                        || lacks_machines && !spread.contains(worker.port))
+                        && holders.iter().any(|from| {
+                            self.workers[*from].up && !self.workers.cannot_call(*from, *id)
+                        })
+                }));
+            targets.sort_by_key(|(_, worker)| !spread.would_gain_from(worker.port));
+            for (id, worker) in targets {
                 let room = rooms.entry(id).or_insert_with(|| {
                     let spare = self.third_copies_on(id).map(|(_, bytes)| bytes);
                     let most = spare.fold(worker.free_bytes, u64::saturating_add);

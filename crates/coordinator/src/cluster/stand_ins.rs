@@ -189,7 +189,10 @@ impl Cluster {
     /// Whether a worker on the roster has yet to say if it has copies of a data set's files.
     fn seeks_copies(&self, entry: &Entry) -> bool {
         let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
+        let size = self.meta.workers.size(self.settings.expect_workers);
+        let may_grow = size.is_some_and(|size| self.meta.workers.len() < size as usize);
         awaited.any(|name| self.meta.workers.contains(name))
+            || may_grow && entry.searches.iter().any(|search| search.vacancies > 0)
             || entry
                 .adoption
                 .iter()

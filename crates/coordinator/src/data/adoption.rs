@@ -286,11 +286,11 @@ impl Adoption {
         })
     }
 
-    /// What follows the `change` of an adoption by name: a search for the files that are short of copies, on
+    /// What follows the `change` of an adoption without a roll call: a search for the files that are short of copies, on
     /// the workers that did not answer, or could not vouch for their answers.
     pub fn search_after(&self, cluster: &mut Cluster, change: &Change) -> Option<Change> {
         let files = match change {
-            _ if self.options.only.is_empty() => return None,
+            _ if self.needs_roll_call() => return None,
             Change::Add { dataset, .. } => &dataset.files,
             Change::Edit(edit) => &edit.added.files,
             _ => return None,
@@ -299,16 +299,27 @@ impl Adoption {
             (!self.has_answered(cluster, name) || self.unmounted.contains_key(*name))
                 && !self.options.roll_call.excused().contains(*name)
         };
-        let absent = BTreeSet::from_iter(cluster.meta().workers.iter().filter(is_absent).cloned());
+        let mut absent = Vec::from_iter(cluster.meta().workers.iter().filter(is_absent).cloned());
+        let mut vacancies = roll_call::never_joined(cluster, &self.options.roll_call);
+        if self.options.roll_call == RollCall::AnyOne {
+            // Any of them can read the files, and each that is asked would hash them all.
+            absent.sort_by_key(|name| cluster.meta().draining.contains(name));
+            absent.truncate(FEW_WORKERS);
+            vacancies = vacancies.min(FEW_WORKERS - absent.len());
+        }
         let is_short = |file: &&DataFile| {
             let holders =
                 file.adopted_copies().filter_map(|(name, _)| cluster.workers().find(name));
             file.is_hashed() && cluster.spread(holders).copies() < Copies::MIN.into()
         };
-        let short =
-            Vec::from_iter(files.iter().filter(|file| !absent.is_empty() && is_short(file)));
+        let short = Vec::from_iter(
+            files.iter().filter(|file| absent.len() + vacancies > 0 && is_short(file)),
+        );
         (!short.is_empty()).then(|| {
-            let search = CopySearch::new(cluster.fresh_id(), self.folder.clone(), absent, &short);
+            let absent = BTreeSet::from_iter(absent);
+            let mut search =
+                CopySearch::new(cluster.fresh_id(), self.folder.clone(), absent, &short);
+            search.vacancies = vacancies;
             let begin = SearchStep::Begin { owner: self.dataset.owner.clone(), search };
             Change::Search(self.dataset.name.clone(), begin.into())
         })
@@ -709,6 +720,17 @@ impl Adoption {
                     "{name} was uploaded to {set}, and no worker has all of that any more, unless \
                      it is down or draining; upload it again with `sluice data add {set} FILE`, or \
                      drop it before you adopt it"
+                )));
+            }
+            if self.options.trust_copies
+                && let Some((entry, old)) = entry.zip(present.get(name))
+                && (old.hash.is_some() && old.bytes == first.bytes)
+                && (cluster.meta().stand_ins.of(old).is_some()
+                    || replicas.len() < entry.wanted_copies(old).min(Copies::MIN.into()))
+            {
+                return Err(Refusal::conflict(format!(
+                    "{name} is short of copies, and without its hash it can have no stand-in; leave out \
+                     --trust-copies, or that file"
                 )));
             }
             let held = replicas.iter().map(|(holder, copy)| (worker(holder), copy.file.clone()));

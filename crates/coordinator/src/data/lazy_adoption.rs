@@ -291,8 +291,10 @@ impl Search {
             let is_done = |name: &String| {
                 adoption.answered.contains(name) || options.roll_call.excused().contains(name)
             };
-            let is_over =
-                all_have_answered || is_overdue && cluster.meta().workers.iter().all(is_done);
+            let is_over = all_have_answered
+                || is_overdue
+                    && cluster.meta().workers.iter().all(is_done)
+                    && roll_call::never_joined(cluster, &options.roll_call) == 0;
             let lacks_a_disk = options.roll_call != RollCall::AnyOne
                 && adoption.in_part.iter().any(|name| cluster.meta().workers.contains(name));
             return (is_over && !lacks_a_disk).then_some(AdoptionStep::Close(dataset));

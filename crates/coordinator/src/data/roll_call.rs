@@ -40,6 +40,11 @@ fn strangers<'a>(cluster: &Cluster, roll_call: &'a RollCall) -> Vec<&'a String> 
     roll_call.excused().iter().filter(|name| !members.contains(name)).collect()
 }
 
+/// How many workers are expected, are not excused, and have never joined.
+pub(super) fn never_joined(cluster: &Cluster, roll_call: &RollCall) -> usize {
+    vacancies(cluster, roll_call).saturating_sub(strangers(cluster, roll_call).len())
+}
+
 /// Refuses an adoption whose roll call could never be complete, or excuses a worker that there is not.
 pub(super) fn check(cluster: &Cluster, options: &AdoptOptions) -> Result<(), Refusal> {
     let roll_call = &options.roll_call;
@@ -74,7 +79,7 @@ pub(super) fn missing(
     let is_silent = |name: &&String| !roll_call.excused().contains(*name) && !has_answered(name);
     let namesakes = Vec::from_iter(cluster.namesakes());
     let mut who = vec![list(members(cluster).into_iter().filter(is_silent).chain(&namesakes))];
-    let unknown = vacancies(cluster, roll_call).saturating_sub(strangers(cluster, roll_call).len());
+    let unknown = never_joined(cluster, roll_call);
     who.extend((unknown > 0).then(|| match list(leaving(cluster, roll_call).into_iter()) {
         leaving if leaving.is_empty() => format!("{unknown} of --expect-workers that never joined"),
         leaving => format!("{unknown} that should join in place of {leaving}"),

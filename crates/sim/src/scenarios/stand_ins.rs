@@ -525,3 +525,20 @@ fn a_stand_in_of_version_6_comes_back_from_the_trash() {
     assert_eq!(world.with_stand_in().len(), 2);
     world.count_the_cohort();
 }
+
+#[test]
+fn third_copies_give_their_room_up_to_one_in_a_second_rack() {
+    const BLOCK_BYTES: u64 = 10_000;
+    let mut world = cluster(0);
+    world.name_racks();
+    let files = (0..200).map(|file| (format!("f{file}"), BLOCK_BYTES)).collect();
+    let request = crate::client::put("reads", files, BLOCK_BYTES);
+    let uploader = world.add_client("ada", request);
+    assert_eq!(world.refusal(uploader), None);
+    world.wait_a_minute();
+    world.run_with_full_disks(BLOCK_BYTES, |world| world.destroy(WORKERS - 1));
+    for blob in &world.checker.promised["reads"] {
+        let holders = world.workers_that(|worker| worker.disk.blobs.contains(blob));
+        assert!(holders.iter().any(|worker| *worker >= WORKERS / 2), "{blob} stays in one rack");
+    }
+}

@@ -32,6 +32,7 @@ mod large_messages;
 mod late_copies;
 mod lost_schedulers;
 mod misreported;
+mod missed_copies;
 mod mixed_data_sets;
 mod nights;
 mod old_disks;
