@@ -152,6 +152,11 @@ impl Volume {
         lock(&self.0.trash.contents).files.keys().copied().collect()
     }
 
+    /// A file in the trash that has this id.
+    pub fn path_in_trash(&self, id: BlobId) -> Option<PathBuf> {
+        lock(&self.0.trash.contents).of(id).first().map(|file| self.trash_path(file))
+    }
+
     /// The room that they take, which they give up when nothing else is left to go.
     pub fn trash_bytes(&self) -> u64 {
         lock(&self.0.trash.contents).bytes

@@ -50,6 +50,8 @@ pub enum StoreChange {
     Found { members: Members, label: BatchLabel, blobs: Vec<BasePart> },
     /// Adds a batch of members that were [carved](Store::to_carve) for these files.
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
+    /// Has these members made again by the next night that finds their files. One whose file is archived first still counts.
+    Renew(Members),
 }
 
 impl StoreChange {
@@ -376,6 +378,9 @@ impl MetaState {
                     store.release(last_job, Release::Members(left));
                 }
             }
+            StoreChange::Renew(members) => {
+                store.to_renew = store.to_renew.union(members).intersection(&store.held)
+            }
             StoreChange::Placed(placements) => {
                 for (range, placement) in placements {
                     if let Some(known) = store.placements.get_mut(*range as usize) {
@@ -413,6 +418,7 @@ impl MetaState {
             appends: Default::default(),
             carvings: Default::default(),
             finds: Default::default(),
+            to_renew: Members::default(),
         };
         self.stores.insert(id, store);
         self.survey_stores(name);

@@ -62,6 +62,12 @@ impl Store {
         self.head_is_stale() || !self.unneeded().is_empty() || self.to_carve().next().is_some()
     }
 
+    /// The members of outputs that no user has removed, but for those who are erased in any case.
+    pub fn in_backups(&self) -> Members {
+        let Erasures { in_backups, doomed, reprieved, .. } = &self.erasures;
+        in_backups.difference(&doomed.difference(reprieved))
+    }
+
     pub(super) fn note_names(&mut self, members: &Members, names: &[Names]) {
         let all = members.iter().zip(names.iter().cloned());
         self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));

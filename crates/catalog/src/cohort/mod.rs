@@ -144,6 +144,9 @@ pub struct Store {
     carvings: carving::Carvings,
     #[serde(with = "since::Field::<7>")]
     finds: found::Finds,
+    /// The members that are [to be made again](StoreChange::Renew).
+    #[serde(with = "since::Field::<7>")]
+    pub to_renew: Members,
 }
 
 impl Store {

@@ -221,7 +221,19 @@ impl Cluster {
         held.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))
     }
 
-    /// Those of which it has only a damaged copy.
+    /// The blobs that a lost history has moved to a trash, by worker.
+    pub(super) fn unknown_in_trashes(&self) -> BTreeMap<NodeId, Vec<BlobId>> {
+        let mut unknown = BTreeMap::<_, Vec<_>>::new();
+        for &id in self.trash.copies.keys() {
+            if self.is_unowned(id) && !self.is_accounted_for(id) {
+                self.trashes_with(id)
+                    .for_each(|worker| unknown.entry(worker).or_default().push(id));
+            }
+        }
+        unknown
+    }
+
+    /// The blobs that are set aside, and of which a worker has only a damaged copy.
     pub(super) fn damaged_set_aside(&self, worker: NodeId) -> impl Iterator<Item = BlobId> {
         let damaged = self.replicas.damaged_on(worker);
         damaged.filter(|id| self.is_unowned(*id) && !self.is_accounted_for(*id))

@@ -133,6 +133,62 @@ fn versions_that_expire_after_a_drop_and_a_recount_come_back_from_the_trash() {
 }
 
 #[test]
+fn a_file_that_is_archived_after_a_check_still_counts_and_the_others_are_taken_in_again() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    adopt(&sandbox, &["Ada", "Bea"]);
+    let before = stored_night(&sandbox);
+    // No fill follows a check of some samples.
+    sandbox.ok(&format!("run {VARIANTS} --reuse none --samples Ada -o check data:cohort"));
+    sandbox.shell("mv cohort/Bea.sam archived");
+    assert_eq!(store(&sandbox).lacking_files, 0);
+    assert!(stored_night(&sandbox) == before);
+    assert_eq!(store(&sandbox).former_files, 1);
+}
+
+#[test]
+fn an_expired_version_outlasts_the_erasure_of_somebody_who_was_only_in_its_batch() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    found(&sandbox, &["Ada", "Bea", HER]);
+    night(&sandbox);
+    sandbox.shell(&format!("sluice data withdraw cohort {HER} && rm cohort/{HER}.sam"));
+    night(&sandbox);
+    let last = night(&sandbox);
+    withdraw(&sandbox, "Bea");
+    sandbox.ok("admin backup backup");
+    // The head lets go of Bea, and then all outputs expire at once.
+    night(&sandbox);
+    expire_all_outputs(&sandbox);
+    wipe_and_restore(&sandbox, "backup");
+    until("the version has a copy", || {
+        let all = sandbox.ok("data ls")["datasets"].take();
+        all.as_array().unwrap().iter().any(|it| it["name"] == "job-3" && it["copies"] != 0)
+    });
+    last.reads_back(&sandbox);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "another's erasure has emptied the trash"]
+fn a_dropped_file_stays_in_the_trash_when_somebody_of_its_batch_withdraws() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    found(&sandbox, &["Ada", "Clementine", HER]);
+    night(&sandbox);
+    sandbox.ok(&format!("run {VARIANTS} --samples Clementine -o hers data:cohort"));
+    withdraw(&sandbox, "Clementine");
+    expire_all_outputs(&sandbox);
+    assert!(files_with(&sandbox, "?", "Clementine.sam").contains("trash"));
+    let with_both = |sandbox| {
+        let hers = files_with(sandbox, "?", HER);
+        files_with(sandbox, "?", "Clementine.sam").lines().filter(|it| hers.contains(it)).count()
+    };
+    let apart = files_with(&sandbox, "?", "Clementine.sam").lines().count() - with_both(&sandbox);
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+    let left = files_with(&sandbox, "?", "Clementine.sam").lines().count();
+    assert!(left > apart, "another's erasure has emptied the trash");
+}
+
+#[test]
 fn a_withdrawal_erases_what_an_expiry_has_left_of_her_in_the_trash() {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
     found(&sandbox, &["Ada", HER]);

@@ -19,7 +19,8 @@ pub fn content_of(store: &Store, blob: BlobId) -> Result<BasePart> {
 }
 
 fn open(store: &Store, blob: BlobId) -> Result<(SetAside, BasePart)> {
-    let path = store.path(blob);
+    let trashed = store.sound().into_iter().find_map(|volume| volume.path_in_trash(blob));
+    let path = trashed.filter(|_| !store.contains(blob)).unwrap_or_else(|| store.path(blob));
     let reader = File::open(&path).and_then(|file| checked::Reader::open(file, blob.0));
     let reader = reader.map_err(|error| unreadable(&path, error))?;
     let part = BasePart { blob, bytes: reader.bytes(), hash: reader.hash() };

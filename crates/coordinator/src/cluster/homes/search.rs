@@ -1,4 +1,4 @@
-//! Looks among the blobs that are set aside for batches that can take the place of some that cannot be read.
+//! Looks among the blobs that are set aside or in a trash for batches that can take the place of some that cannot be read.
 //!
 //! After a restore or a rollback, the catalog may name batches that were merged or rewritten since. The workers
 //! are then asked for the labels of the blobs that it does not know. A batch that is whole, and has a member who is
@@ -62,8 +62,10 @@ impl Cluster {
             tracing::info!("a cohort store takes in a batch that was set aside");
             self.propose(change, None);
         }
+        let mut trashed = self.unknown_in_trashes();
         for worker in Vec::from_iter(self.workers.ids().filter(|id| self.workers[*id].up)) {
             let mut blobs = Vec::from_iter(self.set_aside(worker));
+            blobs.extend(trashed.remove(&worker).unwrap_or_default());
             let listed = self.homes.search.listed.entry(worker).or_default();
             blobs.retain(|blob| listed.insert(*blob));
             blobs.sort_unstable();
@@ -84,9 +86,12 @@ impl Cluster {
     fn best_find(&self, store: &Store) -> Option<Change> {
         let found = Some(&self.homes.search.found).filter(|found| !found.is_empty())?;
         let missed = self.missed_members(store);
+        let is_held = |blob: &&LabelledBlob| !self.holders_of_all([blob.part.blob]).is_empty();
         let whole = |blobs: &BTreeMap<BlobId, LabelledBlob>| {
             let is_there = |blob: &&LabelledBlob| {
-                blob.label.store == store.id.0 && !self.holders_of_all([blob.part.blob]).is_empty()
+                let is_up = |worker| self.workers[worker].up;
+                blob.label.store == store.id.0
+                    && (is_held(blob) || self.trashes_with(blob.part.blob).any(is_up))
             };
             let ranges = blobs.values().filter(is_there).map(|blob| (blob.range, blob));
             let ranges = BTreeMap::from_iter(ranges);
@@ -94,7 +99,8 @@ impl Cluster {
             let gain = members.intersection(&missed).len() + store.wanted_carved(&label).len();
             let blobs = ranges.values().map(|blob| blob.part).collect();
             let change = StoreChange::Found { members, label, blobs }.of(store.id);
-            (gain > 0 && self.meta.check(&change).is_ok()).then_some((gain, change))
+            (gain > 0 && self.meta.check(&change).is_ok())
+                .then_some(((gain, ranges.values().all(is_held)), change))
         };
         found.values().filter_map(whole).max_by_key(|(gain, _)| *gain).map(|(_, change)| change)
     }

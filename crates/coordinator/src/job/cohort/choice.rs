@@ -179,12 +179,21 @@ pub(super) fn explain(spec: &JobSpec, refusal: Refusal) -> Refusal {
 }
 
 /// If an ordinary job that commits has read its files afresh, the store that it could have written to forgets
-/// what it has of them. A job that fails retires nothing, since a file may be gone.
+/// what it has of them. A job that fails retires nothing, since a file may be gone. An adopted file may yet go, so its
+/// member stays until it has a successor.
 pub(in crate::job) fn retire_members(cluster: &mut Cluster, job: JobId, spec: &JobSpec) {
     let meta = cluster.meta();
     let is_checked = |store: &&Store| spec.reuse == Reuse::None && store.is_written_by(spec);
     if let Some(store) = meta.stores.values().find(is_checked) {
         let members = meta.coverage(store, Some(job)).members;
-        cluster.propose(StoreChange::Retire(members).of(store.id), None);
+        let mut files = meta.files_of_members(store, Some(job), &members);
+        files.retain(|file| file.adopted_copies().next().is_some());
+        let adopted =
+            Members::from_iter(files.into_iter().filter_map(|file| store.member_of(file)));
+        let changes =
+            [StoreChange::Retire(members.difference(&adopted)), StoreChange::Renew(adopted)];
+        for change in changes.map(|change| change.of(store.id)) {
+            cluster.propose(change, None);
+        }
     }
 }

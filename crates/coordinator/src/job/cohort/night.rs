@@ -275,7 +275,9 @@ impl Night {
         Ok(cluster.proposed().any(|change| match change {
             Change::Store(id, change) => match **change {
                 StoreChange::Open(_) => store.is_none() && !self.is_optional(),
-                StoreChange::Retire(_) | StoreChange::DropHead => store == Some(*id),
+                StoreChange::Retire(_) | StoreChange::Renew(_) | StoreChange::DropHead => {
+                    store == Some(*id)
+                }
                 _ => false,
             },
             _ => false,

@@ -31,7 +31,7 @@ pub(super) struct RewriteCheck {
     rewritten: Vec<(NodeId, String)>,
     /// The names of the files that have stand-ins, or holders that are down.
     with_unasked_copies: BTreeSet<String>,
-    /// The carved members that it asks about, by their files' names, and those whose files are there.
+    /// The members that are carved or to be renewed, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
     /// The holders of those files, and until when each is waited for.
@@ -149,7 +149,9 @@ impl RewriteCheck {
                 self.with_unasked_copies.insert(file.name.clone());
             }
             let carved = stored.and_then(|(store, _)| {
-                store.member_of(file).filter(|member| store.carved().contains(*member))
+                store.member_of(file).filter(|member| {
+                    store.carved().contains(*member) || store.to_renew.contains(*member)
+                })
             });
             if cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up) {
                 self.carved_with_files.extend(carved);

@@ -339,7 +339,7 @@ impl Upkeep {
         }
         let coverage = store.map_or_else(
             || choice::nothing_of(entry, None),
-            |store| choice::without(cluster, store, None, &Members::default()),
+            |store| choice::without(cluster, store, None, &store.to_renew),
         );
         if !coverage.lacking.is_empty() {
             choice::check_appending(cluster, spec, store, &coverage)?;
@@ -398,6 +398,13 @@ fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
         batch.members.intersects(&unneeded) || store.has_erased_records(&batch.blobs)
     };
     let to_erase = void.or_else(|| readable.iter().copied().find(has_too_many));
+    // An erasure unlinks the old batch. Whom a backup may need leaves in a second step, so that a trash gets her.
+    if let Some(batch) = to_erase.filter(|batch| readable.iter().any(|it| it.id() == batch.id())) {
+        let members = batch.members.difference(&unneeded.difference(&store.in_backups()));
+        if members != batch.members || store.has_erased_records(&batch.blobs) {
+            return Some(Chore::Merge(vec![batch.id()], members));
+        }
+    }
     Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
 }
 
