@@ -9,5 +9,6 @@ A new rule of the simulator then showed that it needs no cancellation: any part 
 
 **Fix.** The leader remembers the last 200,000 parts that it has ordered, until the catalog takes them, and deletes one that turns up without an owner. The order names the part's hash.
 If no hash was reported, only the reducer is told to delete it, since a clone of the leader may have given the id to another worker.
+The first version missed the hash of a part that a worker lists when it joins again, which seed 893 of `recomputation` and seed 3847 of `first-night` showed. Every part that a job keeps is now remembered, also an earlier leader's.
 
 **Test.** `check_scratch` in the simulator judges every order of every seed. Before the fix, with 300 seeds each, 27 of the 30 random tests failed, and that rule's message came 334 times.

@@ -1,4 +1,4 @@
-//! The parts that this leader has ordered, and that the catalog has never had.
+//! The parts that this leader has ordered or taken over, and that the catalog has never had.
 //!
 //! A worker may tell of one long after its job has ended. It is then deleted like the job's other parts. In a trash,
 //! no withdrawal would find it.
@@ -15,20 +15,28 @@ const REMEMBERED: usize = 200_000;
 pub(super) struct Scratch {
     /// The reducer of each, and the hash that it has reported. A clone of this leader may have given the id to
     /// another worker, for other content.
-    parts: BTreeMap<BlobId, (NodeId, Option<ContentHash>)>,
+    parts: BTreeMap<BlobId, (Option<NodeId>, Option<ContentHash>)>,
 }
 
 impl Cluster {
     pub fn note_ordered_part(&mut self, part: BlobId, reducer: NodeId) {
-        let parts = &mut self.replicas.scratch.parts;
-        parts.insert(part, (reducer, None));
-        if parts.len() > REMEMBERED {
-            parts.pop_first();
-        }
+        self.replicas.scratch.note(part, Some(reducer), None);
     }
 }
 
 impl Scratch {
+    pub(super) fn note(
+        &mut self,
+        part: BlobId,
+        reducer: Option<NodeId>,
+        hash: Option<ContentHash>,
+    ) {
+        self.parts.insert(part, (reducer, hash));
+        if self.parts.len() > REMEMBERED {
+            self.parts.pop_first();
+        }
+    }
+
     pub(super) fn reduced(&mut self, part: BlobId, hash: ContentHash) {
         self.parts.entry(part).and_modify(|(_, known)| _ = known.get_or_insert(hash));
     }
@@ -43,6 +51,8 @@ impl Scratch {
 
     /// Whether an order with [that hash](Self::hash) can delete nothing but such a part on this worker.
     pub(super) fn names(&self, blob: BlobId, worker: NodeId) -> bool {
-        self.parts.get(&blob).is_some_and(|(reducer, hash)| *reducer == worker || hash.is_some())
+        self.parts
+            .get(&blob)
+            .is_some_and(|(reducer, hash)| *reducer == Some(worker) || hash.is_some())
     }
 }

@@ -166,9 +166,16 @@ impl KeptFolder {
     }
 
     pub fn delete(&self, runs: &[KeptRun]) {
-        for volume in self.0.sound() {
-            runs.iter().for_each(|run| volume.unlink(&volume.root().join(KEPT).join(name(run))));
-        }
+        // One disk that hangs must not keep them on the others.
+        std::thread::scope(|scope| {
+            for volume in self.0.sound() {
+                let path = move |run| volume.root().join(KEPT).join(name(run));
+                let delete = move || runs.iter().for_each(|run| volume.unlink(&path(run)));
+                if std::thread::Builder::new().spawn_scoped(scope, delete).is_err() {
+                    delete();
+                }
+            }
+        });
     }
 
     /// Gives a file a further name, in the folder of its own disk. That is made again if need be, since
