@@ -53,6 +53,12 @@ impl Store {
         plain.map(|original| original.member).collect()
     }
 
+    /// The originals that have nobody left to erase, and that are kept only until a night reads their files again.
+    pub fn resting_originals(&self) -> Members {
+        let resting = self.carvings.originals.values().filter(|original| original.next.is_none());
+        self.without_kept(&resting.map(|original| original.member).collect())
+    }
+
     /// Keeps the originals of the files that version 6 has marked, if it still has them.
     pub(super) fn keep_old_originals(&mut self, files: &[DataFile]) {
         for file in files.iter().filter(|file| !file.labels.withdrawn.is_empty()) {

@@ -48,6 +48,8 @@ impl StoreSurvey {
         let down = cluster.meta.workers.iter().filter(|name| store.has_erased() && !is_whole(name));
         let lost = cluster.lost_members(store).intersection(store.current()).len();
         let (files, files_to_erase) = (store.current().len(), store.unneeded().len());
+        let counted =
+            store.held().difference(store.forgotten()).difference(&store.resting_originals());
         let workers = cluster.workers.ids().filter(|_| store.has_erased());
         let set_aside = workers.flat_map(|worker| cluster.set_aside(worker));
         let with_forgotten = store.batches_of(store.forgotten()).flat_map(|batch| &batch.blobs);
@@ -58,9 +60,7 @@ impl StoreSurvey {
             kind: store.spec.program.kind.clone(),
             files: (files - lost) as u64,
             lacking_files: (store.lacking_files() + lost) as u64,
-            former_files: (store.held().difference(store.forgotten()).len()
-                - files
-                - files_to_erase) as u64,
+            former_files: (counted.len() - files - files_to_erase) as u64,
             files_to_erase: (files_to_erase + store.to_carve().count()) as u64,
             summary_to_erase: store.head_is_stale(),
             // Only the jobs know these two.
