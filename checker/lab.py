@@ -30,6 +30,8 @@ class Lab:
         self.racks = {}
         self.had_total_outage = False
         self.has_gone_back = False
+        # When schedulers have suffered faults, by the clock of the files' times.
+        self.scheduler_faults = []
         self.is_on_detour = False
         self.credentials = self.node_folder("cluster")
         self.scheduler_flags = []
@@ -53,11 +55,13 @@ class Lab:
         logs = [self.node_folder(node) / "log" for node in self.schedulers]
         return any(b"most schedulers were down at once" in log.read_bytes() for log in logs)
 
+    def files(self, worker, kind):
+        disks = ["disk", "disk/mount-*/sluice"]
+        return [file for disk in disks for file in self.node_folder(worker).glob(f"{disk}/{kind}/*")]
+
     def blobs(self, kind="blobs"):
         """The ids of the blobs in each worker's store, or in its `trash`."""
-        names = {worker: [] for worker in self.workers}
-        for worker, disk in itertools.product(self.workers, ["disk", "disk/mount-*/sluice"]):
-            names[worker] += [f.name for f in self.node_folder(worker).glob(f"{disk}/{kind}/*")]
+        names = {worker: [file.name for file in self.files(worker, kind)] for worker in self.workers}
         if kind == "trash":
             # There a blob's name begins with its id, and the empty file `minute-N` is the trash's clock.
             ids = {worker: [name.split("-")[0] for name in names[worker]] for worker in names}
@@ -80,6 +84,8 @@ class Lab:
         return done
 
     def fault(self, *words):
+        if words[0] in ("kill", "pause", "partition", "wipe") and words[1] in self.schedulers:
+            self.scheduler_faults.append(time.time())
         done = self.command("fault", *words, check=False)
         self.note(Fault(list(words), self.now(), hit=done.returncode == 0))
 

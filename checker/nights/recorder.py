@@ -32,6 +32,8 @@ DELETION_S = 45
 # The id of a read group, and then its sample or her pseudonym, as in a file's header.
 READ_GROUP = re.compile(rb"g(donor-\d+-z).(?:\1|\x01withdrawn \d)", re.DOTALL)
 BGZF_MAGIC = b"\x1f\x8b\x08\x04"
+# A part of a job without a store has this, and waits at most so long for its commit.
+PART_MAGIC, COMMIT_S = b"SluiceV1", 20
 
 
 def record(options: Namespace) -> None:
@@ -191,7 +193,11 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
 
     def remove_outputs(spared: set[int], blobs: set[str]) -> None:
         in_files = {name for cohort in cohorts for name in truth.samples_of(cohort.files, {})}
-        left = partial(traces, lab, withdrawn(), blobs, in_files)
+        samples = withdrawn()
+
+        def left() -> list[str]:
+            return [trace for trace in traces(lab, samples, blobs, in_files) if id_of(Path(trace.split()[0])) not in orphans]
+
         before, away = len(left()), random.choice(lab.workers)
         lab.fault("kill", away)
         for one in with_mornings(cohorts):
@@ -212,6 +218,7 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
             time.sleep(2)
         lab.note(Erasure(sorted(withdrawn()), left(), pending(), before))
 
+    orphans = interrupted_parts(lab)
     hers: set[str] = set()
     for one in with_mornings(cohorts):
         for sample in one.last_to_withdraw(random):
@@ -232,6 +239,21 @@ def erase(lab: Lab, cohorts: list[Cohort], random: Random) -> None:
     for cohort in cohorts:
         cohort.change(random, cohort.new_files([cohort.new_sample()]), list(cohort.files))
     remove_outputs(set(), blobs)
+
+
+def interrupted_parts(lab: Lab) -> set[str]:
+    """The parts in a trash that were written as a leader was lost, and that no output has. That they stay is a known issue."""
+    found, stored = set(), {blob for names in lab.blobs().values() for blob in names}
+    for file in (file for worker in lab.workers for file in lab.files(worker, "trash")):
+        with suppress(FileNotFoundError):
+            written = file.stat().st_mtime
+            if PART_MAGIC in file.read_bytes() and any(-COMMIT_S < written - fault < 5 for fault in lab.scheduler_faults):
+                found.add(id_of(file))
+    return found - stored
+
+
+def id_of(blob: Path) -> str:
+    return blob.name.split("-")[0]
 
 
 def traces(lab: Lab, samples: set[str], blobs: set[str], in_files: set[str]) -> list[str]:

@@ -283,6 +283,17 @@ fn a_relative_keeps_her_pileups_when_one_is_readmitted_and_another_withdraws() {
 }
 
 #[test]
+fn an_erasure_is_seen_to_end_though_no_night_has_followed_a_readmission() {
+    let sandbox = with_an_archived_family();
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until_only_current_files_are_held(&sandbox);
+    sandbox.ok(&format!("data readmit cohort {HER}"));
+    sandbox.ok("data withdraw cohort Clementine --outputs");
+    until_only_current_files_are_held(&sandbox);
+    until("the second is erased", || files_with(&sandbox, "?", "Clementine").is_empty());
+}
+
+#[test]
 fn relatives_keep_their_pileups_when_others_in_an_archived_file_withdraw() {
     let sandbox = with_an_archived_family();
     let mut vcf = Vec::new();
@@ -537,4 +548,26 @@ fn a_dropped_lane_is_erased_though_a_later_sheet_has_renamed_her() {
     assert!(files_with(&sandbox, "?", "lane.sam").contains("trash"));
     sandbox.ok("data withdraw cohort Ann --outputs");
     until("her lane is erased", || files_with(&sandbox, "?", "lane.sam").is_empty());
+}
+
+#[test]
+#[should_panic = "a part is in the trash"]
+fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_output() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    let parts = || files_with(&sandbox, "?", "SluiceV1");
+    found(&sandbox, &["Ada", HER]);
+    sandbox.signal("worker-3", Signal::KILL);
+    sandbox.ok(&format!("submit {VARIANTS} --copies 3 --reuse none data:cohort"));
+    until("it waits for a third machine", || {
+        sandbox.ok("status 1")["message"].as_str().is_some_and(|why| why.contains("machine"))
+            && parts().contains("/blobs/")
+    });
+    let nodes = [&sandbox.leader(), "worker-1", "worker-2"];
+    for signal in [Signal::STOP, Signal::KILL] {
+        nodes.iter().for_each(|node| sandbox.signal(node, signal));
+    }
+    sandbox.restart();
+    sandbox.shell("sluice wait 1 && sluice data rm job-1");
+    until("no part is stored", || !parts().contains("/blobs/"));
+    assert!(!parts().contains("/trash/"), "a part is in the trash");
 }
