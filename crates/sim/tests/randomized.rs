@@ -176,7 +176,22 @@ fn every_promise_holds_when_several_threads_map_a_split() {
         "file could not be split",
         "kept run was reused",
     ];
-    check_seeds(Variation::Gangs, 300, &rare);
+    check_seeds(Variation::Gangs, 1000, &rare);
+}
+
+#[test]
+fn a_file_that_cannot_be_split_is_raced_in_time() {
+    for seed in [800_971, 1_100_326, 1_100_330] {
+        run_with_faults(Variation::Gangs, seed);
+    }
+}
+
+/// This is expected to fail. The maps of its seven jobs alone take longer than the deadline, on the fastest
+/// threads that can read their file (`journal/returning-workers.md`).
+#[test]
+#[should_panic = "no progress after the faults"]
+fn seven_jobs_over_a_file_that_cannot_be_split_end_in_time() {
+    run_with_faults(Variation::Gangs, 800_074);
 }
 
 #[test]

@@ -277,9 +277,8 @@ fn a_file_that_cannot_be_split_soon_leaves_holders_that_are_known_to_be_slow() {
     }
 }
 
-/// A known issue. Nobody knows that the rival's thread is slow.
+/// Nobody knows that the rival's thread is slow.
 #[test]
-#[should_panic = "a slow thread is waited for"]
 fn a_file_that_cannot_be_split_soon_leaves_a_slow_thread_that_was_never_timed() {
     let mut world = cluster(0);
     world.workload.unsplittable_file = Some(0);
@@ -289,9 +288,8 @@ fn a_file_that_cannot_be_split_soon_leaves_a_slow_thread_that_was_never_timed() 
     assert!(is_soon, "a slow thread is waited for");
 }
 
-/// A known issue. The disk is sound, and only the task is stuck.
+/// The disk is sound, and only the task is stuck.
 #[test]
-#[should_panic = "a stuck task is waited for"]
 fn a_map_that_hangs_on_its_only_holder_is_soon_raced() {
     let mut world = cluster(0);
     let (client, _) = hang_a_map(&mut world, 1, "installments");
@@ -300,9 +298,7 @@ fn a_map_that_hangs_on_its_only_holder_is_soon_raced() {
     assert!(is_soon, "a stuck task is waited for");
 }
 
-/// A known issue. The third try comes two minutes after the second.
 #[test]
-#[should_panic = "a stuck task is waited for"]
 fn a_map_whose_rival_hangs_too_is_soon_raced_again() {
     let mut world = cluster(0);
     let (client, hung) = hang_a_map(&mut world, 2, "installments");
@@ -319,4 +315,15 @@ fn a_reduce_that_hangs_is_tried_elsewhere_as_soon_as_a_map() {
     let is_soon = world.answers_within(ms(30_000), &[client]);
     world.commits_within(ms(600_000), client, "in the end");
     assert!(is_soon, "a stuck task is waited for");
+}
+
+#[test]
+fn a_reduce_whose_second_try_hangs_too_is_soon_tried_again() {
+    let (mut world, client) = hang_a_reduce(0);
+    let sound = Vec::from_iter((0..WORKERS).filter(|node| world.worker(*node).speed > DEAD));
+    for (after, speed) in [(ms(10_000), DEAD), (ms(30_000), 50e6)] {
+        assert!(!world.answers_within(after, &[client]), "a try has not hung");
+        sound.iter().for_each(|node| world.worker(*node).speed = speed);
+    }
+    world.commits_within(ms(50_000), client, "at the third try");
 }

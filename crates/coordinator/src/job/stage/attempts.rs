@@ -22,6 +22,8 @@ pub(in crate::job) struct ReduceAttempts {
     pub failed_on: BTreeMap<Port, u32>,
     /// The worker that the partition was last taken from, for failing or for being late.
     pub excluded: Option<NodeId>,
+    /// How often that has happened.
+    pub moves: u32,
     /// The reducer that it last lost by a departure, and that may come back with its segments.
     pub absent_reducer: Option<NodeId>,
     /// Whether it has ever been taken from one for failing.

@@ -221,6 +221,7 @@ impl Stage {
 
     fn prefer_another(&mut self, cx: &mut Context, partition: Partition) {
         self.partitions.attempts_mut(partition).excluded = self.partitions[partition].reducer;
+        self.partitions.attempts_mut(partition).moves += 1;
         self.place(cx, partition, None);
     }
 
