@@ -13,7 +13,6 @@ the wait was 50 s. They now report every 5 s. Giving up a base costs far more th
 
 **Cost.** A reducer that sleeps for 15 s may be run twice, and its segments then cross the switch again.
 
-**Left.** If the second try hangs too, or a mapper's segments are out of reach, the timeout still applies, as [the limits](../../docs/reference/limits.md) say.
-These waits fall short of B10, so they are among the known issues.
+**Left.** If a mapper's segments are out of reach, the timeout still applies. A second try that hangs too [is now replaced as well](second-tries-are-raced-too-late.md).
 
 With real processes and the wait of 50 s, a `stream` reducer that slept was replaced after about a minute, once [another bug](watching-counts-as-progress.md) was fixed.

@@ -370,6 +370,8 @@ pub const MARGINS_BYTES: f64 = 150e3;
 pub const UNTIMED_AGE_DIVISOR: f64 = 20.0;
 /// That ends when it has been overdue for so many seconds. It is then raced even if its input must move.
 pub const FAR_OVERDUE_S: f64 = 10.0;
+/// So is one that should need this much longer, as a file that cannot be split may, by a worker that has proved faster.
+pub const LONG_MAP_S: f64 = 30.0;
 /// A mapper that asks for more of its file gets at least this much.
 pub const MIN_REMOTE_RANGE_BYTES: u64 = 256 << 10;
 /// It may ask this often. Each range is as large as all before it, so no record needs more.

@@ -181,9 +181,16 @@ fn every_promise_holds_when_several_threads_map_a_split() {
 
 #[test]
 fn a_file_that_cannot_be_split_is_raced_in_time() {
-    for seed in [800_971, 1_100_326, 1_100_330] {
+    for seed in [2264, 800_971, 1_100_330] {
         run_with_faults(Variation::Gangs, seed);
     }
+}
+
+/// This is expected to fail. A map runs at a twentieth of its worker's speed, which nobody can tell before it is due.
+#[test]
+#[should_panic = "no progress after the faults"]
+fn a_long_map_that_crawls_is_raced_before_it_is_due() {
+    run_with_faults(Variation::Gangs, 1_100_326);
 }
 
 /// This is expected to fail. The maps of its seven jobs alone take longer than the deadline, on the fastest
