@@ -28,8 +28,8 @@ with the same 64 random bits as its nonces, so the leader knows that no earlier 
 judged as before. The tests are `spent_tokens_are_stored_and_refused_and_bounded` and `a_token_that_a_program_makes_up_is_known_as_its_own`; no cluster was taken to the limit. Beyond
 it she can no longer choose tokens. The chance that a fresh token is taken for a spent one is below one in 10^12.
 
-**Left.** A second reader found that a repeat by another command is indeed never done twice, but that a late try of the same command can be, beyond that limit. The command must miss its answer and stay paused
-until both its receipt and its token's record have been pushed out, which takes up to 100,000 later requests. Its token is then not kept, and is taken for new. A bounded memory must either do that or refuse
-her for good, which was the worse bug. `a_late_try_of_a_command_is_refused_however_many_tokens_its_user_has_spent` shows it in the ledger, and is expected to fail.
+**A second reader** found that a late try of the same command could take effect twice beyond that limit. The command had to miss its answer, and stay paused until up to 100,000 later requests
+had pushed out its receipt. We had thought that a bounded memory must allow either that or the lock-out. But the command knows what the leader has forgotten: each try now says whether an earlier one went unanswered.
+Beyond the limit, such a try is refused unless its receipt is there. The tests are `a_late_try_of_a_command_is_refused_however_many_tokens_its_user_has_spent` for the ledger, and all of `lost_answers` for the client.
 
 A token that an earlier build has pushed out is gone. The refusal of a job's spent token has no test of its own beyond the ledger's, since it takes 100,000 jobs.

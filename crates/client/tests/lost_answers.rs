@@ -17,7 +17,7 @@ async fn leader(script: Vec<Option<Result<Reply, Refusal>>>) -> (Client, Heard) 
     leader_of(usize::MAX, script).await
 }
 
-/// The same, for only so many sessions.
+/// The same, for only so many sessions. A try must say whether it follows an unanswered one.
 async fn leader_of(
     sessions: usize,
     script: Vec<Option<Result<Reply, Refusal>>>,
@@ -34,6 +34,7 @@ async fn leader_of(
         reuse_delay: std::time::Duration::ZERO,
     };
     tokio::spawn(async move {
+        let mut unanswered = Vec::new();
         for _ in 0..sessions {
             let (stream, _) = Security::plaintext(false)
                 .accept(listener.accept().await.unwrap().0)
@@ -48,13 +49,20 @@ async fn leader_of(
                 .unwrap();
             let mut ups = opening.retype::<ToLeader>(MAX_FRAME_BYTES);
             while let Ok(up) = ups.recv().await {
+                if let ToLeader::Try(sent) = &up {
+                    assert_eq!(sent.is_in_doubt, unanswered.contains(&sent.nonce));
+                }
                 let (number, request) = match up {
                     ToLeader::Request(number, request) => (number, (request, None)),
                     ToLeader::Try(it) => (it.number, (it.request, Some((it.nonce, it.proviso)))),
                     _ => continue,
                 };
+                let nonce = request.1.as_ref().map(|(nonce, _)| *nonce);
                 log.lock().unwrap().push(request);
-                let Some(answer) = script.next().flatten() else { break };
+                let Some(answer) = script.next().flatten() else {
+                    unanswered.extend(nonce);
+                    break;
+                };
                 downs.send(&FromLeader::Reply(number, answer)).await.unwrap();
             }
         }

@@ -217,6 +217,8 @@ pub struct Try {
     pub number: u64,
     /// The same for all tries.
     pub nonce: Nonce,
+    /// Whether an earlier try has gone unanswered, and so may have taken effect.
+    pub is_in_doubt: bool,
     /// What is asked.
     pub request: Request,
     /// What else must hold for it.

@@ -183,7 +183,8 @@ impl ToLeader {
     /// The number of a request and its refusal, if this error says that it was too large to decode.
     pub fn refusal_after(error: &std::io::Error) -> Option<(u64, Refusal)> {
         let cause: &crate::encoding::TooHeavy = error.get_ref()?.downcast_ref()?;
-        let it = Try { number: 0, nonce: 0, request: Request::Jobs, proviso: None };
+        let it =
+            Try { number: 0, nonce: 0, is_in_doubt: false, request: Request::Jobs, proviso: None };
         let requests = [ToLeader::Request(0, Request::Jobs), ToLeader::Try(it.into())];
         let number = requests.iter().find_map(|like| cause.number_if_like(like))?;
         Some((number, Refusal::too_large(format!("{cause}; ask for less at a time"))))

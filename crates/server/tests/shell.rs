@@ -434,7 +434,8 @@ async fn an_analysts_request_is_not_decoded_beyond_a_limit_on_memory() {
     assert!(refusal.reason.contains("500000 files at most"), "{refusal}");
 
     let request = plan(vec![Input::Dataset(String::new()); 2 << 20]);
-    let it = Try { number: 300, nonce: 1, request: request.clone(), proviso: None };
+    let it =
+        Try { number: 300, nonce: 1, is_in_doubt: false, request: request.clone(), proviso: None };
     let messages = [
         ToLeader::Request(1, request),
         ToLeader::Try(it.into()),

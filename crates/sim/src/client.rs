@@ -130,7 +130,7 @@ impl World {
             let nonce = client.command.get_or_insert_with(|| (request.clone(), nonce)).1;
             let adopts = adopts.filter(|_| matches!(request, Request::Submit(_)));
             let proviso = adopts.map(Proviso::Adopting);
-            ToLeader::Try(Try { number, nonce, request, proviso }.into())
+            ToLeader::Try(Try { number, nonce, is_in_doubt: true, request, proviso }.into())
         } else {
             ToLeader::Request(number, request)
         };

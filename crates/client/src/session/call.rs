@@ -179,7 +179,7 @@ impl Client {
             items.map(|items| Transfers(Exchange::new(self.security.clone(), items, None)));
         let mut retries = Retries::new(self.observer.clone());
         let (mut last_contact, mut postponed_since) = (Instant::now(), None);
-        let mut in_doubt = false;
+        let (mut in_doubt, mut unanswered) = (false, 0u64);
         loop {
             let timeout = if deadline == Deadline::Never { Duration::MAX } else { self.timeout };
             let left = move || timeout.saturating_sub(last_contact.elapsed());
@@ -214,10 +214,12 @@ impl Client {
             let number = self.requests;
             let message = match in_doubt {
                 true => {
-                    ToLeader::Try(Try { number, nonce, request, proviso: proviso.clone() }.into())
+                    let (is_in_doubt, proviso) = (unanswered > 0, proviso.clone());
+                    ToLeader::Try(Try { number, nonce, is_in_doubt, request, proviso }.into())
                 }
                 false => ToLeader::Request(number, request),
             };
+            unanswered += 1;
             let answer = ask(
                 &mut session,
                 number,
@@ -237,6 +239,7 @@ impl Client {
                     if may_be_postponed(&refusal) =>
                 {
                     (in_doubt, last_contact) = (false, Instant::now());
+                    unanswered -= 1;
                     if postponed_since.get_or_insert(last_contact).elapsed() + pause > timeout {
                         return Err(refusal.into());
                     }

@@ -101,13 +101,19 @@ impl Cluster {
 
     /// Notes that a request is a command's latest try, until it is answered. Returns the try that it
     /// takes over from.
-    pub fn open_try(&mut self, id: RequestId, asker: Asker) -> Option<RequestId> {
-        self.log.open_try(id, asker, |node| self.sessions.get(node).is_some())
+    pub fn open_try(
+        &mut self,
+        id: RequestId,
+        asker: Asker,
+        is_in_doubt: bool,
+    ) -> Option<RequestId> {
+        self.log.open_try(id, asker, is_in_doubt, |node| self.sessions.get(node).is_some())
     }
 
-    /// Whether the program that makes a request has made up its token itself.
+    /// Whether the program that makes a request has made up its token itself, and cannot have spent it.
     pub fn is_own_token(&self, id: RequestId, token: &str) -> bool {
-        self.log.asker(id).is_some_and(|it| sluice_protocol::is_own_token(token, it.1))
+        !self.log.is_in_doubt(id)
+            && self.log.asker(id).is_some_and(|it| sluice_protocol::is_own_token(token, it.1))
     }
 
     /// The try of a command that waits for its answer.

@@ -19,6 +19,8 @@ pub(super) struct Proposals {
     held_replies: VecDeque<(u64, NodeId, FromLeader)>,
     /// The commands that wait for their answers, by their latest tries.
     tries: BTreeMap<RequestId, Asker>,
+    /// Those of them that follow an unanswered one.
+    in_doubt: Vec<RequestId>,
     /// Entries for the audit log about the request that is being handled. They are proposed before
     /// anything that it causes, and dropped if it proves to be invalid.
     unaudited: Vec<AuditEntry>,
@@ -56,10 +58,13 @@ impl Proposals {
         &mut self,
         request: RequestId,
         asker: Asker,
+        is_in_doubt: bool,
         is_connected: impl Fn(NodeId) -> bool,
     ) -> Option<RequestId> {
         let earlier = self.try_of(&asker);
         self.tries.retain(|other, _| Some(*other) != earlier && is_connected(other.0));
+        self.in_doubt.retain(|other| *other != request && self.tries.contains_key(other));
+        self.in_doubt.extend(is_in_doubt.then_some(request));
         self.tries.insert(request, asker);
         earlier
     }
@@ -71,6 +76,10 @@ impl Proposals {
     /// The command whose latest try this is, if it waits for its answer.
     pub fn asker(&self, request: RequestId) -> Option<&Asker> {
         self.tries.get(&request)
+    }
+
+    pub fn is_in_doubt(&self, request: RequestId) -> bool {
+        self.in_doubt.contains(&request)
     }
 
     pub fn try_of(&self, asker: &Asker) -> Option<RequestId> {

@@ -39,7 +39,7 @@ fn overtaken() -> Refusal {
 
 impl Leader {
     pub(super) fn take_try(&mut self, request_id: RequestId, it: Try) {
-        let Try { number, nonce, request, proviso } = it;
+        let Try { number, nonce, is_in_doubt, request, proviso } = it;
         let asker = (self.cluster.caller(request_id).user, nonce);
         if let Some(job) = self.cluster.meta().receipts.of_command(&asker) {
             return self.answer_again(request_id, &request, job);
@@ -47,7 +47,7 @@ impl Leader {
         if self.cluster.is_waiting(request_id) || !self.tries.note(&asker, number) {
             return self.cluster.send(request_id.0, FromLeader::Reply(number, Err(overtaken())));
         }
-        if let Some(earlier) = self.cluster.open_try(request_id, asker.clone())
+        if let Some(earlier) = self.cluster.open_try(request_id, asker.clone(), is_in_doubt)
             && self.operations.contains_key(&earlier)
         {
             self.finish_operation(earlier, Err(overtaken()));

@@ -15,7 +15,10 @@ fn reply_to(session: SessionId, commands: Vec<Command>) -> Option<Result<Reply, 
 impl Scenario {
     fn next_try(&mut self, nonce: Nonce, request: &Request, proviso: Option<Proviso>) -> ToLeader {
         self.asked += 1;
-        ToLeader::Try(Try { number: self.asked, nonce, request: request.clone(), proviso }.into())
+        ToLeader::Try(
+            Try { number: self.asked, nonce, is_in_doubt: true, request: request.clone(), proviso }
+                .into(),
+        )
     }
 
     fn attempt(
