@@ -13,7 +13,7 @@ or endpoint is still reported at once. The wait blocks its thread, so the comman
 **Cost.** A store that answers 500 for good is reported only after 30 minutes, though the command shows the error from the start. The end of those 30 minutes has no test.
 The requests that discard an upload wait too, so during an outage the command of a failed or cancelled job ends only when S3 is back, at a signal, or after that time.
 
-**Left.** A command whose very first request finds no connection fails at once, since that looks like a wrong endpoint (`known-issues/wait-gives-up-on-s3-that-it-has-never-reached`). Requests for tags and for lists of uploads do not wait, since they are optional and stores refuse them in many ways.
+**Left.** A command whose very first request finds no connection fails at once, since that looks like a wrong endpoint ([but for `wait`](wait-gave-up-on-s3.md)). Requests for tags and for lists of uploads do not wait, since they are optional and stores refuse them in many ways.
 
 An independent attempt to break the fix began an outage for one command at its claim, at the completion of a part and of `_SUCCESS`, at the deletion of the old `_SUCCESS` and at the release of the claim, with the request carried out or not.
 A rival with `--overwrite` published meanwhile, if need be after the claim's minute. In all ten runs the rival's output stayed whole and nothing else was left. The first command succeeded only where it had published before the rival came.

@@ -43,7 +43,7 @@ pub use output::look_up::Inquiry;
 pub use output::s3::early_upload::EarlyUpload;
 pub use session::call::{Client, Command, Notice, own_token};
 pub use session::contact::Contact;
-pub use sluice_storage::{is_s3, wait_out_outages};
+pub use sluice_storage::{is_s3, trust_the_endpoint, wait_out_outages};
 
 /// A token that no other request has.
 pub fn new_token() -> String {

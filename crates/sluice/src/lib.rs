@@ -129,6 +129,7 @@ async fn run(
         }
         Command::Status { job } => interrupts.or(jobs::status(&global, job)).await,
         Command::Wait { job, output, deliver } => {
+            sluice_client::trust_the_endpoint();
             interrupts.or(jobs::wait(&global, job, output, deliver, registry)).await
         }
         Command::Cancel { job } => interrupts.or(jobs::cancel(&global, job)).await,

@@ -16,7 +16,7 @@ mod sink;
 mod step;
 
 pub use lease::Lease;
-pub use outage::wait_out_outages;
+pub use outage::{trust_the_endpoint, wait_out_outages};
 pub use read_back::{Stretch, WrittenRange, crc_of, crc_of_joined};
 pub use renderings::{RenderingKey, Renderings};
 pub use s3::{ExpiringDeletion, Object, ObjectInfo, etag_of_chunks, is_s3};

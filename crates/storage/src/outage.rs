@@ -2,7 +2,7 @@
 //!
 //! The one request that failed is repeated, so to everyone else the command seems paused, and a delivery
 //! is safe against any pause. A refusal is no outage. Nor is the silence of a store that has never
-//! answered this process, since its address is probably wrong.
+//! answered this process, since its address is probably wrong, unless a job is already under way.
 
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error, RetryError};
@@ -18,6 +18,7 @@ type Patience = Box<dyn Fn(&str) -> bool + Send + Sync>;
 
 static PATIENCE: OnceLock<Patience> = OnceLock::new();
 static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
+static IS_TRUSTED: AtomicBool = AtomicBool::new(false);
 /// Keeps the requests that clear up after a failure from waiting all over again.
 static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 
@@ -28,6 +29,11 @@ static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 // a client of your own that should wait. See journal/bugs/short-s3-outage-fails-a-delivery.md.
 pub fn wait_out_outages(goes_on: impl Fn(&str) -> bool + Send + Sync + 'static) {
     let _ = PATIENCE.set(Box::new(goes_on));
+}
+
+/// From now on a store that has never answered is waited for too. That suits whoever waits for an accepted job.
+pub fn trust_the_endpoint() {
+    IS_TRUSTED.store(true, Relaxed);
 }
 
 pub(crate) fn note_answer() {
@@ -47,6 +53,8 @@ pub(crate) fn waits(error: &Error, reason: &str, since: Instant) -> bool {
 }
 
 fn is_outage(error: &Error) -> bool {
+    // Without a key, the silence is that of the service that gives a machine its role.
+    let lacks_key = error.to_string().contains("/latest/api/token");
     let first: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(first), |it| it.source()).any(|cause| {
         if let Some(failed) = cause.downcast_ref::<RetryError>() {
@@ -58,6 +66,6 @@ fn is_outage(error: &Error) -> bool {
         }
         let kind = cause.downcast_ref().map_or(HttpErrorKind::Unknown, HttpError::kind);
         !matches!(kind, HttpErrorKind::Unknown | HttpErrorKind::InvalidRequest)
-            && HAS_ANSWERED.load(Relaxed)
+            && (HAS_ANSWERED.load(Relaxed) || IS_TRUSTED.load(Relaxed) && !lacks_key)
     })
 }

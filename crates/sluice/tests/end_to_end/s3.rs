@@ -1532,3 +1532,34 @@ fn a_delivery_waits_out_an_outage_at_any_step_and_can_be_interrupted() {
     sandbox.set("AWS_ENDPOINT_URL", "http://127.0.0.1:1");
     sandbox.fails("run wordcount text -o s3://lab/other", "check the AWS settings");
 }
+
+#[test]
+fn wait_outlasts_an_outage_that_has_begun_before_it() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start(&mut sandbox);
+    sandbox.shell("echo word >text");
+    sandbox.ok("submit wordcount text");
+    let is_down = Arc::new(Mutex::new(true));
+    let seen = is_down.clone();
+    gateway(
+        &mut sandbox,
+        &server,
+        move |_, pass_on| {
+            if *seen.lock().unwrap() { String::new() } else { pass_on() }
+        },
+    );
+    let mut wait = sandbox.start("wait 1 -o s3://lab/out");
+    wait.until_it_says("waiting for S3");
+    *is_down.lock().unwrap() = false;
+    wait.ends_with(0);
+    assert_eq!(s3(&sandbox, "s3 /out/part-00000.tsv"), "word\t1\n");
+}
+
+#[test]
+fn wait_does_not_take_the_lack_of_a_key_for_an_outage() {
+    let mut sandbox = Sandbox::with_cluster("--schedulers 1 --workers 2 --threads 1");
+    sandbox.shell("echo word >text");
+    sandbox.ok("submit wordcount text");
+    sandbox.set("AWS_ENDPOINT_URL", "http://127.0.0.1:1");
+    sandbox.fails("wait 1 -o s3://lab/out", "check the AWS settings");
+}
