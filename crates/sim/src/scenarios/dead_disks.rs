@@ -327,3 +327,15 @@ fn a_reduce_whose_second_try_hangs_too_is_soon_tried_again() {
     }
     world.commits_within(ms(50_000), client, "at the third try");
 }
+
+#[test]
+fn a_file_that_all_sound_holders_find_bad_is_not_kept_for_one_whose_disks_are_dead() {
+    for seed in 0..8 {
+        let mut world = cluster(seed);
+        let bad = Failure::Input("a bad header".into());
+        (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(bad.clone()));
+        world.worker(seed as usize % WORKERS).refuses = Some(Failure::Disk("no disk".into()));
+        let client = world.submit_adopted_on(|_| Vec::from_iter(0..WORKERS));
+        assert!(world.answers_within(ms(20_000), &[client]), "seed {seed}");
+    }
+}

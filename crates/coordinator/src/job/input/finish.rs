@@ -230,8 +230,20 @@ impl MapStage {
         }
     }
 
+    /// Whether so many copies are bad, the last two in the same way, that the rest are not worth waiting for. A third
+    /// is tried unless its worker is up and failing.
+    fn is_confirmed(&self, cx: &Context, file: u32, reason: &str) -> bool {
+        let (untried, bad_copies) = self.locality.untried_holders(file);
+        let is_failing = |id: &NodeId| {
+            let worker = &cx.cluster.workers()[*id];
+            worker.up && (!worker.can_work(cx.now()) || cx.job.faults.is_suspect(*id))
+        };
+        self.readers.complaints_by_file.get(&file).is_some_and(|earlier| earlier == reason)
+            && bad_copies >= if untried.iter().all(is_failing) { 2 } else { 3 }
+    }
+
     pub(super) fn bad_input(&mut self, cx: &mut Context, file: u32, worker: NodeId, reason: &str) {
-        if !self.locality.distrust(file, worker) {
+        if !self.locality.distrust(file, worker) || self.is_confirmed(cx, file, reason) {
             return cx.job.fail(reason.to_owned());
         }
         self.readers.complaint = Some(reason.to_owned());
