@@ -332,6 +332,8 @@ fn a_reduce_whose_second_try_hangs_too_is_soon_tried_again() {
 fn a_file_that_all_sound_holders_find_bad_is_not_kept_for_one_whose_disks_are_dead() {
     for seed in 0..8 {
         let mut world = cluster(seed);
+        // This tells the checker that the job is to fail. No task gets that far.
+        world.workload.poison = Some((JobId(1), 0));
         let bad = Failure::Input("a bad header".into());
         (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(bad.clone()));
         world.worker(seed as usize % WORKERS).refuses = Some(Failure::Disk("no disk".into()));
