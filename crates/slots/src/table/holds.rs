@@ -77,6 +77,8 @@ struct Hold {
     /// The sender's port, unless the transfer was an earlier leader's.
     port: Option<Port>,
     loads: Loads,
+    /// The ports at the ends of its transfers, by which they may claim more once something else is stated.
+    routes: Vec<[Port; 2]>,
     /// Who pays for it, if a client is the sender.
     payer: Option<UserId>,
     /// The latest of the uploads that it is for.
@@ -93,7 +95,17 @@ impl Hold {
     /// For a transfer of an earlier leader, whose route is not known.
     fn inherited(topology: &Topology, sender: NodeId, now: Time, believed_until: Time) -> Hold {
         let (loads, since, until) = (Loads::of_unknown_route(topology), now, now);
-        Hold { sender, port: None, loads, payer: None, upload: None, since, until, believed_until }
+        Hold {
+            sender,
+            port: None,
+            loads,
+            routes: Vec::new(),
+            payer: None,
+            upload: None,
+            since,
+            until,
+            believed_until,
+        }
     }
 }
 
@@ -144,7 +156,9 @@ impl Holds {
     fn add(&mut self, topology: &Topology, mut hold: Hold) -> Option<Upload> {
         let same = self.held.extract_if(.., |it| (it.sender, it.port) == (hold.sender, hold.port));
         let same = same.last();
-        if let Some(Hold { loads, .. }) = &same {
+        if let Some(Hold { loads, routes, .. }) = &same {
+            hold.routes.retain(|route| !routes.contains(route));
+            hold.routes.extend(routes);
             let port_rate = hold.port.map_or(0, |port| topology.port_rate(port));
             for link in all_trunks(topology) {
                 let (old, new) = (loads.on(link), hold.loads.on_mut(link));
@@ -192,6 +206,13 @@ impl SlotTable {
     /// Brings the sum of the holds up to date. It includes whatever a granted transfer would now claim
     /// beyond what it did, because something else has been stated since.
     pub(super) fn count_holds(&mut self) {
+        for Hold { loads, routes, .. } in &mut self.holds.held {
+            for claim in routes.iter().map(|ports| self.topology.claim(*ports)) {
+                claim
+                    .trunks()
+                    .for_each(|link| *loads.on_mut(link) = loads.on(link).max(claim.weight));
+            }
+        }
         let mut held = self.holds.loads(&self.topology);
         let is_granted = |transfer: &&Transfer| matches!(transfer.phase, Phase::Granted { .. });
         let granted = self.transfers.values().filter(is_granted).map(|transfer| transfer.claim);
@@ -332,6 +353,7 @@ impl SlotTable {
                     sender,
                     port: Some(port),
                     loads: Loads::of(grace.claim),
+                    routes: vec![[grace.claim.from, grace.claim.to]],
                     upload: grace.upload(),
                     payer: sender.is_client().then_some(grace.user),
                     since: grace.until,

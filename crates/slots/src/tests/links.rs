@@ -186,9 +186,7 @@ fn transfers_that_take_two_uplinks_by_turns_do_not_starve_one_that_needs_both() 
     assert!(scenario.pairs().contains(&(15, 35)), "{:?}", scenario.pairs());
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "a held slot does not count against a new uplink"]
 fn a_slot_that_is_held_for_a_silent_sender_counts_by_what_is_stated_later() {
     let mut scenario = Scenario::stated(9, 60, None);
     scenario.want(1, 0, 20);
