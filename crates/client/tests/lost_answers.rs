@@ -183,3 +183,19 @@ async fn nothing_is_published_on_the_leaders_word_alone() {
         assert_eq!(parent.path().read_dir().unwrap().count(), 0);
     }
 }
+
+#[tokio::test]
+async fn a_download_waits_for_its_turn_beyond_the_timeout() {
+    let (blob, hash) = (BlobId(1), ContentHash::default());
+    let location = Location::Blocks(vec![Block { blob, hash, range: 0..10, holders: Vec::new() }]);
+    let files = vec![DataFile::new("reads.bam".into(), 10, None, location)];
+    let dataset = Dataset { copies: Copies::Default, name: "reads".into(), files };
+    let busy = Refusal::overloaded("too many requests", Duration::from_secs(3600));
+    let last = Refusal::invalid("its turn has come");
+    let script = [Ok(Reply::Dataset(dataset, None)), Err(busy), Err(last.clone())];
+    let (mut client, _) = leader(script.map(Some).into()).await;
+    let parent = tempfile::tempdir().unwrap();
+    let destination = Destination::new(&parent.path().join("out"), false).await.unwrap();
+    let error = client.fetch("reads", &destination, &Registry::default()).await.unwrap_err();
+    assert!(error.to_string().contains(&last.reason), "{error}");
+}

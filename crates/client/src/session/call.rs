@@ -211,6 +211,8 @@ impl Client {
             let is_submission = matches!(request, Request::Submit(_));
             let may_be_postponed =
                 |refusal: &Refusal| !is_submission || refusal.code == RefusalCode::Unavailable;
+            // A look-up or a download that its user's others keep out only waits for its turn, and they for their slots.
+            let is_in_line = matches!(request, Request::Export(_) | Request::Fetch(_));
             let number = self.requests;
             let message = match in_doubt {
                 true => {
@@ -240,7 +242,11 @@ impl Client {
                 {
                     (in_doubt, last_contact) = (false, Instant::now());
                     unanswered -= 1;
-                    if postponed_since.get_or_insert(last_contact).elapsed() + pause > timeout {
+                    if is_in_line && refusal.code == RefusalCode::Overloaded {
+                        postponed_since = None;
+                    } else if postponed_since.get_or_insert(last_contact).elapsed() + pause
+                        > timeout
+                    {
                         return Err(refusal.into());
                     }
                     retries.pause("the cluster", refusal.reason).await;
