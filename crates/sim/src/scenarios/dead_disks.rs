@@ -333,7 +333,7 @@ fn a_file_that_all_sound_holders_find_bad_is_not_kept_for_one_whose_disks_are_de
     for seed in 0..8 {
         let mut world = cluster(seed);
         // This tells the checker that the job is to fail. No task gets that far.
-        world.workload.poison = Some((JobId(1), 0));
+        world.workload.poison = Some((JobId(1), u64::MAX));
         let bad = Failure::Input("a bad header".into());
         (0..WORKERS).for_each(|node| world.worker(node).refuses = Some(bad.clone()));
         world.worker(seed as usize % WORKERS).refuses = Some(Failure::Disk("no disk".into()));
