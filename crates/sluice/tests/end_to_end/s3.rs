@@ -1538,6 +1538,7 @@ fn wait_outlasts_an_outage_that_has_begun_before_it() {
     let mut sandbox = Sandbox::new();
     let server = Server::start(&mut sandbox);
     sandbox.shell("echo word >text");
+    sandbox.up("--schedulers 1 --workers 2 --threads 1");
     sandbox.ok("submit wordcount text");
     let is_down = Arc::new(Mutex::new(true));
     let seen = is_down.clone();
