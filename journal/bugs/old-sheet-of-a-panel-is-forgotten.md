@@ -8,6 +8,10 @@
 
 **Test.** `a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too`.
 
-**Cost.** More data sets need `--names-of` once after the upgrade. A job that had several inputs is still not suspected, since version 6 did not record which data sets it had counted.
+**Cost.** More data sets need `--names-of` once after the upgrade.
+
+**Jobs with several inputs** were at first left out, and so were all of versions 3 to 5, since their records name no data set. The audit log does, in entries that have the time of the job's submission.
+Such a job is now suspected for the data sets of those entries. If the log has fewer of them than the job had data sets, it is suspected for every data set from before the upgrade.
+Suspecting it for all of them in any case was simpler, but would have made each owner settle other people's jobs. The test is `an_old_job_over_two_data_sets_may_have_had_a_sheet`.
 
 **A review of the fix** found that `--names-of` a job of version 6 with `--count-mates-once` went by the headers, and dropped another's file. That is refused now. It was checked with the programs of both versions, and has no test in the suites.

@@ -799,7 +799,10 @@ impl MetaState {
 
     /// Adds a data set, unless its name is taken. The repeat of a failed adoption leaves it as it is,
     /// so that its job is found again.
-    fn add(&mut self, entry: Entry) {
+    fn add(&mut self, mut entry: Entry) {
+        if !self.replays(6) {
+            Arc::make_mut(&mut entry.withdrawals).no_sheet_until = Some(JobId(self.last_job));
+        }
         let name = &entry.dataset.name;
         if self.is_vacant(name) && self.datasets[name].origin != entry.origin {
             self.remove(&entry.dataset.name);

@@ -5,7 +5,10 @@
 
 use crate::cohort::may_write;
 use crate::{Entry, JobRecord, MetaState, dataset_names};
-use sluice_protocol::{AlikeJobs, Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy};
+use sluice_protocol::{
+    AlikeJobs, AuditEntry, Fact, JobId, JobSpec, JobState, LatestSheet, NamedBy, Resource,
+};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl JobRecord {
@@ -36,6 +39,43 @@ impl JobRecord {
     /// Whether it has committed under a release that did not record sheets.
     fn may_have_had_sheet(&self) -> bool {
         self.is_committed() && self.spec.program.labels.names == NamedBy::Unrecorded
+    }
+
+    /// Whether it has read data sets, and does not say which.
+    fn has_unnamed_input(&self) -> bool {
+        self.counted.is_none()
+            && self.speaks_for.is_empty()
+            && !self.fingerprint.datasets.is_empty()
+    }
+}
+
+/// What the audit log says of the input of old jobs. Their records name a data set only if version 6 ran them on that alone.
+struct AuditedInputs<'a> {
+    by_time: BTreeMap<u64, Vec<&'a AuditEntry>>,
+    /// Whether each user has ever submitted a job as an operator.
+    is_operator: BTreeMap<&'a String, bool>,
+}
+
+impl<'a> AuditedInputs<'a> {
+    fn new(meta: &'a MetaState) -> AuditedInputs<'a> {
+        let mut all = AuditedInputs { by_time: BTreeMap::new(), is_operator: BTreeMap::new() };
+        for read in meta.audit.inputs_of_jobs() {
+            all.by_time.entry(read.unix_ms).or_default().push(read);
+            *all.is_operator.entry(&read.user).or_default() |= read.as_operator;
+        }
+        all
+    }
+
+    /// Whether a job may have read this data set for its owner or an operator. It may if the log lacks any of its input.
+    fn may_speak_for(&self, job: &JobRecord, entry: &Entry) -> bool {
+        let reads = self.by_time.get(&job.submitted_unix_ms).map_or(&[][..], Vec::as_slice);
+        let (user, name) = (&job.spec.user, Resource::in_catalog(&entry.dataset.name).to_string());
+        let own = reads.iter().filter(|read| read.as_operator || read.user == *user);
+        let inputs = BTreeSet::from_iter(own.clone().map(|read| &read.object));
+        let is_trusted = *user == entry.owner
+            || self.is_operator.get(user) != Some(&false)
+            || own.clone().any(|read| read.as_operator);
+        is_trusted && (inputs.contains(&name) || inputs.len() < job.fingerprint.datasets.len())
     }
 }
 
@@ -107,10 +147,13 @@ impl MetaState {
             record.counted.as_ref().is_some_and(|counted| counted.id == id)
                 && may_write(&record.spec, &entry.owner)
         };
+        let audited = LazyCell::new(|| AuditedInputs::new(self));
+        let may_be_owners =
+            |record: &JobRecord| record.has_unnamed_input() && audited.may_speak_for(record, entry);
         for (&job, record) in &self.jobs {
             if record.may_have_had_sheet()
                 && Some(job) > entry.withdrawals.no_sheet_until
-                && (is_trusted(record) || is_owners(record))
+                && (is_trusted(record) || is_owners(record) || may_be_owners(record))
             {
                 let program = &record.spec.program;
                 let (kind, is_subset) = (program.kind.clone(), program.labels.is_subset);
@@ -137,43 +180,73 @@ impl MetaState {
             let present = counted.map(|counted| &counted.id).filter(|id| ids.contains(*id));
             old.extend(present.map(|id| ((id, &program.kind, program.labels.is_subset), *job)));
         }
-        latest.into_values().chain(old.into_values()).chain(Vec::from_iter(remembered))
+        // An upgrade is a cold start.
+        let unnamed = self.jobs.iter().filter(|(job, record)| {
+            record.may_have_had_sheet() && record.has_unnamed_input() && **job <= self.skipped_to
+        });
+        let others = Vec::from_iter(remembered.chain(unnamed.map(|(job, _)| *job)));
+        latest.into_values().chain(old.into_values()).chain(others)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::access::{Caller, Facts, authorize};
     use crate::{Change, Ending};
-    use sluice_protocol::{Copies, DataFile, Dataset, Input, Location, Program};
+    use sluice_protocol::{
+        Copies, DataFile, Dataset, Input, Location, Principal, Program, Sharing,
+    };
 
-    /// Whether a job of version 6 over these data sets is suspected of having had a sheet for the first.
-    fn is_suspected(names: &[&str]) -> bool {
+    fn add(meta: &mut MetaState, name: &str) {
+        let copies = Location::Adopted(vec![("w".into(), Default::default())]);
+        let mut file = DataFile::new(name.into(), 1, Some(crate::hash_of(&name)), copies);
+        file.by_operator = true;
+        let dataset =
+            Dataset { name: name.into(), files: vec![file], copies: Copies::Default }.into();
+        let (token, absences) = Default::default();
+        meta.apply(&Change::Add { dataset, owner: "ada".into(), token, absences });
+        let with = vec![Principal::User("bob".into())];
+        meta.apply(&Change::Share(Sharing { resource: Resource::in_catalog(name), with }));
+    }
+
+    /// Under version 6, this user has counted these of ada's data sets. Returns those for which she is suspected of
+    /// having had a sheet.
+    fn suspected(user: &str, names: &[&str], is_audited: bool) -> Vec<&'static str> {
         let mut meta = MetaState { replayed: Some(6), ..MetaState::default() };
-        for &name in names {
-            let copies = Location::Adopted(vec![("w".into(), Default::default())]);
-            let files = vec![DataFile::new(name.into(), 1, Some(crate::hash_of(&name)), copies)];
-            let dataset = Dataset { name: name.into(), files, copies: Copies::Default }.into();
-            let (owner, token, absences) = Default::default();
-            meta.apply(&Change::Add { dataset, owner, token, absences });
-        }
+        ["cohort", "controls", "other"].iter().for_each(|name| add(&mut meta, name));
         let inputs = names.iter().map(|&name| Input::Dataset(name.into())).collect();
-        let spec = JobSpec::new("old", Program::new("variants", ""), inputs).into();
-        meta.apply(&Change::Submit { spec, unix_ms: 0 });
+        let mut request =
+            Request::Submit(JobSpec::new("old", Program::new("variants", ""), inputs));
+        let datasets_of = &|_: &[_]| Ok(Default::default());
+        let facts = Facts { meta: &meta, proposed: Vec::new(), datasets_of, unix_ms: 7 };
+        let (caller, mut audit) =
+            (Caller { user: user.into(), is_operator: user == "root" }, vec![]);
+        authorize(&facts, &caller, &mut request, &mut audit).unwrap();
+        let Request::Submit(spec) = request else { unreachable!() };
+        meta.apply(&Change::Audit(if is_audited { audit } else { Vec::new() }));
+        meta.apply(&Change::Submit { spec: spec.into(), unix_ms: 7 });
         meta.end(JobId(1), &Ending::Committed(Vec::new()), &Default::default(), 0, &None);
-        assert!(meta.jobs[&JobId(1)].is_committed());
-        let is_trusted = |job: &JobRecord| job.spoken_for().next().is_some();
-        !meta.possible_old_sheets(&meta.datasets[names[0]], is_trusted).is_empty()
+        meta.replayed = None;
+        meta.apply(&Change::ColdStart { term: 2, job_gap: 10, id_offset: 1, mark: 1 });
+        add(&mut meta, "new");
+        assert!(meta.naming_jobs().any(|job| job == JobId(1)));
+        let is_suspected =
+            |name: &&str| !meta.possible_old_sheets(&meta.datasets[*name], |_| false).is_empty();
+        ["cohort", "controls", "other", "new"].into_iter().filter(is_suspected).collect()
     }
 
     #[test]
     fn an_old_job_that_does_not_stand_for_its_data_set_may_have_had_a_sheet() {
-        assert!(is_suspected(&["cohort"]));
+        assert_eq!(suspected("ada", &["cohort"], false), ["cohort"]);
     }
 
     #[test]
-    #[should_panic = "the headers are believed"]
     fn an_old_job_over_two_data_sets_may_have_had_a_sheet() {
-        assert!(is_suspected(&["cohort", "controls"]), "the headers are believed");
+        let both = ["cohort", "controls"];
+        assert_eq!(suspected("ada", &both, true), both);
+        assert_eq!(suspected("root", &both, true), both);
+        assert!(suspected("bob", &both, true).is_empty());
+        assert_eq!(suspected("ada", &both, false), ["cohort", "controls", "other"]);
     }
 }

@@ -36,7 +36,8 @@ pub(crate) struct Withdrawals {
     /// The latest [`MAX_FORMER_FILES`] that any edit has taken out, each after the hashes of the labels that it declared.
     #[serde(with = "since::OptionalField::<7>")]
     pub former: VecDeque<(Vec<u64>, TracedFile)>,
-    /// A withdrawal has settled that no job of an earlier release up to this one had a sheet that still counts.
+    /// No job of an earlier release up to this one had a sheet that still counts. A withdrawal has settled that, or
+    /// the data set is newer.
     #[serde(with = "since::OptionalField::<7>")]
     pub no_sheet_until: Option<JobId>,
     /// Whether one was [made again](recall) while the data set could not be edited.
