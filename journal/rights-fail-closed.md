@@ -26,8 +26,18 @@ also needs no state across a change of leader, and makes a repeat of the command
 | A withdrawal with most workers up | one commit | also one sync on most workers, and a tick of the leader |
 | A withdrawal with half or fewer | status 0 | It is in force, but the command ends with status 4 after `--timeout`. |
 
-## What it leaves
+## When the roster changes
 
-Each half is taken of the roster as the log then has it. If the lost history added, drained or forgot workers, the two may not overlap. A worker that was up at an addition knows of it,
-and lengthens the roster when it joins. But half of the old workers may have missed both the change and the withdrawal. They and the old log are then exactly a cluster in which neither happened,
-so no rule at the start can tell. Only refusing such changes while half of the workers are down would close that, and an operator could then not replace lost machines.
+Each half is taken of a roster, and a rollback may bring an earlier one back. Half of its workers may have missed both the change and a withdrawal. We first held that only refusing such changes could close this,
+which would keep an operator from replacing machines. That was wrong: it is enough to hold back the *confirmation*, as in Raft's joint consensus.
+
+The log keeps each change of the roster until most workers of the roster before it have stored its memo. The leader asks for that at once, in the background. Until then a withdrawal needs most of the workers of every
+roster in between. A start that hears of a change waits for half of the changed roster too, and so is led on to one whose workers know of the withdrawal.
+`a_revocation_outlasts_a_rollback_that_also_loses_changes_of_the_roster` tries 1,000 random histories, each with every set of returning workers. It showed that the first try had overlooked the times when all workers are drained.
+
+This costs a sync on each worker and one entry in the log for each batch of changes. Workers that were added while half of the old ones were down no longer make up for those.
+
+## What no rule can close
+
+An operator may drain half of the workers while they are down, which says that they are lost. If the schedulers are then rolled back, and only those workers return after all, they are exactly a cluster in which
+nothing has happened. To guard against that, no withdrawal could ever be confirmed again after a real loss. So we take her word.

@@ -10,5 +10,5 @@
 
 **Cost.** Version 7 stores one more name with such a job until it ends.
 
-**What is left.** The shared `operator.pem` acts under any name, and the leader is not told which sessions use it. Its jobs therefore run on when it is revoked.
-No fix was tried; one would have to pass the credential's holder to the leader with each session. `the_jobs_of_the_shared_operator_credential_fail_when_it_is_revoked` is expected to fail.
+**The shared `operator.pem`** acts under any name, so its jobs still ran on. The server now tells the leader which sessions use it. A revocation by a file's name stopped no jobs either, and now does
+if the holder has no other valid credential. The test is `the_jobs_of_the_shared_operator_credential_fail_when_it_is_revoked`.

@@ -226,6 +226,9 @@ impl MetaState {
 
     /// Why an unfinished job may no longer read its input, if it may not.
     pub fn withdrawn_input(&self, job: JobId, spec: &JobSpec) -> Option<String> {
+        if self.memos.dismissed_jobs.contains(&job) {
+            return Some(format!("{} has been revoked", submitter(spec).0));
+        }
         let then = spec.program.folders.as_ref()?;
         let caller = Caller { user: spec.user.clone(), is_operator: false };
         let now = caller.folders(self)?;
@@ -277,6 +280,12 @@ impl MetaState {
             owner = entry.owner,
         ))
     }
+}
+
+/// The holder of the credential with which an unfinished job was submitted.
+pub fn submitter(spec: &JobSpec) -> (&str, Role) {
+    let role = if spec.program.folders.is_none() { Role::Operator } else { Role::Client };
+    (spec.program.submitter.as_deref().unwrap_or(&spec.user), role)
 }
 
 fn covers(folders: &[String], path: &Path) -> bool {

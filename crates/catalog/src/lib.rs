@@ -348,6 +348,10 @@ pub enum Change {
     StandInsServe { dataset: String, blobs: Vec<BlobId> },
     /// These stand-ins are no longer spared for the data sets of lost histories.
     EndClaims(BTreeSet<BlobId>),
+    /// Enough workers have stored so many of the oldest changes of the roster.
+    RosterStored(u64),
+    /// Dooms the unfinished jobs of a user who has been revoked.
+    Dismiss(String, Role),
 }
 
 impl Change {
@@ -599,11 +603,16 @@ impl MetaState {
                 self.recall(held)
             }
             Change::NoteOnRoster(worker) => self.remember([Fact::OnRoster(worker.clone())]),
+            Change::Dismiss(user, role) => {
+                self.dismiss_jobs(user, *role, JobId(self.last_job));
+                self.remember([Fact::Dismissed(user.clone(), *role)])
+            }
             Change::NumberSkipped => self.skip_a_number(),
             Change::RightsChecked(()) => {
                 self.repeat_lost_withdrawals(change);
                 self.note_ended_path_readers();
-                (self.memos.doubt, self.memos.waiting, self.memos.witnesses) = Default::default()
+                self.dismiss_witnesses();
+                (self.memos.doubt, self.memos.waiting) = Default::default()
             }
             Change::Share(sharing) => self.access.share(sharing),
             Change::Unshare(sharing) => self.unshare(sharing),
@@ -630,19 +639,22 @@ impl MetaState {
             Change::EndUpload(first) => self.end_upload(*first),
             Change::RegisterWorker(worker) => {
                 self.seek_on_newcomer(worker);
-                self.workers.register(worker)
+                self.change_service(worker, |meta| meta.workers.register(worker))
             }
-            Change::Roster(change) => {
-                self.workers.apply(change);
-                if let RosterChange::Forget(worker) = change
-                    && !self.workers.contains(worker)
-                {
+            Change::RosterStored(count) => {
+                let changes = &mut self.memos.roster_changes;
+                changes.drain(..changes.len().min(*count as usize));
+            }
+            Change::Roster(change @ RosterChange::Forget(worker)) => {
+                self.change_service(worker, |meta| meta.workers.apply(change));
+                if !self.workers.contains(worker) {
                     self.forget_worker(worker);
                     if !self.replays(6) {
                         self.stop_seeking_on(worker);
                     }
                 }
             }
+            Change::Roster(change) => self.workers.apply(change),
             Change::Delivering(job) => self.begin_handover(*job),
             Change::Delivered(job) => self.note_delivered(*job),
             Change::WorkersGone(workers) => self.workers.note_gone(workers),
@@ -660,10 +672,10 @@ impl MetaState {
             Change::Configure(Setting::StoreRoom(room)) => self.store_room = *room,
             Change::Configure(Setting::StoreCopies(copies)) => self.store_copies = *copies,
             Change::Configure(Setting::Drain(worker, is_draining)) => {
-                match is_draining {
-                    true => self.draining.insert(worker.clone()),
-                    false => self.draining.remove(worker),
-                };
+                self.change_service(worker, |meta| match is_draining {
+                    true => _ = meta.draining.insert(worker.clone()),
+                    false => _ = meta.draining.remove(worker),
+                });
                 self.note_drained_witness(worker, *is_draining);
                 self.seen_draining.retain(|name, _| self.draining.contains(name));
             }

@@ -32,6 +32,12 @@ pub struct Memos {
     /// The jobs over files' paths that were unfinished when a label was withdrawn.
     #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
     pub(super) path_readers: BTreeSet<JobId>,
+    /// The unfinished jobs of users who have been revoked.
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
+    pub dismissed_jobs: BTreeSet<JobId>,
+    /// The workers that have entered or left service, in order, until [enough](MetaState::half_that_lacks) have stored that.
+    #[serde(with = "sluice_protocol::encoding::since::OptionalField::<7>")]
+    pub roster_changes: Vec<(String, crate::witnesses::RosterStep)>,
 }
 
 /// Why the log may lack a withdrawal that the workers have yet to show.
@@ -151,6 +157,16 @@ impl MetaState {
         self.remember(rights.chain(holder.clone().map(Right::Holder)).map(Fact::Withdrawn));
     }
 
+    /// Dooms a user's unfinished jobs up to this one.
+    pub(super) fn dismiss_jobs(&mut self, user: &str, role: Role, last: JobId) {
+        let earlier = std::mem::take(&mut self.memos.dismissed_jobs);
+        let doomed = self.jobs.iter().filter(|(job, record)| {
+            let is_hers = **job <= last && crate::access::submitter(&record.spec) == (user, role);
+            record.end.is_none() && (is_hers || earlier.contains(job))
+        });
+        self.memos.dismissed_jobs = doomed.map(|(job, _)| *job).collect();
+    }
+
     /// A folder is unshared together with those below it.
     pub(super) fn unshare(&mut self, sharing @ Sharing { resource, with }: &Sharing) {
         self.unshare_one(sharing);
@@ -234,7 +250,13 @@ impl MetaState {
         for memo in forgotten {
             match memo.fact.clone() {
                 Fact::Withdrawn(right) => self.withdraw_again(right),
-                Fact::OnRoster(worker) => self.workers.recall(&worker),
+                Fact::OnRoster(worker) if self.workers.contains(&worker) => {}
+                Fact::OnRoster(worker) => {
+                    self.workers.recall(&worker);
+                    self.note_joining(&worker)
+                }
+                Fact::Dismissed(user, role) => self.dismiss_jobs(&user, role, self.skipped_to),
+                Fact::InService(worker, is_in) => self.recall_service(worker, is_in),
                 Fact::InRack { worker, place: Some((machine, rack)) } => {
                     let port_rate = self.places.get(&worker).and_then(|place| place.port_rate);
                     self.places.insert(worker, Place { machine, rack: Some(rack), port_rate });

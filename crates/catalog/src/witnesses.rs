@@ -4,7 +4,8 @@
 
 use super::MetaState;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use sluice_protocol::Fact;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// It is empty while there is no doubt.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,6 +16,35 @@ pub(crate) struct Witnesses {
     given_up: BTreeSet<String>,
     /// The epochs that have begun since.
     epochs: BTreeSet<u64>,
+    /// Whether each worker was in service in the lost history, where that has changed it.
+    recalled: BTreeMap<String, bool>,
+}
+
+/// How a worker has entered service, or left it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RosterStep {
+    Joined,
+    Left,
+    /// It was drained before.
+    Returned,
+}
+
+#[derive(Default)]
+struct Poll<'a> {
+    roster: BTreeSet<&'a str>,
+    lacking: BTreeSet<&'a str>,
+}
+
+impl<'a> Poll<'a> {
+    fn add(&mut self, worker: &'a str, lacks: bool) {
+        self.roster.insert(worker);
+        self.lacking.extend(lacks.then_some(worker));
+    }
+
+    fn remove(&mut self, worker: &str) {
+        self.roster.remove(worker);
+        self.lacking.remove(worker);
+    }
 }
 
 impl MetaState {
@@ -27,6 +57,104 @@ impl MetaState {
         self.workers
             .iter()
             .filter(move |name| are_all_drained || stays(name) || counted.contains(*name))
+    }
+
+    /// Those of the lost history, as far as the workers have told it.
+    pub fn recalled_witnesses(&self) -> impl Iterator<Item = &String> {
+        let Witnesses { counted, recalled, .. } = &self.memos.witnesses;
+        let stays = move |name: &String| {
+            let is_own = || self.is_in_service(name) || counted.contains(name);
+            recalled.get(name).copied().unwrap_or_else(is_own)
+        };
+        let are_all_drained = !self.workers.iter().any(stays);
+        self.workers.iter().filter(move |name| are_all_drained || stays(name))
+    }
+
+    pub fn is_in_service(&self, worker: &str) -> bool {
+        self.workers.contains(worker) && !self.draining.contains(worker)
+    }
+
+    /// The workers that lack some memos, if they alone could end a later start's wait. That may have the present
+    /// roster, or an earlier one of whose change it hears nothing. No start hears from a worker that is lost.
+    pub fn half_that_lacks(
+        &self,
+        has_stored: impl Fn(&str) -> bool,
+        is_lost: impl Fn(&str) -> bool,
+    ) -> Option<Vec<&str>> {
+        let (mut all, mut in_service) = (Poll::default(), Poll::default());
+        for name in self.workers.iter() {
+            all.add(name, !has_stored(name));
+            if self.is_in_service(name) {
+                in_service.add(name, !has_stored(name));
+            }
+        }
+        let mut steps = self.memos.roster_changes.iter().rev();
+        loop {
+            let Poll { roster, lacking } =
+                if in_service.roster.is_empty() { &all } else { &in_service };
+            if !lacking.is_empty() && 2 * lacking.len() >= roster.len() {
+                return Some(lacking.iter().copied().collect());
+            }
+            if steps.len() == self.memos.roster_changes.len() {
+                let lost =
+                    steps.clone().filter(|(name, step)| *step == RosterStep::Left && is_lost(name));
+                lost.for_each(|(name, _)| _ = all.lacking.remove(name.as_str()));
+            }
+            match steps.next()? {
+                (name, RosterStep::Left) => {
+                    in_service.add(name, !has_stored(name) && !is_lost(name))
+                }
+                (name, RosterStep::Returned) => in_service.remove(name),
+                (name, RosterStep::Joined) => {
+                    [&mut all, &mut in_service].into_iter().for_each(|poll| poll.remove(name))
+                }
+            }
+        }
+    }
+
+    /// Makes a change that may take a worker into service, or out of it.
+    pub(super) fn change_service(&mut self, worker: &str, change: impl FnOnce(&mut MetaState)) {
+        let (was_in, is_new) = (self.is_in_service(worker), !self.workers.contains(worker));
+        change(self);
+        if self.is_in_service(worker) == was_in || self.replays(6) {
+            return;
+        }
+        if is_new {
+            self.note_joining(worker);
+            if self.memos.has(&Fact::InService(worker.into(), false)) {
+                self.remember([Fact::InService(worker.into(), true)]);
+            }
+        } else {
+            self.note_service(worker.into(), !was_in);
+        }
+    }
+
+    pub(super) fn note_joining(&mut self, worker: &str) {
+        if !self.replays(6) {
+            self.memos.roster_changes.push((worker.into(), RosterStep::Joined));
+        }
+    }
+
+    fn note_service(&mut self, worker: String, is_in: bool) {
+        let step = if is_in { RosterStep::Returned } else { RosterStep::Left };
+        self.memos.roster_changes.push((worker.clone(), step));
+        self.remember([Fact::InService(worker, is_in)]);
+    }
+
+    /// A lost drain is not made again. It only tells whom to wait for.
+    pub(super) fn recall_service(&mut self, worker: String, is_in: bool) {
+        if self.memos.doubt.is_some() {
+            self.memos.witnesses.recalled.insert(worker, is_in);
+        }
+    }
+
+    /// Follows the end of the doubt. To the workers, the lost history's roster changes into this one's.
+    pub(super) fn dismiss_witnesses(&mut self) {
+        for (worker, was_in) in std::mem::take(&mut self.memos.witnesses).recalled {
+            if self.is_in_service(&worker) != was_in {
+                self.note_service(worker, !was_in);
+            }
+        }
     }
 
     /// Whether an operator has said that the doubt need not wait for this worker.

@@ -3,12 +3,15 @@
 #[allow(dead_code, reason = "its leader is not a restored one")]
 mod rig;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use rig::{happen, hello};
 use sluice_catalog::RosterChange;
 use sluice_coordinator::{
     Change, Command, Event, Leader, LeaderInit, MetaState, SeenWorker, SessionId, Settings,
 };
 use sluice_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The schedulers may have been restarted since, so many times.
@@ -368,38 +371,150 @@ fn no_withdrawal_is_confirmed_while_all_workers_are_drained_and_down() {
     assert!(confirms([joining(0, "w"), stored, Event::Tick]));
 }
 
-/// The log knows only the worker `old`. While that is down, two others join and store a revocation.
-#[test]
-#[should_panic = "a confirmed revocation is undone"]
-fn a_revocation_outlasts_a_rollback_that_also_loses_most_of_the_roster() {
-    let mut meta = MetaState::default();
-    [Change::Found(1), Change::RegisterWorker("old".into())].iter().for_each(|it| meta.apply(it));
-    let now = Time(0);
-    let lead = |term, meta| {
-        let (settings, policies, seed) = Default::default();
-        Leader::new(LeaderInit { term, meta, settings, policies, seed, now, unix_ms: 0 })
-    };
-    let (lost, operator) = (&mut lead(1, meta.clone()), SessionId(9));
-    let eve = Credential { serial: Serial(1), role: Role::Client, name: "eve".into() };
-    let history = [
-        joining(2, "b"),
-        joining(3, "c"),
-        Event::Opened(operator, hello("root", "desk", None), Role::Operator),
-        Event::Received(operator, ToLeader::Request(1, Request::Revoke(vec![eve], None))),
-        Event::Received(operator, ToLeader::Request(2, Request::StoreMemos)),
-        Event::Received(SessionId(2), ToLeader::MemosStored(1)),
-        Event::Received(SessionId(3), ToLeader::MemosStored(1)),
-        Event::Tick,
-    ];
-    let confirmation = Command::Send(operator, FromLeader::Reply(2, Ok(Reply::Done)));
-    let is_confirmed =
-        history.into_iter().any(|event| happen(lost, now, event).contains(&confirmation));
+/// A leader, and those of its workers that are up, each with the memos that it holds.
+struct History {
+    leader: Leader,
+    up: BTreeSet<u64>,
+    held: BTreeMap<u64, Vec<Memo>>,
+}
 
-    meta.apply(&meta.next_step_to_serve(2, 2, None, &mut rand::rng()).unwrap());
-    let leader = &mut lead(2, meta);
-    happen(leader, now, joining(0, "old"));
-    let is_undone = is_served(leader, now, Role::Client, Request::Datasets);
-    assert!(!(is_confirmed && is_undone), "a confirmed revocation is undone");
+impl History {
+    const OPERATOR: SessionId = SessionId(99);
+
+    /// Worker `n` has session `n`.
+    fn new(meta: MetaState, term: Term, held: BTreeMap<u64, Vec<Memo>>, up: &[u64]) -> History {
+        let mut history = History { leader: leading(term, meta), up: BTreeSet::new(), held };
+        history.happen(Event::Opened(Self::OPERATOR, hello("root", "desk", None), Role::Operator));
+        up.iter().for_each(|worker| history.join(*worker));
+        history
+    }
+
+    fn join(&mut self, worker: u64) {
+        let (name, memos) = (worker.to_string(), self.held.entry(worker).or_default().clone());
+        let inventory = Inventory { epochs: vec![0], memos, ..Inventory::default() };
+        while self.up.insert(worker) {
+            let hello = hello(&name, &name, Some(inventory.clone()));
+            self.happen(Event::Opened(SessionId(worker), hello, Role::Worker));
+        }
+    }
+
+    fn leave(&mut self, worker: u64) {
+        self.up.remove(&worker);
+        self.happen(Event::Closed(SessionId(worker)));
+    }
+
+    /// Returns whether a request has succeeded.
+    fn happen(&mut self, event: Event) -> bool {
+        let (mut events, mut is_done) = (vec![Event::Tick, Event::Tick, event], false);
+        while let Some(event) = events.pop() {
+            for command in happen(&mut self.leader, Time(0), event) {
+                match command {
+                    Command::Send(SessionId(worker), FromLeader::Memos(more)) => {
+                        self.held.entry(worker).or_default().extend_from_slice(&more)
+                    }
+                    Command::Send(worker, FromLeader::StoreMemos(round)) => {
+                        events.push(Event::Received(worker, ToLeader::MemosStored(round)))
+                    }
+                    Command::Send(_, FromLeader::Reply(_, reply)) => is_done |= reply.is_ok(),
+                    Command::Close(SessionId(worker)) => _ = self.up.remove(&worker),
+                    _ => {}
+                }
+            }
+        }
+        is_done
+    }
+
+    fn serves(&mut self, request: Request) -> bool {
+        self.happen(Event::Received(Self::OPERATOR, ToLeader::Request(1, request)))
+    }
+
+    fn serves_after_the_wait(&mut self) -> bool {
+        let (leader, analyst, mut now) = (&mut self.leader, SessionId(98), Time(0));
+        for _ in 0..6 {
+            now = now + Duration::from_secs(1);
+            for &worker in &self.up {
+                let heartbeat = ToLeader::Heartbeat { clock: now, free_bytes: 0 };
+                happen(leader, now, Event::Received(SessionId(worker), heartbeat));
+            }
+            happen(leader, now, Event::Tick);
+        }
+        happen(leader, now, Event::Opened(analyst, hello("eve", "desk", None), Role::Client));
+        let asks = Event::Received(analyst, ToLeader::Request(1, Request::Datasets));
+        let is_answer = |command| matches!(command, Command::Send(_, FromLeader::Reply(_, Ok(_))));
+        happen(leader, now, asks).into_iter().any(is_answer)
+    }
+
+    fn confirms_a_revocation(&mut self) -> bool {
+        let eve = Credential { serial: Serial(1), role: Role::Client, name: "eve".into() };
+        assert!(self.serves(Request::Revoke(vec![eve], None)));
+        self.serves(Request::StoreMemos)
+    }
+
+    fn knows_of_it(&self, worker: &u64) -> bool {
+        self.held[worker].iter().any(|memo| matches!(memo.fact, Fact::Withdrawn(_)))
+    }
+}
+
+fn settled_roster(workers: u64) -> MetaState {
+    let names = Vec::from_iter((0..workers).map(|worker| worker.to_string()));
+    let mut meta = roster(&Vec::from_iter(names.iter().map(String::as_str)));
+    meta.apply(&Change::RosterStored(workers));
+    meta
+}
+
+#[test]
+fn a_revocation_outlasts_a_rollback_that_also_loses_changes_of_the_roster() {
+    let (mut confirmed, mut served) = (0, 0);
+    for seed in 0..1000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let founders = Vec::from_iter(0..rng.random_range(1..=4));
+        let old = settled_roster(founders.len() as u64);
+        let mut lost = History::new(old.clone(), 1, BTreeMap::new(), &founders);
+        let mut steps = vec![("found", founders.len() as u64)];
+        for _ in 0..rng.random_range(0..12) {
+            let worker = rng.random_range(0..5);
+            let step = ["leave", "leave", "drain", "drain", "undrain"][rng.random_range(0..5)];
+            let step = if lost.up.contains(&worker) { step } else { "join" };
+            match (step, Setting::Drain(worker.to_string(), step == "drain")) {
+                ("join", _) => lost.join(worker),
+                ("leave", _) => lost.leave(worker),
+                (_, drain) => assert!(lost.serves(Request::Configure(drain))),
+            }
+            steps.push((step, worker));
+        }
+        if !lost.confirms_a_revocation() {
+            continue;
+        }
+        confirmed += 1;
+        for subset in 1..32 {
+            let back = lost.held.keys().copied().filter(|worker| subset >> worker & 1 == 1);
+            let back = Vec::from_iter(back);
+            let mut new = History::new(restarted(old.clone(), 2), 2, lost.held.clone(), &back);
+            if new.serves_after_the_wait() {
+                served += 1;
+                assert!(
+                    back.iter().any(|worker| lost.knows_of_it(worker)),
+                    "{back:?} are back after {steps:?}"
+                );
+            }
+        }
+    }
+    assert!(confirmed > 100 && served > 1000, "{confirmed} {served}");
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_the_first_worker_once_that_has_heard_of_the_others() {
+    for has_heard in [false, true] {
+        let mut history = History::new(settled_roster(1), 1, BTreeMap::new(), &[0]);
+        if !has_heard {
+            history.leave(0);
+        }
+        [1, 2].into_iter().for_each(|worker| history.join(worker));
+        history.leave(0);
+        assert_eq!(history.confirms_a_revocation(), has_heard);
+        history.serves(Request::Configure(Setting::Drain("0".into(), true)));
+        assert!(history.confirms_a_revocation());
+    }
 }
 
 #[test]
@@ -433,15 +548,29 @@ fn a_worker_that_joins_again_is_asked_about_its_adopted_copies_at_once() {
     }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "she has ended the wait"]
 fn an_operator_whose_revocation_may_be_lost_cannot_end_the_wait() {
-    let (mut leader, now) = with_one_of(&["stale", "b", "c"]);
-    for absent in ["b", "c"] {
-        let drain = Request::Configure(Setting::Drain(absent.into(), true));
-        is_served(&mut leader, now, Role::Operator, drain);
+    let meta = restarted(roster(&["0", "1", "2"]), 2);
+    let issued_now = format!("{RECOVERY_OPERATOR}{:x}", meta.id_offset);
+    let (policies, seed, now, up, held) = Default::default();
+    let settings = Settings { has_credentials: true, ..Settings::default() };
+    let init = LeaderInit { term: 2, meta, settings, policies, seed, now, unix_ms: 0 };
+    let mut history = History { leader: Leader::new(init), up, held };
+    history.join(0);
+    assert!(!history.serves_after_the_wait());
+    let (leader, now) = (&mut history.leader, now + Duration::from_secs(6));
+    for (name, is_shared) in [("eve", false), (&issued_now, true), (&issued_now, false)] {
+        assert!(!is_served(leader, now, Role::Operator, Request::Datasets));
+        let session = History::OPERATOR;
+        happen(leader, now, Event::Opened(session, hello(name, "desk", None), Role::Operator));
+        if is_shared {
+            happen(leader, now, Event::SharesCredential(session));
+        }
+        for absent in ["1", "2"] {
+            let drain = Request::Configure(Setting::Drain(absent.into(), true));
+            happen(leader, now, Event::Received(session, ToLeader::Request(1, drain)));
+        }
+        happen(leader, now, Event::Closed(session));
     }
-    let is_served = is_served(&mut leader, now, Role::Operator, Request::Datasets);
-    assert!(!is_served, "she has ended the wait");
+    assert!(is_served(leader, now, Role::Operator, Request::Datasets));
 }

@@ -21,6 +21,9 @@ pub const MAX_REVOKED: usize = 100_000;
 /// How long a request waits for memos to be stored. Its client is then told who is missing, and asks again.
 pub const STORE_MEMOS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
+/// How the name of the operator begins who may end the wait for the workers' memos. The rest differs for each start.
+pub const RECOVERY_OPERATOR: &str = "recovery-";
+
 /// One fact, and its place in the log's history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Memo {
@@ -88,6 +91,10 @@ pub enum Fact {
     PathsRead,
     /// A job has committed a version of a cohort store.
     Version,
+    /// Whether this worker is in service from now on: on the roster, and not drained. Its first joining is not told so.
+    InService(String, bool),
+    /// This user has been revoked, and her unfinished jobs fail.
+    Dismissed(String, Role),
 }
 
 /// A file that had a withdrawn label.

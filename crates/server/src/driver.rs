@@ -104,7 +104,12 @@ impl Driver {
 
     /// Opens a session, and returns what is to be sent on it. That ends when the leader closes the
     /// session.
-    pub fn open(&mut self, hello: Hello, role: Role) -> (SessionId, mpsc::Receiver<FromLeader>) {
+    pub fn open(
+        &mut self,
+        hello: Hello,
+        role: Role,
+        is_shared: bool,
+    ) -> (SessionId, mpsc::Receiver<FromLeader>) {
         self.next_session += 1;
         let room = if role == Role::Worker { WORKER_OUTBOX_MESSAGES } else { OUTBOX_MESSAGES };
         let (id, (outbox, outgoing)) = (SessionId(self.next_session), mpsc::channel(room));
@@ -115,6 +120,9 @@ impl Driver {
             Session { outbox, known: false, is_client, is_welcomed_worker: false, analyst },
         );
         self.hold(id, Event::Opened(id, hello, role));
+        if is_shared {
+            self.hold(id, Event::SharesCredential(id));
+        }
         (id, outgoing)
     }
 

@@ -73,7 +73,7 @@ impl Handle {
         let (sender, reply) = oneshot::channel();
         let caller = Caller::Local(Box::new(request), sender);
         // If it cannot be sent, or is dropped unanswered, `reply` says so.
-        let _ = self.new_sessions.send(NewSession { hello, role, caller }).await;
+        let _ = self.new_sessions.send(NewSession { hello, role, is_shared: false, caller }).await;
         reply.await.unwrap_or_else(|_| {
             let reason = match self.other_leader() {
                 Some(leader) => format!("this scheduler does not lead; ask the one at {leader}"),

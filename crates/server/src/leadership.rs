@@ -164,10 +164,10 @@ impl Leadership {
                     thread.set_spare_time(&spare_time);
                 }
                 Some(ended) = sessions.join_next() => ended?,
-                Some(NewSession { hello, role, caller }) = self.new_sessions.recv() => {
+                Some(NewSession { hello, role, is_shared, caller }) = self.new_sessions.recv() => {
                     let analyst = role == Role::Client;
                     let analyst = analyst.then(|| (hello.name.clone(), driver.pacing.clone()));
-                    let (id, outgoing) = driver.open(hello, role);
+                    let (id, outgoing) = driver.open(hello, role, is_shared);
                     let leader_thread = (role == Role::Worker).then(|| thread.clone());
                     let link = Link { id, to_driver: to_driver.clone(), analyst, leader_thread };
                     sessions.spawn_on(link.serve(caller, outgoing), threads[id.0 as usize % threads.len()]);

@@ -189,6 +189,9 @@ impl Listener {
                 timeout(SESSION_TIMEOUT, sender.send(&self.scheduler.redirection())).await?
             }
             Opening::Session(hello) => {
+                let is_shared = identity
+                    .as_ref()
+                    .is_some_and(|caller| caller.role == Role::Operator && caller.is_shared());
                 let (hello, role) = authenticate(hello, identity);
                 if role == Role::Client {
                     receiver.limit_lists(ANALYST_LIST_BYTES);
@@ -200,7 +203,7 @@ impl Listener {
                     Caller::Remote(Box::new(Connection { receiver, sender, permits, worker }));
                 self.scheduler
                     .new_sessions
-                    .send(NewSession { hello, role, caller })
+                    .send(NewSession { hello, role, is_shared, caller })
                     .await
                     .map_err(|_| io::Error::other("shutting down"))
             }

@@ -37,6 +37,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct NewSession {
     pub hello: Hello,
     pub role: Role,
+    /// Whether it has the operators' shared credential.
+    pub is_shared: bool,
     pub caller: Caller,
 }
 

@@ -218,7 +218,10 @@ pub async fn configure(global: &Global, command: Command) -> Result<Outcome> {
             (format!("{worker} takes work again"), Setting::Drain(worker, false))
         }
     };
-    global.client()?.change(Request::Configure(setting)).await?;
+    let request = Request::Configure(setting);
+    if let Err(error) = global.client()?.change(request.clone()).await {
+        crate::credentials::recovery_client(global, &error).ok_or(error)?.change(request).await?;
+    }
     Ok(Outcome::done(text))
 }
 

@@ -6,9 +6,11 @@ use crate::show;
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
-use sluice_client::Error;
+use sluice_client::{Client, Error};
 use sluice_protocol::units::parse_duration;
-use sluice_protocol::{Credential, Request, RevokedHolder, Role};
+use sluice_protocol::{
+    Credential, RECOVERY_OPERATOR, Refusal, RefusalCode, Request, RevokedHolder, Role,
+};
 use sluice_wire::{Authority, Identity, describe_credential, sync_folder, unix_ns};
 use std::collections::BTreeMap;
 use std::fs;
@@ -150,9 +152,6 @@ async fn revoke(
     keep_newest: bool,
 ) -> Result<Outcome> {
     let (credentials, whole_holder) = to_revoke(authority, holder, keep_newest)?;
-    let dismissed = whole_holder
-        .clone()
-        .filter(|holder| !keep_newest && matches!(holder.role, Role::Client | Role::Operator));
     ensure!(is_own_cluster(global, authority)?, "nothing is revoked: {OTHER_CLUSTER}");
     let mut client = global.client()?;
     let is_meant =
@@ -183,14 +182,33 @@ async fn revoke(
         (answer, None) => answer?,
     }
     files.iter().flatten().filter(|it| is_meant(it)).try_for_each(fs::remove_file)?;
-    if let Some(RevokedHolder { role, name, .. }) = dismissed {
-        let stopped = client.change(Request::StopJobsOf { user: name, role }).await;
+    if let Some(user @ Identity { role: Role::Client | Role::Operator, .. }) =
+        credentials.first().map(Identity::from).filter(|_| !keep_newest)
+    {
+        let stopped = stop_jobs_if_shut_out(&mut client, user, &authority.issued()?).await;
         stopped.map_err(|_| Error::Unconfirmed(format!("{holder} may still have jobs")))?;
     }
     client.confirm_withdrawals().await?;
     let serials = Vec::from_iter(credentials.iter().map(|it| it.serial.to_string()));
     let text = format!("revoked {} of {holder}", show::count(serials.len() as u64, "credential"));
     Ok(Outcome::new(json!({ "revoked": serials }), text))
+}
+
+/// Fails a user's jobs, unless she still has one of these credentials.
+async fn stop_jobs_if_shut_out(
+    client: &mut Client,
+    user: Identity,
+    issued: &[Credential],
+) -> Result<(), Error> {
+    let revoked = client.revoked().await?;
+    let mut hers = issued.iter().filter(|credential| Identity::from(*credential) == user);
+    let now_s = unix_ns() / 1_000_000_000;
+    match hers.all(|Credential { serial, .. }| {
+        revoked.contains(serial) || serial.expires_unix_s() < now_s
+    }) {
+        true => client.change(Request::StopJobsOf { user: user.name, role: user.role }).await,
+        false => Ok(()),
+    }
 }
 
 /// The credentials that a holder's label or a file's name is known to stand for. For a holder, also what
@@ -225,6 +243,19 @@ fn to_revoke(
     let revoked =
         issued_before_ns.map(|issued_before_ns| RevokedHolder { role, name, issued_before_ns });
     Ok((credentials, revoked))
+}
+
+/// A client with the new credential that this error asks for, if it does and the authority's key lies beside the user's own.
+pub fn recovery_client(global: &Global, error: &Error) -> Option<Client> {
+    let Error::Refused(Refusal { code: RefusalCode::Forbidden, reason, .. }) = error else {
+        return None;
+    };
+    let name = reason.split([' ', '`']).find(|word| word.starts_with(RECOVERY_OPERATOR))?;
+    let (mut contact, holder) =
+        (global.contact().ok()?, Identity { role: Role::Operator, name: name.into() });
+    let authority = Authority::open(contact.credential?.parent()?).ok()?;
+    contact.credential = Some(authority.issue(&holder).ok()?);
+    global.client_with(&contact).ok()
 }
 
 const OTHER_CLUSTER: &str =

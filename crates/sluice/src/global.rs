@@ -83,7 +83,11 @@ impl Global {
     }
 
     pub fn client(&self) -> Result<Client> {
-        let mut client = Client::new(&self.contact()?)?;
+        self.client_with(&self.contact()?)
+    }
+
+    pub fn client_with(&self, contact: &Contact) -> Result<Client> {
+        let mut client = Client::new(contact)?;
         if let Some(warning) = client.expiry_warning() {
             crate::outcome::say(format_args!("warning: {warning}"));
         }

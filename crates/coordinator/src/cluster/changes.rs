@@ -10,6 +10,9 @@ use sluice_catalog::{
 };
 use sluice_protocol::{Action, AuditEntry, BlobId, JobId, Refusal, Request, Setting};
 
+/// The holder of `operator.pem`.
+const SHARED_OPERATOR: &str = "operator";
+
 impl Cluster {
     /// Decides whether a request is allowed, and prepares its entries for the audit log.
     pub fn authorize(&mut self, id: RequestId, request: &mut Request) -> Result<(), Refusal> {
@@ -23,6 +26,9 @@ impl Cluster {
             let facts = Facts { datasets_of, proposed: facts.proposed.clone(), ..*facts };
             authorize(&facts, &caller, request, &mut entries)
         });
+        if let (Request::Submit(spec), true) = (request, self.sessions[id.0].is_shared) {
+            spec.program.submitter = Some(SHARED_OPERATOR.into());
+        }
         self.charge(id.0, cost_of_audit(entries.len()));
         self.log.audit(entries);
         verdict

@@ -23,6 +23,10 @@ impl SentMemos {
     pub fn new(meta: &MetaState) -> SentMemos {
         SentMemos { seen: meta.memos.seen.clone(), next_batch: Time(0), for_newcomers: None }
     }
+
+    pub fn has_all(&self, seen: &Seen) -> bool {
+        self.seen == *seen
+    }
 }
 
 impl Cluster {

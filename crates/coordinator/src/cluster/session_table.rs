@@ -28,6 +28,8 @@ pub(crate) struct SessionState {
     pub peer: Option<PeerId>,
     pub role: Role,
     pub name: String,
+    /// Whether it has the operators' shared credential, which proves no name.
+    pub is_shared: bool,
     pub port: Port,
     /// When the node last spoke, and when it was last sent anything but a heartbeat.
     pub last_heard: Time,
@@ -50,7 +52,18 @@ impl SessionState {
     ) -> SessionState {
         let (name, anchor) = (hello.name.clone(), (hello.clock, now));
         let (last_heard, excused, last_sent) = (now, now, now);
-        SessionState { session, peer, role, name, port, last_heard, excused, last_sent, anchor }
+        SessionState {
+            session,
+            peer,
+            role,
+            name,
+            is_shared: false,
+            port,
+            last_heard,
+            excused,
+            last_sent,
+            anchor,
+        }
     }
 
     /// Whether a heartbeat needs an answer, since nothing else has been sent lately.

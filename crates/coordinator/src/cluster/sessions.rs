@@ -221,6 +221,12 @@ impl Cluster {
         self.send(node, FromLeader::Heartbeat);
     }
 
+    pub fn note_shared_credential(&mut self, session: SessionId) {
+        if let Some((_, state)) = self.sessions.hear(session, self.now) {
+            state.is_shared = true;
+        }
+    }
+
     /// Takes in what a message says about its node, its transfers and its blobs. Returns the
     /// message, with its node, if it also concerns others.
     pub fn receive(&mut self, session: SessionId, message: ToLeader) -> Option<(NodeId, ToLeader)> {

@@ -40,6 +40,8 @@ use std::time::Duration;
 pub enum Event {
     /// A node with a credential for this role said hello.
     Opened(SessionId, Hello, Role),
+    /// Its credential is the operators' shared one, so its name is only what it says.
+    SharesCredential(SessionId),
     /// It sent a message.
     Received(SessionId, ToLeader),
     /// More of a long message has arrived, behind which its heartbeats have to wait.
@@ -120,6 +122,7 @@ impl Leader {
         let is_heartbeat = matches!(event, Event::Received(_, ToLeader::Heartbeat { .. }));
         match event {
             Event::Opened(session, hello, role) => self.open(session, hello, role),
+            Event::SharesCredential(session) => self.cluster.note_shared_credential(session),
             Event::Received(session, message) => self.receive(session, message),
             Event::Receiving(session) => self.cluster.receiving(session),
             Event::Closed(session) => self.end_session(session),

@@ -3,6 +3,7 @@
 use super::Leader;
 use crate::cluster::RequestId;
 use crate::data::Operation;
+use sluice_catalog::access::submitter;
 use sluice_catalog::{Change, Ending};
 use sluice_protocol::{Action, JobId, JobSpec, Refusal, Reply, Resource, Role};
 use std::time::Duration;
@@ -28,10 +29,7 @@ impl Leader {
     /// Fails the jobs of a user who has been revoked. The request is put off until they have ended, so that it
     /// also finds one that was still on its way into the log.
     pub(super) fn stop_jobs_of(&mut self, user: &str, role: Role) -> Result<Reply, Refusal> {
-        let is_hers = |spec: &JobSpec| {
-            let own = if spec.program.folders.is_none() { Role::Operator } else { Role::Client };
-            spec.program.submitter.as_deref().unwrap_or(&spec.user) == user && own == role
-        };
+        let is_hers = |spec: &JobSpec| submitter(spec) == (user, role);
         let jobs = self.cluster.meta().jobs.iter();
         let hers = jobs.filter(|(_, record)| record.end.is_none() && is_hers(&record.spec));
         let hers = Vec::from_iter(hers.map(|(job, _)| *job));
@@ -41,7 +39,12 @@ impl Leader {
             self.cluster.discard_audit();
             return Ok(Reply::Done);
         }
-        hers.into_iter().for_each(|job| self.fail_job(job, format!("{user} has been revoked")));
+        let dismissal = Change::Dismiss(user.into(), role);
+        if hers.iter().all(|job| self.cluster.meta().memos.dismissed_jobs.contains(job)) {
+            self.stop_work_without_rights();
+        } else if !self.cluster.proposed().any(|change| *change == dismissal) {
+            self.cluster.propose(dismissal, None);
+        }
         let why = format!("the jobs of {user} have yet to end");
         Err(Refusal::unavailable(why, Duration::from_millis(250)))
     }

@@ -242,15 +242,19 @@ fn a_revoked_operators_jobs_are_told_by_his_credential_and_not_by_his_login_name
 }
 
 #[test]
-#[should_panic = "its job runs on"]
 fn the_jobs_of_the_shared_operator_credential_fail_when_it_is_revoked() {
-    let sandbox = shared_with_eve();
-    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
-    sandbox.shell("USER=rsmith sluice submit wordcount data:cohort");
-    sandbox.ok("credentials issue cluster/credentials --operator ada");
-    let ada = "--credential cluster/credentials/operator-ada.pem";
-    sandbox.ok(&format!("{ada} credentials revoke cluster/credentials operator"));
-    assert!(sandbox.ok(&format!("{ada} jobs"))["jobs"][0]["state"] == "failed", "its job runs on");
+    for holder in ["operator", "cluster/credentials/operator.pem"] {
+        let sandbox = shared_with_eve();
+        (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+        sandbox.ok("credentials issue cluster/credentials --operator ada");
+        let ada = "--credential cluster/credentials/operator-ada.pem";
+        for credential in ["", ada] {
+            sandbox.shell(&format!("USER=ada sluice {credential} submit wordcount data:cohort"));
+        }
+        sandbox.ok(&format!("{ada} credentials revoke cluster/credentials {holder}"));
+        let jobs = sandbox.ok(&format!("{ada} jobs"))["jobs"].take();
+        assert_eq!([0, 1].map(|job| jobs[job]["state"] == "failed"), [true, false]);
+    }
 }
 
 #[test]
@@ -290,4 +294,37 @@ fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
     [1, 2, 3].map(|id| {
         sandbox.start(&format!("scheduler --config cluster/scheduler-{id}.toml --restore before"))
     })
+}
+
+#[test]
+fn only_the_holder_of_the_authority_goes_on_without_workers_that_may_know_of_a_revocation() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    sandbox.ok("credentials issue cluster/credentials --operator eve");
+    sandbox.shell("mv cluster/credentials/operator-eve.pem eve.pem");
+    sandbox.ok("data put --copies 3 any cluster/credentials/ca.pem");
+    ["scheduler", "worker-2", "worker-3"]
+        .iter()
+        .for_each(|name| sandbox.signal(name, Signal::KILL));
+    let _scheduler = sandbox.start("scheduler --config cluster/scheduler-1.toml");
+    sandbox.fails("--credential eve.pem admin drain worker-2", "--operator recovery-");
+    (2..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.ok("data ls");
+}
+
+#[test]
+fn a_revoked_users_job_fails_again_after_a_rollback() {
+    let sandbox = shared_with_eve();
+    (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain worker-{worker}")));
+    sandbox.ok("--credential eve.pem submit wordcount data:cohort");
+    sandbox.ok("submit wordcount data:cohort");
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("mkdir old; cp -a cluster/scheduler-? old");
+    sandbox.restart();
+    sandbox.ok(REVOKE);
+    sandbox.signal("scheduler", Signal::KILL);
+    sandbox.shell("rm -r cluster/scheduler-?/*; cp -a old/* cluster");
+    sandbox.restart();
+    let has_failed = |job: usize| sandbox.ok("jobs")["jobs"][job - 1]["state"] == "failed";
+    until("her job fails", || has_failed(1));
+    assert!(!has_failed(2));
 }
