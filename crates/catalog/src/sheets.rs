@@ -195,7 +195,7 @@ mod tests {
     use crate::access::{Caller, Facts, authorize};
     use crate::{Change, Ending};
     use sluice_protocol::{
-        Copies, DataFile, Dataset, Input, Location, Principal, Program, Sharing,
+        Copies, DataFile, Dataset, Input, Location, Principal, Program, Request, Sharing,
     };
 
     fn add(meta: &mut MetaState, name: &str) {
