@@ -1,9 +1,9 @@
 //! The note that each map leaves of its file's read groups. From it a later job works out the names of
 //! the samples again without opening the file, and so learns whether it can use that map's pileups.
 
-use crate::input::{Group, Header, ReadGroup, Samples, pseudonym};
+use crate::input::{Group, Header, ReadGroup, Samples, as_withdrawn, pseudonym};
 use crate::options::MapOptions;
-use crate::selection::{SampleSheet, checksum, hash};
+use crate::selection::{SampleChoice, SampleSheet, checksum, hash};
 use serde::{Deserialize, Serialize};
 use sluice_mapreduce::ContentHash;
 use std::borrow::Cow;
@@ -79,19 +79,57 @@ fn names_in_use(samples: &Samples, groups: &[ReadGroup], saw_ungrouped: bool) ->
 }
 
 impl MapOptions<'_> {
+    /// Whether a note with these `names` was made with these samples. A carved one may know a withdrawn sample
+    /// only by her pseudonym.
+    fn has_names(&self, note: &Note<'_>, mut samples: Samples) -> bool {
+        let is_same = |samples: &_| {
+            note.names == names_in_use(samples, &note.read_groups, note.saw_ungrouped)
+        };
+        is_same(&samples) || {
+            let withdrawn =
+                samples.names.iter_mut().filter(|name| self.choice.rules.withholds(name));
+            withdrawn.for_each(|name| *name = pseudonym(name));
+            is_same(&samples)
+        }
+    }
+
+    /// How a file's samples were named before a withdrawal, and the groups by which this job can leave her out.
+    fn around_withdrawal(
+        &self,
+        file: &str,
+        groups: &[ReadGroup],
+    ) -> Option<(Samples, Vec<ReadGroup>)> {
+        if let Ok(samples) = Samples::name(self, file, groups) {
+            return Some((samples, groups.to_vec()));
+        }
+        let before = MapOptions { choice: &SampleChoice::default(), ..*self };
+        Samples::name(&before, file, groups).ok().zip(as_withdrawn(self.choice, file, groups))
+    }
+
+    /// See [`sluice_mapreduce::cohort::Summarizes::withdrawn_labels`].
+    pub fn withdrawn_labels(&self, file: &str, note: &[u8]) -> Option<Vec<String>> {
+        let note = postcard::from_bytes::<Note<'_>>(note).ok()?;
+        let (before, groups) = self.around_withdrawal(file, &note.read_groups)?;
+        let left_out = Samples::name(self, file, &groups).ok()?.left_out;
+        let listed = groups.iter().filter_map(|group| before.group(&group.id));
+        let all = listed.chain(note.saw_ungrouped.then_some(Group::UNKNOWN));
+        let hers = all.filter(|group| left_out.has(*group));
+        Some(hers.map(|group| before.names[group.sample as usize].clone()).collect())
+    }
+
     /// Whether a map of this file would now name its samples, and skip its bytes, as the one that left `note` did.
     pub fn accepts(&self, file: &str, note: &[u8]) -> bool {
         let Ok(note) = postcard::from_bytes::<Note<'_>>(note) else { return false };
         let Note {
-            read_groups, saw_ungrouped, saw_unlisted, names, has_regions, index_chunks, ..
+            ref read_groups, saw_ungrouped, saw_unlisted, has_regions, index_chunks, ..
         } = note;
-        let Ok(samples) = Samples::name(self, file, &read_groups) else { return false };
+        let Ok(samples) = Samples::name(self, file, read_groups) else { return false };
         // Such a sample gets a column only if one of its reads lies in the job's regions.
         let has_undeclared = saw_ungrouped && !samples.declares_ungrouped();
         // Only the reads tell whether a line of the sheet is meant for such a group.
-        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(&read_groups);
-        names == names_in_use(&samples, &read_groups, saw_ungrouped)
-            && note.marks == hash(&marks(self, &read_groups))
+        let names_others = |sheet: &SampleSheet| sheet.names_other_groups_than(read_groups);
+        self.has_names(&note, samples)
+            && note.marks == hash(&marks(self, read_groups))
             && !(saw_unlisted && self.sheet.is_some_and(names_others))
             && !(has_undeclared && has_regions != self.regions.is_some())
             && index_chunks == self.index_chunks.checksum(file)
@@ -106,21 +144,17 @@ impl MapOptions<'_> {
         kept: &[&str],
     ) -> Option<(Vec<u8>, Vec<u64>)> {
         let mut note = postcard::from_bytes::<Note<'_>>(note).ok()?;
-        let (groups, saw_ungrouped) = (&note.read_groups, note.saw_ungrouped);
-        let names_with = |labels| {
-            let samples = Samples::name(self, file, groups).ok()?;
-            Some(names_in_use(
-                &samples.with_only(labels, groups, saw_ungrouped),
-                groups,
-                saw_ungrouped,
-            ))
-        };
+        let (before, groups) = self.around_withdrawal(file, &note.read_groups)?;
+        let (groups, saw_ungrouped) = (&groups, note.saw_ungrouped);
         let samples = Samples::name(self, file, groups).ok()?;
-        let names = names_in_use(&samples, groups, saw_ungrouped);
-        if (names_with(had)?, names_with(kept)?) != (note.names, names) {
+        let narrowed = before.with_only(kept, groups, saw_ungrouped);
+        if narrowed.omissions(saw_ungrouped) != samples.omissions(saw_ungrouped)
+            || !self.has_names(&note, narrowed.with_only(had, groups, saw_ungrouped))
+        {
             return None;
         }
-        note.names = names;
+        note.names = names_in_use(&samples, groups, saw_ungrouped);
+        note.read_groups = groups.clone().into();
         let counts_ungrouped = saw_ungrouped && !samples.left_out.has(Group::UNKNOWN);
         let premises = self.premises(file, (&samples, groups), saw_ungrouped, counts_ungrouped);
         Some((note.encode(self, file, &samples), premises))

@@ -180,9 +180,9 @@ pub enum CohortStep {
     /// Make one batch of these members, and leave out all others.
     Merge(Members, BatchLabel),
     /// Make a batch with a copy of each of these members that lacks the job's withdrawn labels. The copies are
-    /// numbered from this one on, and the label has their files' keys. The last members have nothing of a
-    /// withdrawn person under another label than hers.
-    Carve(Members, MemberId, BatchLabel, Members),
+    /// numbered from this one on, and the label has their files' keys. Only the [`LEDGER`] can tell which labels are
+    /// kept. Its task reports them, and the others are given them.
+    Carve(Members, MemberId, BatchLabel, Option<KeptLabels>),
     /// Judge a version as a whole, report a [`Review`], and make the summary of the [`LEDGER`].
     Review(ReviewOrder),
     /// Make the summary of any other range.
@@ -265,7 +265,12 @@ pub enum Review {
     Relabelled(Members),
     /// The version is sound.
     Sound(Box<Findings>),
+    /// What a [`CohortStep::Carve`] has found.
+    Carved(KeptLabels),
 }
+
+/// For each member that is carved, in order, the labels that have nothing of a withdrawn person.
+pub type KeptLabels = Vec<Vec<String>>;
 
 /// What is known of a sound version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,9 +4,10 @@
 //! archived, so its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
 
 use super::{MemberKey, Store};
+use crate::Entry;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, Location, MemberId, Members, name_hash};
+use sluice_protocol::{DataFile, Location, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,8 +22,6 @@ pub(super) struct Carvings {
 struct Original {
     member: MemberId,
     withdrawn: BTreeSet<u64>,
-    /// Whether it and the file's marks go by the names in the header. It then has nothing of one whose label it lacks.
-    is_plain: bool,
     /// The key and the marks of the member that is to be carved out of it. If it lacks somebody who was readmitted,
     /// they are those that the file has once she is withdrawn again, and that member becomes the original.
     next: Option<(MemberKey, BTreeSet<u64>)>,
@@ -47,10 +46,21 @@ impl Store {
         found.map_or(key, |(listed, _)| *listed)
     }
 
-    /// The originals that have nothing of a withdrawn person under another label than hers.
-    pub fn plain_originals(&self) -> Members {
-        let plain = self.carvings.originals.values().filter(|original| original.is_plain);
-        plain.map(|original| original.member).collect()
+    /// Follows an append of files as they were before a withdrawal marked them.
+    pub(super) fn keep_late_originals(&mut self, entry: &Entry) {
+        let present = entry.files_named(entry.retired_files().map(|file| &file.name));
+        for old in entry.retired_files() {
+            if let Some(&file) = present.get(&old.name).filter(|file| self.lacks_original(file)) {
+                self.keep_originals(&[(0, old.clone())], std::slice::from_ref(file));
+            }
+        }
+        self.keep_old_originals(&entry.dataset.files);
+    }
+
+    fn lacks_original(&self, file: &DataFile) -> bool {
+        !file.labels.withdrawn.is_empty()
+            && self.member_of(file).is_none()
+            && MemberKey::of(file).is_some_and(|key| !self.carvings.originals.contains_key(&key))
     }
 
     /// The originals that have nobody left to erase, and that are kept only until a night reads their files again.
@@ -61,9 +71,8 @@ impl Store {
 
     /// Keeps the originals of the files that version 6 has marked, if it still has them.
     pub(super) fn keep_old_originals(&mut self, files: &[DataFile]) {
-        for file in files.iter().filter(|file| !file.labels.withdrawn.is_empty()) {
-            let is_known = |key| self.carvings.originals.contains_key(&key);
-            if self.member_of(file).is_some() || MemberKey::of(file).is_none_or(is_known) {
+        for file in files {
+            if !self.lacks_original(file) {
                 continue;
             }
             let marks = &file.labels.withdrawn;
@@ -99,7 +108,6 @@ impl Store {
     fn original_of(&self, old: &DataFile, new: &DataFile) -> Option<Original> {
         let marks = |file: &DataFile| BTreeSet::from_iter(file.labels.withdrawn.iter().copied());
         let earlier = self.carvings.originals.get(&MemberKey::of(old)?);
-        let was_plain = earlier.is_some_and(|original| original.is_plain);
         let earlier = earlier.map(|original| (original.member, original.withdrawn.clone()));
         let (member, withdrawn) = earlier.or_else(|| Some((self.member_of(old)?, marks(old))))?;
         let all = &withdrawn | &marks(new);
@@ -107,10 +115,7 @@ impl Store {
         marked.labels.withdrawn = all.iter().copied().collect();
         let is_due = all != withdrawn || all == marks(new);
         let next = MemberKey::of(&marked).zip(is_due.then_some(all));
-        let declared = BTreeSet::from_iter(new.labels.declared.iter().map(|name| name_hash(name)));
-        let is_plain =
-            marks(new).is_subset(&declared) && (was_plain || self.goes_by_header(member, old));
-        Some(Original { member, withdrawn, is_plain, next })
+        Some(Original { member, withdrawn, next })
     }
 
     /// Notes that these members were carved for these keys.

@@ -339,6 +339,10 @@ impl MetaState {
                     _ => store.note_carved(&members, files),
                 }
                 let left = store.files.append(&members, files);
+                let entry = self.datasets.get(&store.dataset).filter(|_| store.is_attached);
+                if let Some(entry) = entry.filter(|_| !left.is_empty() && !is_of_an_old_log) {
+                    store.keep_late_originals(entry);
+                }
                 store.release(last_job, Release::Members(left));
                 store.prune_originals();
             }

@@ -73,11 +73,6 @@ impl Store {
         self.erasures.names.extend(all.filter(|(_, names)| !names.0.is_empty()));
     }
 
-    /// Whether a member is known to have only labels that her file declares.
-    pub(super) fn goes_by_header(&self, member: MemberId, file: &DataFile) -> bool {
-        self.erasures.names.get(&member) == Some(&Names::of(file, &BTreeSet::new()))
-    }
-
     /// Has those of these members erased who are forgotten.
     pub(super) fn purge(&mut self, members: &Members) {
         let purged = self.forgotten().intersection(members);

@@ -51,7 +51,8 @@ pub(super) enum Work {
         first: MemberId,
         files: Vec<MemberKey>,
         label: BatchLabel,
-        plain: Members,
+        /// What the ledger's task has found.
+        kept: Option<sluice_protocol::KeptLabels>,
     },
 }
 
@@ -132,19 +133,21 @@ impl Goal {
 
     /// Whether all is known that a partition's reduce must be told, once the input is complete.
     pub fn is_ready(&self, range: Partition) -> bool {
-        range == LEDGER || self.version().is_none_or(|version| version.findings().is_some())
+        range == LEDGER || self.accepts_parts()
     }
 
     /// Whether a part may count. If the review was lost on its way, the ledger's part is made again.
     pub fn accepts_parts(&self) -> bool {
         self.version().is_none_or(|version| version.findings().is_some())
+            && !matches!(self.step(), Some(Step { work: Work::Carve { kept: None, .. }, .. }))
     }
 
     pub fn take_review(&mut self, review: Review) {
-        if let Goal::Store(step) = self
-            && let Work::Version(version) = &mut step.work
-        {
-            version.review.get_or_insert(review);
+        let Goal::Store(step) = self else { return };
+        match (&mut step.work, review) {
+            (Work::Version(version), review) => _ = version.review.get_or_insert(review),
+            (Work::Carve { kept, .. }, Review::Carved(labels)) => _ = kept.get_or_insert(labels),
+            _ => {}
         }
     }
 
@@ -181,8 +184,13 @@ impl Goal {
             Work::Merge { members, label, .. } => {
                 (CohortStep::Merge(members.clone(), label.clone()), members.clone())
             }
-            Work::Carve { members, first, label, plain, .. } => (
-                CohortStep::Carve(members.clone(), *first, label.clone(), plain.clone()),
+            Work::Carve { members, first, label, kept, .. } => (
+                CohortStep::Carve(
+                    members.clone(),
+                    *first,
+                    label.clone(),
+                    kept.clone().filter(|_| range != LEDGER),
+                ),
                 members.clone(),
             ),
             Work::Version(version) if range == LEDGER => {

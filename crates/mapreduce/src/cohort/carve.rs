@@ -12,27 +12,35 @@ use super::trailer::decode;
 use super::{FileFacts, Members, Summarizes, malformed, summarizer};
 use crate::tasks::{catching_panics, write_part};
 use crate::{ContentHash, FileReads, Job, KeyRange, PartBytes, Result};
-use sluice_protocol::{BatchLabel, Labelling, MemberId, Partition};
+use sluice_protocol::{BatchLabel, KeptLabels, Labelling, MemberId, Partition, Review};
 use std::collections::BTreeMap;
 use std::io::Write;
 
 /// Writes one range of a batch that has a copy of each of these members, numbered from `first` on. Their files
-/// have the keys in the label now.
+/// have the keys in the label now. The ledger's task is not told which labels are `kept`, and returns them.
 pub fn carve(
     job: &dyn Job,
     batches: PartBytes<'_>,
-    (members, plain): (&Members, &Members),
+    (members, kept): (&Members, Option<KeptLabels>),
     first: MemberId,
     label: (Partition, &BatchLabel),
     out: &mut dyn Write,
-) -> Result<()> {
+) -> Result<Option<Review>> {
     let keys = &Vec::from_iter(label.1.carved.iter().map(|(_, key)| *key));
     catching_panics(|| {
         let (job, batches) = (summarizer(job)?, Batches::pop(&mut batches.into())?);
         let (schema, originals) = (job.schema(), batches.members(members)?);
-        let copies = (first..)
-            .zip(&originals)
-            .map(|(id, original)| copy_of(job, original, id, plain.contains(original.id)));
+        let is_ledger = kept.is_none();
+        let kept = kept.map_or_else(|| labels_to_keep(job, &batches, members, &originals), Ok)?;
+        if kept.len() != originals.len() {
+            return Err(malformed());
+        }
+        // Only the ledger can tell a copy's identity, and only there is that read.
+        let copies = (first..).zip(&kept).map(|(id, labels)| StoredMember {
+            id,
+            identity: 0,
+            labels: labels.iter().map(String::as_str).collect(),
+        });
         let mut copies = Vec::from_iter(copies);
         let places = BTreeMap::from_iter(members.iter().zip((0..copies.len()).zip(keys)));
         let mut scan = Scan::new(schema, &batches, members.clone(), &KeyRange::ALL)?;
@@ -57,24 +65,36 @@ pub fn carve(
                 })?;
             }
             batch.finish(&copies, Some(label))
-        })
+        })?;
+        Ok(is_ledger.then_some(Review::Carved(kept)))
     })
 }
 
-/// Only the ledger can tell its identity, and only there is that read. If no label is hers, any may have her records,
-/// unless the original is plain.
-fn copy_of<'a>(
+/// She may go by any label in this store, and only the notes of the maps say by which.
+fn labels_to_keep(
     job: &dyn Summarizes,
-    original: &StoredMember<'a>,
-    id: MemberId,
-    is_plain: bool,
-) -> StoredMember<'a> {
-    let mut labels = original.labels.clone();
-    labels.retain(|label| !job.withholds(label));
-    if labels.len() == original.labels.len() && !is_plain {
-        labels.clear();
+    ledger: &Batches<'_>,
+    members: &Members,
+    originals: &[StoredMember<'_>],
+) -> Result<KeptLabels> {
+    let mut scan = Scan::new(job.schema(), ledger, members.clone(), &KeyRange::ALL)?;
+    let mut all = vec![Vec::new(); originals.len()];
+    while let Some(([], member)) = scan.peek() {
+        let place = originals.binary_search_by_key(&member, |original| original.id);
+        let place = place.map_err(|_| malformed())?;
+        scan.take(|value| {
+            let (entry, had): (Entry<'_>, _) = (decode(value)?, &originals[place].labels);
+            let (notes, mut kept) = (entry.notes()?, had.clone());
+            for hers in notes.iter().flat_map(|note| job.withdrawn_labels(entry.name, note)) {
+                kept.retain(|label| *label != hers);
+            }
+            if notes.iter().all(|note| job.narrow_note(entry.name, note, had, &kept).is_some()) {
+                all[place] = kept.into_iter().map(String::from).collect();
+            }
+            Ok(())
+        })?;
     }
-    StoredMember { id, identity: 0, labels }
+    Ok(all)
 }
 
 fn facts_of(

@@ -124,6 +124,7 @@ impl LocalStore {
         let findings = match review(job, &about(LEDGER), whole(&self.ranges[0]), &order, ledger)? {
             Review::Relabelled(members) => return Ok(Err(members)),
             Review::Sound(findings) => *findings,
+            Review::Carved(_) => return Err(malformed()),
         };
         let Subset { members, except } = findings.chosen.clone().unwrap_or(members.into());
         for (range, out) in (1..).zip(others) {

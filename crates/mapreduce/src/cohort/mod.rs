@@ -72,9 +72,9 @@ pub trait Summarizes: Sync {
         None
     }
 
-    /// Whether this label is withdrawn.
-    fn withholds(&self, _label: &str) -> bool {
-        false
+    /// The labels under which the map that has left this note of a file may have counted somebody who is now withdrawn.
+    fn withdrawn_labels(&self, _file: &str, _note: &[u8]) -> Vec<String> {
+        Vec::new()
     }
 
     /// A map of this file has left this note, and given the labels `had`. Returns the note that a map by this job would

@@ -1,7 +1,7 @@
 //! The read groups of a file that a job does not count, because their samples are withdrawn or not chosen.
 //! To that job they are as if the file lacked them.
 
-use super::Group;
+use super::{Group, ReadGroup};
 use crate::selection::SampleChoice;
 use sluice_mapreduce::{Marked, SheetLines};
 
@@ -18,12 +18,10 @@ pub struct Names<'a> {
     pub is_in_sheet: bool,
 }
 
-impl Names<'_> {
-    /// Whether the sheet by which she was withdrawn gave her this group, if it named it.
-    fn was_hers(&self, lines: Option<&SheetLines>) -> Option<bool> {
-        let line = |id: &str| lines?.get(&sluice_mapreduce::name_hash(id)).copied();
-        line(&String::from_utf8_lossy(self.id)).or_else(|| line(""))
-    }
+/// Whether the sheet by which she was withdrawn gave her this group, if it named it.
+fn was_hers(group: &[u8], lines: Option<&SheetLines>) -> Option<bool> {
+    let line = |id: &str| lines?.get(&sluice_mapreduce::name_hash(id)).copied();
+    line(&String::from_utf8_lossy(group)).or_else(|| line(""))
 }
 
 fn cannot_tell() -> (String, &'static str) {
@@ -46,7 +44,32 @@ const PSEUDONYM_PREFIX: &str = "\u{1}withdrawn ";
 
 /// What a [note](crate::note) calls a withdrawn sample. It is left out wherever her name would be.
 pub fn pseudonym(name: &str) -> String {
-    format!("{PSEUDONYM_PREFIX}{}", name_hash(name))
+    pseudonym_of_hash(name_hash(name))
+}
+
+fn pseudonym_of_hash(hash: u64) -> String {
+    format!("{PSEUDONYM_PREFIX}{hash}")
+}
+
+/// A file's groups, with her pseudonym on those that a sheet gave to somebody when she was withdrawn. There are none
+/// if the header has her name on another's reads.
+pub fn as_withdrawn(
+    choice: &SampleChoice,
+    path: &str,
+    groups: &[ReadGroup],
+) -> Option<Vec<ReadGroup>> {
+    let mut groups = groups.to_vec();
+    let all_lines = choice.rules.sheet_lines.get(&name_hash(path))?;
+    for ReadGroup { id, sample } in &mut groups {
+        match all_lines.iter().find(|(_, lines)| was_hers(id, Some(lines)) == Some(true)) {
+            Some((withdrawn, _)) => *sample = pseudonym_of_hash(*withdrawn).into(),
+            None if all_lines.contains_key(&name_hash(str::from_utf8(sample).ok()?)) => {
+                return None;
+            }
+            None => {}
+        }
+    }
+    Some(groups)
 }
 
 fn name_hash(name: &str) -> u64 {
@@ -84,7 +107,7 @@ impl LeftOut {
             let corrects =
                 names.iter().any(|group| group.is_in_sheet && name_hash(group.given) == withdrawn);
             let is_hers = |group: &Names<'_>| {
-                group.was_hers(lines) == Some(true)
+                was_hers(group.id, lines) == Some(true)
                     && !(is_anothers || corrects && (group.is_in_sheet || is_all_in_sheet))
             };
             must_be_out.extend((0..names.len()).filter(|group| is_hers(&names[*group])));

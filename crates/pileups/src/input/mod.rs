@@ -22,7 +22,7 @@ pub use cram::check_rans;
 pub(crate) use header::Header;
 pub use header::HeaderCache;
 pub use index_chunks::{IndexChunks, ProvedFiles};
-pub(crate) use left_out::pseudonym;
+pub(crate) use left_out::{as_withdrawn, pseudonym};
 pub(crate) use samples::{Group, ReadGroup, Samples};
 
 use crate::bgzf;

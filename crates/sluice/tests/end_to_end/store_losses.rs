@@ -509,7 +509,6 @@ fn a_file_that_came_back_after_a_backup_outlives_a_removal_under_that_backup() {
 }
 
 #[test]
-#[should_panic = "the relatives' pileups are lost"]
 fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
     let sandbox = with_an_archived_family();
     sandbox.shell("cp archived cohort/family.sam");
@@ -529,6 +528,46 @@ fn relatives_keep_their_pileups_in_a_store_that_knows_her_by_another_name() {
         assert!(!is_missed, "the relatives' pileups are lost");
         status["state"] == "committed"
     });
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+    sandbox.shell("sluice fetch 3 -o carved && mv archived cohort/family.sam");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --reuse none -o recount data:cohort"));
+    assert!(sandbox.vcf("recount") == sandbox.vcf("carved"));
+}
+
+#[test]
+fn relatives_keep_the_pileups_of_a_night_during_which_she_was_withdrawn() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
+    adopt(&sandbox, &["Ada"]);
+    stored_night(&sandbox);
+    write_family(&sandbox);
+    sandbox.shell("sluice data add cohort --adopt $PWD/cohort family.sam");
+    sandbox.shell("for n in 1 2 3; do sluice admin drain worker-$n; done");
+    sandbox.ok(&format!("submit {VARIANTS} --deliver changes data:cohort"));
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
+    sandbox.shell("for n in 1 2 3; do sluice admin undrain worker-$n; done");
+    sandbox.shell("sluice wait 2 -o second && mv cohort/family.sam archived");
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
+    assert!(!files_with(&sandbox, "?", "Clementine").is_empty());
+    let vcf = stored_night(&sandbox);
+    sandbox.shell("mv archived cohort/family.sam");
+    sandbox.ok(&format!("run {VARIANTS} --reuse none -o recount data:cohort"));
+    assert!(sandbox.vcf("recount") == vcf);
+}
+
+#[test]
+fn a_readers_night_needs_no_night_of_the_owner_after_a_withdrawal_from_a_shared_file() {
+    for making in ["put cohort cohort/*.sam", "adopt cohort $PWD/cohort"] {
+        let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+        write_family(&sandbox);
+        sandbox.shell(&format!("sluice data {making} && sluice share data:cohort bob"));
+        sandbox.ok("credentials issue cluster/credentials --user bob");
+        stored_night(&sandbox);
+        sandbox.ok(&format!("data withdraw cohort {HER}"));
+        let bob = "--credential cluster/credentials/client-bob.pem";
+        let night = sandbox.ok(&format!("{bob} run {VARIANTS} --deliver changes data:cohort"));
+        assert_eq!(crate::samples::columns(&sandbox, &night), "Bea Clementine");
+    }
 }
 
 #[test]
@@ -570,4 +609,24 @@ fn a_part_that_is_interrupted_with_its_worker_and_its_leader_goes_with_the_outpu
     sandbox.shell("sluice wait 1 && sluice data rm job-1");
     until("no part is stored", || !parts().contains("/blobs/"));
     assert!(!parts().contains("/trash/"), "a part is in the trash");
+}
+
+#[test]
+#[should_panic = "the pooled pileups are lost"]
+fn a_pooled_store_outlasts_a_withdrawal_from_an_archived_file() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    write_family(&sandbox);
+    adopt(&sandbox, &["Ada"]);
+    let night = format!("{VARIANTS} --pooled --deliver changes --since none data:cohort");
+    sandbox.ok(&format!("run {night}"));
+    sandbox.shell(&format!("rm cohort/family.sam && sluice data withdraw cohort {HER}"));
+    sandbox.ok(&format!("submit {night}"));
+    until("the night commits", || {
+        let status = sandbox.ok("status 2");
+        assert!(
+            !status["message"].to_string().contains("family.sam"),
+            "the pooled pileups are lost"
+        );
+        status["state"] == "committed"
+    });
 }

@@ -107,8 +107,8 @@ impl Summarizes for Counting {
         Ok(sexes(&Summary::open(summary)?.manifest.style))
     }
 
-    fn withholds(&self, label: &str) -> bool {
-        self.options.choice.rules.withholds(label)
+    fn withdrawn_labels(&self, file: &str, note: &[u8]) -> Vec<String> {
+        self.options.of_map().withdrawn_labels(file, note).unwrap_or_default()
     }
 
     fn narrow_note(

@@ -254,9 +254,10 @@ impl OpenJob {
                             (input.partition, label),
                             out,
                         )?,
-                        CohortStep::Carve(members, first, label, plain) => {
-                            let label = (input.partition, label);
-                            cohort::carve(code, blobs, (members, plain), *first, label, out)?
+                        CohortStep::Carve(members, first, label, kept) => {
+                            let (members, label) =
+                                ((members, kept.clone()), (input.partition, label));
+                            review = cohort::carve(code, blobs, members, *first, label, out)?
                         }
                         CohortStep::Review(order) => {
                             review = Some(cohort::review(code, about, blobs, order, out)?)

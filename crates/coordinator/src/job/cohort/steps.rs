@@ -132,8 +132,8 @@ impl Order<'_> {
         self.build_withholding(cluster, Vec::new(), withheld, |cluster, flow, store| {
             let first = cluster.begin_carve(flow, store, &files, &members);
             let store = &cluster.meta().stores[&store];
-            let (label, plain) = (store.label_to_carve(first, &files), store.plain_originals());
-            Work::Carve { first, members, files, label, plain }
+            let label = store.label_to_carve(first, &files);
+            Work::Carve { first, members, files, label, kept: None }
         })
     }
 
