@@ -33,6 +33,7 @@ mod profiles;
 mod receipts;
 mod removed_hashes;
 mod rereads;
+mod sheet_lines;
 mod sheets;
 mod stand_ins;
 mod topics;

@@ -52,7 +52,7 @@ pub(crate) struct Withdrawal {
     pub files: Vec<TracedFile>,
     /// Whether the files that it dropped were also traced under the others who were absent. Version 6 did not do that.
     #[serde(with = "since::OptionalField::<7>")]
-    traces_absent: bool,
+    pub traces_absent: bool,
 }
 
 type FilesByLabel = BTreeMap<u64, Vec<TracedFile>>;
@@ -331,7 +331,12 @@ impl Entry {
                             lines.filter(|_| !file.is_dropped).cloned().unwrap_or_default();
                         Some(file)
                     });
-                    change.withdrawn.insert(name_hash(label), hers.collect());
+                    // A repeat adds the lines that version 6 did not keep.
+                    let late = self.files_without_lines(name_hash(label)).filter_map(|file| {
+                        let sheet_lines = sheet_lines.get(label)?.get(&file.name)?.clone();
+                        Some(TracedFile { sheet_lines, ..trace(file, false, &keys) })
+                    });
+                    change.withdrawn.insert(name_hash(label), hers.chain(late).collect());
                 }
                 // A file that came during somebody's absence must be let in again when she is readmitted.
                 for (name, file) in files.iter().filter(|(name, _)| dropped.contains(**name)) {
@@ -415,6 +420,9 @@ impl MetaState {
                 entry.withdrawals.current.values().flat_map(|withdrawal| &withdrawal.files);
             if traced.all(|file| file.is_dropped) {
                 continue;
+            }
+            for (name, label, lines) in entry.inherited_sheet_lines() {
+                rules.sheet_lines.entry(name).or_default().insert(label, lines.clone());
             }
             for file in entry.dataset.files.iter().filter(|file| !file.labels.withdrawn.is_empty())
             {

@@ -29,14 +29,18 @@ pub(super) struct Naming {
     /// The job whose sample sheet would name them, if no output can tell what that says.
     pub missed_sheet: Option<JobId>,
     /// What the sheet says of the shared files of the labels that were asked about, by label and then by file.
-    pub sheet_lines: BTreeMap<String, BTreeMap<String, SheetLines>>,
+    /// There is none unless it has lines for some shared file.
+    pub sheet_lines: Option<LinesByLabel>,
 }
+
+type LinesByLabel = BTreeMap<String, BTreeMap<String, SheetLines>>;
 
 impl Naming {
     /// Whether a job has shown that the files go by their headers, and no other says otherwise.
     pub fn goes_by_headers(&self) -> bool {
         let is_plain = |file: &NamedFile| !file.is_renamed && file.disputes.is_empty();
         self.missed_sheet.is_none()
+            && self.sheet_lines.is_none()
             && !matches!(self.names, NamedBy::Sheet(_))
             && self.files.iter().all(is_plain)
     }
@@ -262,10 +266,13 @@ impl Client {
             Some(_) => files.iter_mut().for_each(|file| file.is_unknown = true),
             None => find_unknown(&mut files, labels, has_sheet),
         }
-        let sheet_lines = match leading.filter(|job| job.names != NamedBy::Files) {
-            Some(job) => self.sheet_lines(job.job, &files, asked, registry).await?,
-            None => BTreeMap::new(),
-        };
+        let mut sheet_lines = None;
+        for job in witnesses.with_sheet(leading).take_while(|_| !asked.is_empty()) {
+            sheet_lines = self.sheet_lines(job, &files, asked, registry).await?;
+            if sheet_lines.is_some() {
+                break;
+            }
+        }
         Ok(Some(Naming {
             sheet_lines,
             state,
@@ -303,19 +310,28 @@ impl Client {
         files: &[NamedFile],
         asked: &BTreeSet<String>,
         registry: &Registry,
-    ) -> Result<BTreeMap<String, BTreeMap<String, SheetLines>>> {
+    ) -> Result<Option<LinesByLabel>> {
         let shared = files.iter().filter(|file| file.labels.len().max(file.declared.len()) > 1);
-        let parts =
-            shared.flat_map(|file| file.labels.iter().map(move |label| (label, &file.name)));
-        let parts = Vec::from_iter(parts.filter(|(label, _)| asked.contains(*label)));
-        let mut all = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let parts = Vec::from_iter(shared.flat_map(|file| {
+            file.labels.iter().chain(&file.declared).map(move |label| (label, &file.name))
+        }));
+        let mut all = None::<LinesByLabel>;
         if !parts.is_empty()
             && let (_, Some(mut program)) = self.dataset(&format!("job-{job}")).await?
         {
             self.restore_options(&mut program, crate::private_folder()?.path()).await?;
             let sheet = registry.sheet(&program)?;
             for (label, file) in parts {
-                all.entry(label.clone()).or_default().insert(file.clone(), sheet(label, file));
+                let lines = sheet(label, file);
+                let is_counted =
+                    || files.iter().any(|own| own.name == *file && own.labels.contains(label));
+                if !lines.is_empty()
+                    && let all = all.get_or_insert_default()
+                    && asked.contains(label)
+                    && (lines.values().any(|is_hers| *is_hers) || is_counted())
+                {
+                    all.entry(label.clone()).or_default().insert(file.clone(), lines);
+                }
             }
         }
         Ok(all)

@@ -223,7 +223,7 @@ impl Naming {
                 dropped: done.dropped_files.clone(),
                 taken: (self.job, self.names, taken),
                 has_no_old_sheet: self.goes_by_headers(),
-                sheet_lines: self.sheet_lines.clone(),
+                sheet_lines: self.sheet_lines.clone().unwrap_or_default(),
             },
             done,
         )

@@ -42,6 +42,17 @@ impl<'a> Witnesses<'a> {
         self.unrecorded.iter().filter(is_unheard).map(with_output).collect()
     }
 
+    /// Those whose options may have the sheet that counts, the best first. A job without one does not hide that of an
+    /// earlier release.
+    pub fn with_sheet(&self, leading: Option<&Descendant>) -> impl Iterator<Item = JobId> {
+        let first = leading.filter(|job| job.names != NamedBy::Files);
+        let is_settled = first.is_some_and(|job| job.names != NamedBy::Unrecorded);
+        let old = self.unrecorded.iter().filter(|_| !is_settled).filter_map(|alike| {
+            self.outputs.iter().map(|job| job.job).find(|job| alike.jobs.binary_search(job).is_ok())
+        });
+        first.map(|job| job.job).into_iter().chain(BTreeSet::from_iter(old).into_iter().rev())
+    }
+
     /// Those that could lead, the best first.
     pub fn fit_to_lead(&self) -> Vec<&'a Descendant> {
         let is_fit = |job: &&Descendant| {

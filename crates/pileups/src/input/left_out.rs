@@ -16,6 +16,8 @@ pub struct Names<'a> {
     pub id: &'a [u8],
     /// Whether `given` is from a sample sheet.
     pub is_in_sheet: bool,
+    /// Whether that has a line for this very group.
+    pub has_own_line: bool,
 }
 
 /// Whether the sheet by which she was withdrawn gave her this group, if it named it.
@@ -38,6 +40,34 @@ fn is_swapped(names: &[Names<'_>], withdrawn: u64) -> bool {
     let mut renamed =
         hers.iter().filter(|group| !names[0].is_in_sheet || group.given != names[0].given);
     renamed.any(|group| others.iter().any(|other| name_hash(other.own) == name_hash(group.given)))
+}
+
+/// Judges a file that has replaced a shared one of hers, for which a sheet had these lines. It may well lack her.
+fn check_successor(
+    names: &[Names<'_>],
+    lines: &SheetLines,
+    is_out: &mut [bool],
+) -> Result<(), (String, &'static str)> {
+    let verdict = |group: &Names<'_>| was_hers(group.id, Some(lines));
+    let (ungrouped, listed) = (&names[0], &names[1..]);
+    // If nothing is left of the others, the groups' names have been given out anew.
+    if verdict(ungrouped) != Some(false) && listed.iter().all(|group| verdict(group) == Some(true))
+    {
+        return Ok(());
+    }
+    is_out[0] |= verdict(ungrouped) == Some(true) && !ungrouped.is_in_sheet;
+    let mut counted = listed.iter().zip(&is_out[1..]).filter(|(_, is_out)| !**is_out);
+    match counted.find(|(group, _)| verdict(group) == Some(true) && !group.has_own_line) {
+        None => Ok(()),
+        Some((group, _)) => Err((
+            format!(
+                "read group {} was a withdrawn sample's in the file that this has replaced, and this \
+                 job cannot tell which reads are hers",
+                group.id.escape_ascii()
+            ),
+            "give a --sample-sheet with a line that says whose that group is",
+        )),
+    }
 }
 
 const PSEUDONYM_PREFIX: &str = "\u{1}withdrawn ";
@@ -134,6 +164,14 @@ impl LeftOut {
                 Marked::AsHers => return Err(cannot_tell()),
             }
             hers.into_iter().for_each(|group| groups[group] = true);
+        }
+        let (file, lines) = (|| name_hash(path), &choice.rules.sheet_lines);
+        for (withdrawn, lines) in
+            (!lines.is_empty()).then(|| lines.get(&file())).flatten().into_iter().flatten()
+        {
+            if marked.get(&file()).is_none_or(|marks| !marks.contains_key(withdrawn)) {
+                check_successor(names, lines, &mut groups)?;
+            }
         }
         if must_be_out.into_iter().any(|group| !groups[group]) {
             return Err(cannot_tell());

@@ -145,6 +145,7 @@ impl Samples {
         let names = given.zip(own).zip(ids).map(|((given, own), id)| Names {
             id,
             is_in_sheet: !options.pileup.pooled && named(Some(id)).is_some(),
+            has_own_line: sheet.is_some_and(|sheet| sheet.has_line_for(path, id)),
             given: if options.pileup.pooled { own } else { given },
             own,
         });

@@ -93,6 +93,12 @@ impl SampleSheet {
             && self.lines_of(file).is_none_or(|lines| !lines.contains_key(group))
     }
 
+    /// Whether a line names this group, for this file or for any.
+    pub fn has_line_for(&self, file: &str, group: &[u8]) -> bool {
+        self.names_group(group)
+            || self.lines_of(file).is_some_and(|lines| lines.contains_key(group))
+    }
+
     /// The sample of each line.
     pub fn samples(&self) -> impl Iterator<Item = &String> {
         self.0.values().flat_map(BTreeMap::values)

@@ -6,7 +6,7 @@ use crate::sandbox::{Sandbox, VARIANTS, until};
 use serde_json::{Value, json};
 use sluice::local_cluster::Signal;
 use sluice_client::{Client, Contact};
-use sluice_protocol::{Consent, Input, JobSpec, Reply, Request};
+use sluice_protocol::{Input, JobSpec};
 
 /// The sheet says that the tubes of S1 and S2 were swapped. Returns the command that counts them without it.
 fn swapped() -> (Sandbox, String) {
@@ -273,18 +273,23 @@ fn a_readmitted_person_is_withdrawn_from_a_file_that_was_counted_only_in_her_abs
     assert_eq!(columns(&sandbox, &sandbox.ok(&night)), "S1 S3");
 }
 
-/// Version 6 has counted three uploads, with a sheet that swaps S001 and S002. Also returns a later job without one.
-fn upgraded() -> (Sandbox, u64) {
+fn with_disks_of(archive: &str) -> Sandbox {
     let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1 --workers 3");
     ["scheduler", "worker"].iter().for_each(|kind| sandbox.signal(kind, Signal::KILL));
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released/6-sheet.tar.gz");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/released");
     sandbox.shell(&format!(
-        "tar --extract --no-same-owner -f {archive} && rm -r cluster/scheduler-1 cluster/worker-? \
+        "tar --extract --no-same-owner -f {folder}/{archive} && rm -r cluster/scheduler-1 cluster/worker-? \
          && mv s1 cluster/scheduler-1 && for n in 1 2 3; do mv w$n cluster/worker-$n; done"
     ));
     sandbox.restart();
     // The workers had other names then.
     (1..=3).for_each(|worker| _ = sandbox.ok(&format!("admin drain w{worker}")));
+    sandbox
+}
+
+/// Version 6 has counted three uploads, with a sheet that swaps S001 and S002. Also returns a later job without one.
+fn upgraded() -> (Sandbox, u64) {
+    let sandbox = with_disks_of("6-sheet.tar.gz");
     let trial = sandbox.ok("run variants --reference c/reference.fa data:cohort");
     (sandbox, trial["job"].as_u64().unwrap())
 }
@@ -319,31 +324,19 @@ async fn with_an_unrecorded_sheet(datasets: &[&str]) -> Sandbox {
     sandbox
 }
 
-#[tokio::test]
-#[should_panic = "she is counted as her relative"]
-async fn a_withdrawal_by_version_6_outlasts_a_job_without_the_sheet_that_undid_a_swap() {
-    let sandbox = three_files();
-    sandbox.write("sheet", "sample,file,read_group\nS3,mixed.sam,0\nS2,mixed.sam,1\n");
-    sandbox.ok("data put cohort cohort/mixed.sam");
-    let run = format!("run {VARIANTS} data:cohort");
-    sandbox.ok(&format!("{run} --sample-sheet sheet"));
-    let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
-    let mut client = Client::new(&contact).unwrap();
-    let page = client.ask(Request::FilePage { name: "cohort".into(), job: None, from: 0 }).await;
-    let Ok(Reply::FilePage(page)) = page else { panic!("{page:?}") };
-    // Version 6 kept none of her lines.
-    let (dropped, taken, has_no_old_sheet, sheet_lines) = Default::default();
-    let (state, labels) = (page.state, [("S2".into(), vec!["mixed.sam".into()])].into());
-    let consent =
-        Consent::Withdraw { state, labels, dropped, taken, has_no_old_sheet, sheet_lines };
-    client
-        .change(Request::Consent { name: "cohort".into(), token: "old".into(), consent })
-        .await
-        .unwrap();
-    sandbox.shell("sed -i /S2/d sheet");
-    sandbox.fails(&format!("{run} --sample-sheet sheet"), "cannot tell which reads are hers");
-    sandbox.shell(&format!("sluice {run} -o bare || true"));
-    assert!(!sandbox.path("bare").exists(), "she is counted as her relative");
+#[test]
+fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one() {
+    let run = "run variants --reference c/reference.fa data:cohort";
+    let sandbox = with_disks_of("6-swap.tar.gz");
+    sandbox.fails(run, "an earlier release has withdrawn a sample from one.sam");
+    sandbox.ok("data withdraw cohort Ann");
+    sandbox.fails(run, "a withdrawn sample is in this file");
+    sandbox.ok("data readmit cohort Ann");
+    sandbox.ok(run);
+    sandbox.ok("data withdraw cohort Cleo");
+    sandbox.fails(run, "a withdrawn sample is in this file");
+    let night = sandbox.ok(&format!("{run} --sample-sheet sheet"));
+    assert_eq!(columns(&sandbox, &night), "Ann Bea Dora");
 }
 
 #[tokio::test]
@@ -368,9 +361,7 @@ async fn a_share_of_some_samples_does_not_name_the_others() {
     assert!(!format!("{options:?}").contains("four.sam"), "the sheet is shared");
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "her reads are counted"]
 fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
     let sandbox = three_files();
     sandbox.write("sheet", "sample,file,read_group\nS2,mixed.sam,1\nS3,mixed.sam,0\n");
@@ -380,5 +371,19 @@ fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
     sandbox.ok("data withdraw cohort S2");
     sandbox.shell("sed -i '1a @CO\tagain' cohort/mixed.sam");
     sandbox.ok("data add cohort --replace cohort/mixed.sam");
-    assert!(!sandbox.start(&run).ends()["error"].is_null(), "her reads are counted");
+    let with = |lines: &str| {
+        sandbox.write("later", format!("sample,file,read_group\n{lines}\n"));
+        format!("{run} --sample-sheet later")
+    };
+    sandbox.fails(&run, "read group 1 was a withdrawn sample's");
+    sandbox.fails(&with("S3,mixed.sam,"), "read group 1 was a withdrawn sample's");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("{run} --sample-sheet sheet"))), "S3");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&with("S3,mixed.sam,0\nS4,mixed.sam,1"))), "S3 S4");
+
+    sandbox
+        .shell("mv cohort/mixed.sam new.sam && sluice data add cohort new.sam --remove mixed.sam");
+    sandbox.fails(&run, "read group 1 was a withdrawn sample's");
+    write_file(&sandbox, "mixed", &["S3"]);
+    sandbox.ok("data add cohort cohort/mixed.sam --remove new.sam");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "S3");
 }
