@@ -137,7 +137,15 @@ impl Caller {
                 if Attachment::is_dataset(name) =>
             {
                 meta.jobs.iter().any(|(job, record)| {
-                    record.spec.program.attachments.iter().any(|it| it.dataset == *name)
+                    let Program { attachments, shared_options, .. } = &record.spec.program;
+                    let is_open = |attachment: &Attachment| {
+                        attachment.name != Attachment::OPTIONS
+                            || shared_options.is_none()
+                            || self.may_see_options_of(meta, *job)
+                    };
+                    attachments
+                        .iter()
+                        .any(|attachment| attachment.dataset == *name && is_open(attachment))
                         && Some(&record.spec.user) == owner
                         && meta.access.includes(&Resource::Job(*job), &self.user)
                 })
@@ -181,6 +189,31 @@ impl Caller {
     /// Whether this caller may learn the names of a job's files. A share of the job does not give those.
     pub fn may_see_input_of(&self, meta: &MetaState, job: JobId) -> bool {
         self.is_operator || meta.owner(&Resource::Job(job)) == Some(&self.user)
+    }
+
+    /// The owner of a data set needs the sheet with which it was counted, to withdraw from it.
+    fn may_see_options_of(&self, meta: &MetaState, job: JobId) -> bool {
+        let sources =
+            meta.datasets.get(&output_name(job)).and_then(|output| output.sources.as_ref());
+        let mut own = meta.datasets.values().filter(|entry| entry.owner == self.user);
+        self.may_see_input_of(meta, job)
+            || sources.is_some_and(|sources| own.any(|entry| sources.contains(&entry.id())))
+    }
+
+    /// Takes out of a reply about this output what a share of its job does not give.
+    pub fn withhold_options(&self, meta: &MetaState, output: &str, program: Option<&mut Program>) {
+        if let (Resource::Job(job), Some(program)) = (Resource::in_catalog(output), program)
+            && !self.may_see_options_of(meta, job)
+        {
+            program.withhold_input();
+        }
+    }
+
+    /// Some of a data set's files, from this place on.
+    pub fn page(&self, meta: &MetaState, name: &str, from: usize) -> Result<DatasetPage, Refusal> {
+        let mut page = meta.entry(name)?.page(from);
+        self.withhold_options(meta, name, page.program.as_mut());
+        Ok(page)
     }
 
     /// An analyst sees what she did herself, and what others did to what was hers.

@@ -1010,10 +1010,11 @@ impl MetaState {
         let mut input_paths = Arc::unwrap_or_clone(std::mem::take(&mut spec.delivered_inputs));
         *spec.legend = Legend { names, ..Legend::default() };
         let options = std::mem::take(&mut spec.program.options);
+        let shared_options = spec.program.shared_options.as_mut().map(std::mem::take);
         spec.program.labels = spec.program.labels.as_submitted().into();
         if let Ending::Committed(parts) = ending {
             input_paths.extend(input_paths::to_remember(&inputs));
-            let program = Program { options, ..spec.program.clone() };
+            let program = Program { options, shared_options, ..spec.program.clone() };
             let dataset = Arc::new(Dataset {
                 name: output_name(job),
                 files: parts.clone(),

@@ -266,10 +266,10 @@ pub fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
 
 /// A program goes to every worker on the control port, so all that is large must be attached.
 fn check_program(
-    Program { kind, options, attachments, on_demand, .. }: &Program,
+    Program { kind, options, shared_options, attachments, on_demand, .. }: &Program,
 ) -> Result<(), Refusal> {
     check_name("a job's kind", kind)?;
-    if options.len() > Program::MAX_OPTIONS_BYTES
+    if options.len().max(shared_options.as_deref().map_or(0, str::len)) > Program::MAX_OPTIONS_BYTES
         || attachments.len() + on_demand.len() > MAX_ATTACHMENTS
     {
         return Err(Refusal::too_large(format!(

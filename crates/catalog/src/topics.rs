@@ -111,8 +111,10 @@ impl MetaState {
         let store = self.version_of(job).map(|(store, _)| store);
         let own_bounds = self.base(job).map(|(_, provenance)| &provenance.layout.bounds);
         let bounds = store.map(|store| &store.ranges).or(own_bounds).cloned();
+        let mut program = program.clone();
+        caller.withhold_options(self, &dataset.name, Some(&mut program));
         Some(TopicOutput {
-            program: program.clone(),
+            program,
             parts: Parts { dataset: Dataset::clone(dataset), bounds },
             store: store.map(|store| store.id.0),
             records: self.records_of(caller, job, dataset, is_filling),

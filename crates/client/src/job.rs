@@ -43,14 +43,18 @@ impl Client {
         // that waits too long for its job is removed, so the upload may be needed twice.
         let mut uploads = 0;
         loop {
-            match (self.call_as(command.clone(), submit.clone(), deadline).await, &attached) {
-                (Err(Error::Refused(refusal)), Some((dataset, options)))
-                    if refusal.code == RefusalCode::NotFound && uploads < 2 =>
+            match self.call_as(command.clone(), submit.clone(), deadline).await {
+                Err(Error::Refused(refusal))
+                    if refusal.code == RefusalCode::NotFound
+                        && uploads < 2
+                        && !attached.is_empty() =>
                 {
-                    self.put_attachment(dataset, options.as_bytes(), copies).await?;
+                    for (dataset, options) in &attached {
+                        self.put_attachment(dataset, options.as_bytes(), copies).await?;
+                    }
                     uploads += 1;
                 }
-                (reply, _) => return expect_reply!(reply?, Reply::Job(status) => *status),
+                reply => return expect_reply!(reply?, Reply::Job(status) => *status),
             }
         }
     }

@@ -88,6 +88,12 @@ pub trait JobFactory: clap::Args + Serialize + DeserializeOwned + 'static {
         crate::SheetLines::new()
     }
 
+    /// Takes out of the prepared options what tells of the input, and is not needed to read the output. Those with whom
+    /// the job is shared get only the rest. Returns whether there was any.
+    fn withhold_input(&mut self) -> bool {
+        false
+    }
+
     /// Runs before [`JobFactory::open`]. A job that has a [`JobFactory::LABELS_FORMAT`] must see to it that
     /// its maps give nothing of the withdrawn labels, and that it [accepts](crate::Reusable::accepts) no run
     /// which has them.

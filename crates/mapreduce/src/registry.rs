@@ -65,7 +65,14 @@ impl Registry {
                 let names =
                     factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
                 let labels = LabelRules { is_subset, names, ..LabelRules::default() }.into();
-                Ok(Program { revision: R::REVISION, labels, ..Program::new(R::NAME, options) })
+                let shared = factory.withhold_input().then(|| serde_json::to_string(&factory));
+                let shared_options = shared.transpose().map_err(bad_options::<R>)?.map(Box::from);
+                Ok(Program {
+                    revision: R::REVISION,
+                    labels,
+                    shared_options,
+                    ..Program::new(R::NAME, options)
+                })
             },
             inspect: R::inspect,
             has_undeclared: R::has_undeclared,

@@ -33,6 +33,10 @@ pub struct Program {
     /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
     #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
     pub submitter: Option<Box<str>>,
+    /// What those with whom the job is shared get in place of its options, if these tell of its input. It is empty if it
+    /// is in the attachment [`Attachment::SHARED_OPTIONS`].
+    #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
+    pub shared_options: Option<Box<str>>,
 }
 
 impl Program {
@@ -52,6 +56,7 @@ impl Program {
             on_demand: Vec::new(),
             labels: Arc::default(),
             submitter: None,
+            shared_options: None,
         }
     }
 
@@ -59,6 +64,17 @@ impl Program {
     pub fn attached_datasets(&self) -> impl Iterator<Item = &str> {
         let on_demand = self.on_demand.iter().map(|file| file.dataset.as_str());
         self.attachments.iter().map(|attachment| attachment.dataset.as_str()).chain(on_demand)
+    }
+
+    /// Leaves only what it takes to read its output.
+    pub fn withhold_input(&mut self) {
+        (self.labels, self.folders) = (self.labels.as_submitted().into(), None);
+        if let Some(options) = self.shared_options.take() {
+            let shared = self.attachment(Attachment::SHARED_OPTIONS).cloned();
+            let shared =
+                shared.map(|shared| Attachment { name: Attachment::OPTIONS.into(), ..shared });
+            (self.options, self.attachments) = (options.into(), Vec::from_iter(shared));
+        }
     }
 
     /// The attachment of this name.
@@ -113,6 +129,8 @@ pub struct Attachment {
 impl Attachment {
     /// The name of the attachment that holds a job's options.
     pub const OPTIONS: &str = "options";
+    /// The same for its [`Program::shared_options`].
+    pub const SHARED_OPTIONS: &str = "shared options";
     /// How the names of attachments' data sets begin. These are not listed with the others, and are
     /// removed when nothing needs them.
     pub const DATASET_PREFIX: &str = ".attachment-";

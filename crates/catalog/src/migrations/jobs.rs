@@ -128,6 +128,7 @@ impl Migrate for Program {
             on_demand: self.on_demand,
             labels: Arc::default(),
             submitter: None,
+            shared_options: None,
         }
     }
 }

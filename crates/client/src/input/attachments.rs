@@ -19,13 +19,22 @@ use std::path::{Path, PathBuf};
 /// Small enough that a transfer which fails loses a few seconds.
 const ON_DEMAND_BLOCK_BYTES: u64 = 128 << 20;
 
-/// Splits a job into what is submitted and, if they are large, the options to upload first.
-pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Option<(String, String)>)> {
-    let mut spec = spec.clone();
-    if spec.program.options.len() <= Program::MAX_OPTIONS_BYTES {
-        return Ok((spec, None));
+/// Splits a job into what is submitted and, if they are large, the options to upload first, each after its data set's name.
+pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Vec<(String, String)>)> {
+    let (mut spec, mut attached) = (spec.clone(), Vec::new());
+    if spec.program.options.len() > Program::MAX_OPTIONS_BYTES {
+        let options = std::mem::take(&mut spec.program.options);
+        attached.push(attach(&mut spec, Attachment::OPTIONS, options)?);
     }
-    let options = std::mem::take(&mut spec.program.options);
+    let shared = spec.program.shared_options.as_mut();
+    if let Some(options) = shared.filter(|options| options.len() > Program::MAX_OPTIONS_BYTES) {
+        let options = std::mem::take(options).into();
+        attached.push(attach(&mut spec, Attachment::SHARED_OPTIONS, options)?);
+    }
+    Ok((spec, attached))
+}
+
+fn attach(spec: &mut JobSpec, name: &str, options: String) -> Result<(String, String)> {
     if options.len() as u64 > Attachment::MAX_BYTES {
         let most = show_bytes(Attachment::MAX_BYTES);
         return Err(Error::Local(format!("a job's options may take {most} at most")));
@@ -34,8 +43,8 @@ pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Option<(String,
     // differs from the first, so that the leader refuses to take it for a repeat.
     let identity = format!("{:?}", (&spec.user, &spec.token, ContentHash::of(options.as_bytes())));
     let dataset = format!("{}{}", Attachment::DATASET_PREFIX, ContentHash::of(identity.as_bytes()));
-    spec.program.attachments.push(Attachment::new(Attachment::OPTIONS, &dataset));
-    Ok((spec, Some((dataset, options))))
+    spec.program.attachments.push(Attachment::new(name, &dataset));
+    Ok((dataset, options))
 }
 
 /// An on-demand file that [`Client::submit`] is to upload before it submits the job. The leader

@@ -145,14 +145,14 @@ impl Leader {
                 let Entry { dataset, .. } = meta.entry(&name)?.excerpt(&files);
                 Reply::Dataset(Arc::unwrap_or_clone(dataset), None)
             }
-            Request::Dataset(name) => match meta.entry(&name)?.page(0) {
+            Request::Dataset(name) => match caller.page(meta, &name, 0)? {
                 DatasetPage { dataset, program, is_last: true, .. } => {
                     Reply::Dataset(dataset, program)
                 }
                 page => Reply::Page(page.into()),
             },
             Request::Page { name, from } => {
-                Reply::Page(meta.entry(&name)?.page(from as usize).into())
+                Reply::Page(caller.page(meta, &name, from as usize)?.into())
             }
             Request::Put { name, token, files, block_bytes, copies, edit } => {
                 attachments::check_name(&name, &user, &files)?;
@@ -260,7 +260,8 @@ impl Leader {
             Request::FinishedParts { job, from } => {
                 let spec = &meta.jobs.get(&job).ok_or_else(|| MetaState::no_job(job))?.spec;
                 let files = self.jobs.finished_parts(&self.cluster, job, from);
-                let program = (from == 0 && !files.is_empty()).then(|| spec.program.clone());
+                let mut program = (from == 0 && !files.is_empty()).then(|| spec.program.clone());
+                caller.withhold_options(meta, &output_name(job), program.as_mut());
                 Reply::Dataset(
                     Dataset { name: output_name(job), files, copies: spec.copies },
                     program,
@@ -526,7 +527,7 @@ impl Leader {
     }
 
     /// A monitor is not told why a job waits or has failed, nor its warnings, since those may quote the input.
-    /// Nor is it told of files, whose names may be patients'. A share of the job adds only the warnings, which bear on its rows.
+    /// Nor is it told of files, whose names may be patients'. A share of the job adds only the gist of the warnings, which bear on its rows.
     fn status_for(&self, caller: &Caller, job: JobId) -> Result<JobStatus, Refusal> {
         let mut status = self.status(job)?;
         if !self.may_read(caller, job) {
@@ -534,6 +535,7 @@ impl Leader {
         }
         if !caller.may_see_input_of(self.cluster.meta(), job) {
             status.report.withhold_files();
+            status.report.warnings.iter_mut().for_each(withhold_quotations);
             if status.state == JobState::Failed
                 || status.state == JobState::Running && status.message.is_some()
             {
@@ -732,6 +734,13 @@ impl Leader {
             schedulers: Vec::new(),
             slow_commit: None,
         }
+    }
+}
+
+/// A warning lists names, or quotes a program, after a colon. One that has only an option before it is about that alone.
+fn withhold_quotations(warning: &mut String) {
+    if let Some((gist, _)) = warning.split_once(": ").filter(|(gist, _)| gist.contains(' ')) {
+        *warning = format!("{gist}: {WITHHELD}");
     }
 }
 

@@ -347,18 +347,47 @@ async fn a_job_over_some_regions_may_have_had_a_sheet_before_the_upgrade_too() {
 }
 
 #[tokio::test]
-#[should_panic = "the sheet is shared"]
 async fn a_share_of_some_samples_does_not_name_the_others() {
     let (sandbox, run) = swapped();
-    sandbox.ok(&format!("{run} --sample-sheet sheet --samples S1"));
     sandbox.ok("credentials issue cluster/credentials --user bob");
-    sandbox.ok("share job-1 bob");
     let mut contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
+    let mut operator = Client::new(&contact).unwrap();
     contact.credential = Some(sandbox.path("cluster/credentials/client-bob.pem"));
-    let (_, program) = Client::new(&contact).unwrap().dataset("job-1").await.unwrap();
-    let options: sluice_variants::Variants =
-        serde_json::from_str(&program.unwrap().options).unwrap();
-    assert!(!format!("{options:?}").contains("four.sam"), "the sheet is shared");
+    let mut client = Client::new(&contact).unwrap();
+    let bob = "--credential cluster/credentials/client-bob.pem";
+    // Large options are attached, and so are the shared ones of the last job.
+    for (job, lines, regions) in [(1, 1, 1), (2, 2000, 1), (3, 1, 1000)] {
+        sandbox.shell(&format!(
+            "od -An -tx8 -w8 -N{} /dev/urandom | sed 's/ \\(.*\\)/X\\1,absent\\1.sam/' >> sheet",
+            8 * lines
+        ));
+        let regions = vec!["c:1-9000"; regions].join(",");
+        let options = "--sample-sheet sheet --allow-unused-lines --samples S1";
+        let own = sandbox.ok(&format!("{run} {options} --regions {regions} -o own{job}"));
+        sandbox.ok(&format!("share job-{job} bob"));
+        let his = sandbox.ok(&format!("{bob} fetch {job} -o his{job}")).to_string()
+            + &sandbox.ok(&format!("{bob} status {job}")).to_string();
+        assert!(
+            own.to_string().contains("absent")
+                && his.contains("the job lacks")
+                && !his.contains(".sam"),
+            "{his}"
+        );
+        assert!(sandbox.vcf(&format!("own{job}")) == sandbox.vcf(&format!("his{job}")));
+        sandbox.ok(&format!("{bob} fetch {job} --regions c:1-500 -o piece{job}"));
+
+        let name = format!("job-{job}");
+        let whole = operator.dataset(&name).await.unwrap().1.unwrap();
+        let shared = client.dataset(&name).await.unwrap().1.unwrap();
+        assert_eq!((whole.attachments.len(), shared.attachments.len()), (job - 1, job / 3));
+        if let Some(attached) = whole.attachments.first() {
+            assert!(client.dataset(&attached.dataset).await.is_err(), "the sheet is shared");
+        }
+        if shared.attachments.is_empty() {
+            let options: sluice_variants::Variants = serde_json::from_str(&shared.options).unwrap();
+            assert!(!format!("{options:?}").contains("four.sam"), "the sheet is shared");
+        }
+    }
 }
 
 #[test]

@@ -420,6 +420,16 @@ impl JobFactory for Variants {
         self.prepared.0.sheet.as_ref().map(|sheet| sheet.part_of(sample, file)).unwrap_or_default()
     }
 
+    fn withhold_input(&mut self) -> bool {
+        let before = hash(&(&self.prepared.0, &self.style.0));
+        let Prepared { sheet, index_chunks, .. } = &mut self.prepared.0;
+        (*sheet, *index_chunks, self.sample_sheet, self.proved) = Default::default();
+        if let Some(ploidy) = &mut self.style.0.genotypes {
+            ploidy.keep_samples(|sample| self.choice.wants(sample));
+        }
+        before != hash(&(&self.prepared.0, &self.style.0))
+    }
+
     fn heed(&mut self, rules: Arc<LabelRules>) {
         self.choice.rules = rules;
     }
