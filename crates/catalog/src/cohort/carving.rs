@@ -1,13 +1,13 @@
 //! The members that have the last records of others besides a withdrawn person.
 //!
-//! A withdrawal marks a file that she shares, which then lacks a member. If the file was adopted it may have been
-//! archived, so its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
+//! A withdrawal marks a file that she shares, which then lacks a member. The file may have been archived, and a
+//! reader's night cannot add it anyway. So its old member is kept until a new one has been *carved* out of that: a copy of its records without hers.
 
 use super::{MemberKey, Store};
 use crate::Entry;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, Location, MemberId, Members};
+use sluice_protocol::{DataFile, MemberId, Members};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl Store {
     /// Follows an edit, which may have marked some files anew.
     pub(super) fn keep_originals(&mut self, removed: &[(usize, DataFile)], added: &[DataFile]) {
         let removed = FxHashMap::from_iter(removed.iter().map(|(_, file)| (&file.name, file)));
-        for file in added.iter().filter(|file| matches!(file.location, Location::Adopted(_))) {
+        for file in added {
             let old = removed.get(&file.name).filter(|old| old.hash == file.hash);
             let original = old.and_then(|old| self.original_of(old, file));
             self.carvings.originals.extend(MemberKey::of(file).zip(original));

@@ -217,7 +217,7 @@ impl Night {
             }
             // Only its file has the counters of a carved member.
             let stale = self.stale.union(&self.rewritten.take_carved_with_files());
-            if stale != self.stale {
+            if stale != self.stale && choice::coverage(cluster, Some(job), spec, &stale).is_ok() {
                 self.stale = stale;
                 return self.next_step(cluster, running);
             }

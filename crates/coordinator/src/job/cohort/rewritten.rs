@@ -153,7 +153,9 @@ impl RewriteCheck {
                     store.carved().contains(*member) || store.to_renew.contains(*member)
                 })
             });
-            if cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up) {
+            if file.adopted_copies().next().is_none()
+                || cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up)
+            {
                 self.carved_with_files.extend(carved);
             } else {
                 self.carved.extend(carved.map(|member| (file.name.clone(), member)));
