@@ -562,7 +562,7 @@ pub fn authorize(
             spec.user.clone_from(&caller.user);
         }
         spec.program.user.clone_from(&spec.user);
-        spec.program.submitter = (spec.user != caller.user).then(|| caller.user.as_str().into());
+        spec.program.submitter = (spec.user != caller.user).then(|| caller.user.clone().into());
         spec.program.folders = caller.folders(meta);
         spec.program.labels = spec.program.labels.as_submitted().into();
         for file in &mut spec.program.on_demand {

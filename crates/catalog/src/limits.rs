@@ -269,7 +269,8 @@ fn check_program(
     Program { kind, options, shared_options, attachments, on_demand, .. }: &Program,
 ) -> Result<(), Refusal> {
     check_name("a job's kind", kind)?;
-    if options.len().max(shared_options.as_deref().map_or(0, str::len)) > Program::MAX_OPTIONS_BYTES
+    if options.len().max(shared_options.as_deref().map_or(0, String::len))
+        > Program::MAX_OPTIONS_BYTES
         || attachments.len() + on_demand.len() > MAX_ATTACHMENTS
     {
         return Err(Refusal::too_large(format!(

@@ -66,7 +66,7 @@ impl Registry {
                     factory.sheet().map_or(NamedBy::Files, |sheet| NamedBy::Sheet(sheet.id().0));
                 let labels = LabelRules { is_subset, names, ..LabelRules::default() }.into();
                 let shared = factory.withhold_input().then(|| serde_json::to_string(&factory));
-                let shared_options = shared.transpose().map_err(bad_options::<R>)?.map(Box::from);
+                let shared_options = shared.transpose().map_err(bad_options::<R>)?.map(Into::into);
                 Ok(Program {
                     revision: R::REVISION,
                     labels,

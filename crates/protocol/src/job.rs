@@ -32,11 +32,11 @@ pub struct Program {
     pub labels: Arc<crate::LabelRules>,
     /// The operator who has submitted it, if `user` is not her name. The leader fills this in, until the job ends.
     #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
-    pub submitter: Option<Box<str>>,
+    pub submitter: Option<Arc<String>>,
     /// What those with whom the job is shared get in place of its options, if these tell of its input. It is empty if it
     /// is in the attachment [`Attachment::SHARED_OPTIONS`].
     #[serde(default, with = "crate::encoding::since::OptionalField::<7>")]
-    pub shared_options: Option<Box<str>>,
+    pub shared_options: Option<Arc<String>>,
 }
 
 impl Program {
@@ -73,7 +73,7 @@ impl Program {
             let shared = self.attachment(Attachment::SHARED_OPTIONS).cloned();
             let shared =
                 shared.map(|shared| Attachment { name: Attachment::OPTIONS.into(), ..shared });
-            (self.options, self.attachments) = (options.into(), Vec::from_iter(shared));
+            (self.options, self.attachments) = (options.to_string(), Vec::from_iter(shared));
         }
     }
 

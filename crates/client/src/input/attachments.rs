@@ -28,7 +28,7 @@ pub(crate) fn detach_options(spec: &JobSpec) -> Result<(JobSpec, Vec<(String, St
     }
     let shared = spec.program.shared_options.as_mut();
     if let Some(options) = shared.filter(|options| options.len() > Program::MAX_OPTIONS_BYTES) {
-        let options = std::mem::take(options).into();
+        let options = std::mem::take(options).to_string();
         attached.push(attach(&mut spec, Attachment::SHARED_OPTIONS, options)?);
     }
     Ok((spec, attached))

@@ -27,7 +27,7 @@ impl Cluster {
             authorize(&facts, &caller, request, &mut entries)
         });
         if let (Request::Submit(spec), true) = (request, self.sessions[id.0].is_shared) {
-            spec.program.submitter = Some(SHARED_OPERATOR.into());
+            spec.program.submitter = Some(SHARED_OPERATOR.to_owned().into());
         }
         self.charge(id.0, cost_of_audit(entries.len()));
         self.log.audit(entries);
