@@ -14,4 +14,4 @@
 Such a job is now suspected for the data sets of those entries. If the log has fewer of them than the job had data sets, it is suspected for every data set from before the upgrade.
 Suspecting it for all of them in any case was simpler, but would have made each owner settle other people's jobs. The test is `an_old_job_over_two_data_sets_may_have_had_a_sheet`.
 
-**A review of the fix** found that `--names-of` a job of version 6 with `--count-mates-once` went by the headers, and dropped another's file. That is refused now. It was checked with the programs of both versions, and has no test in the suites.
+**A review of the fix** found that `--names-of` a job of version 6 with `--count-mates-once` went by the headers, and dropped another's file. That is refused now. The test is `an_old_job_that_counted_mates_once_cannot_tell_whose_the_files_are`.

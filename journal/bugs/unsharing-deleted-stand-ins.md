@@ -10,4 +10,7 @@
 
 **Test.** `a_stand_in_outlasts_a_share_but_goes_with_its_file_even_from_a_worker_that_was_down`.
 
+The script that found it destroys two of four workers. Since [rights fail closed](../rights-fail-closed.md), `unshare` then takes effect but ends with status 4, and the script stops before its check.
+`the_last_copies_of_a_file_outlast_the_unsharing_of_its_folder` takes the same steps with five workers, and so reaches it.
+
 **Cost.** Such stand-ins take room until their data set is removed.

@@ -8,4 +8,4 @@
 
 **Test.** `relatives_keep_the_pileups_of_a_night_during_which_she_was_withdrawn`.
 
-**Cost.** Such an append goes once over the data set's files.
+**Cost.** Such an append goes once over the data set's files. If that night's output is removed before the next one, nothing has recorded whom it counted in the file, so the next asks for `--since`.

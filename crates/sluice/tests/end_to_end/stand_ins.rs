@@ -8,7 +8,7 @@ use sluice_protocol::{JobReport, Purpose};
 const ADA: &str = "--credential cluster/credentials/client-ada.pem";
 
 /// Workers with roots of their own, in these racks. The first two have the file `a.sam`.
-fn cluster(racks: &[&str]) -> Sandbox {
+pub fn cluster(racks: &[&str]) -> Sandbox {
     let sandbox = Sandbox::with_cluster(&format!("--workers {} --threads 1", racks.len()));
     write_reads(&sandbox, "reads/a.sam", "@RG\tID:g\tSM:a\n", &[(1000, "C", "\tRG:Z:g")]);
     for (worker, rack) in (1..).zip(racks) {
@@ -161,6 +161,31 @@ fn a_stand_in_outlasts_a_share_but_goes_with_its_file_even_from_a_worker_that_wa
     sandbox.ok("data rm reads");
     sandbox.cluster().start_node("worker-3").unwrap();
     until("none is left", || holders(&sandbox).is_empty());
+}
+
+#[test]
+fn the_last_copies_of_a_file_outlast_the_unsharing_of_its_folder() {
+    let sandbox = cluster(&["x"; 5]);
+    sandbox.ok("credentials issue cluster/credentials --user ada");
+    let each = |verb| {
+        sandbox.shell(&format!(
+            "for root in root-?; do sluice {verb} $PWD/$root/reads ada || exit; done"
+        ))
+    };
+    each("share");
+    sandbox.ok(&format!("data adopt reads reads a.sam {ADA}"));
+    for lost in 1..=2 {
+        sandbox.signal(&format!("worker-{lost}"), Signal::KILL);
+        sandbox.shell(&format!("rm root-{lost}/reads/a.sam"));
+        until("it has a stand-in", || {
+            in_use(&sandbox).len() >= lost && copies_and_stand_ins(&sandbox) == [2, 1]
+        });
+    }
+    each("unshare");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(in_use(&sandbox).len() >= 2);
+    each("share");
+    sandbox.ok(&format!("run wordcount data:reads {ADA}"));
 }
 
 #[test]

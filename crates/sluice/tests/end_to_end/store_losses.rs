@@ -549,7 +549,8 @@ fn relatives_keep_the_pileups_of_a_night_during_which_she_was_withdrawn() {
     sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
     until("she is erased", || files_with(&sandbox, "?", HER).is_empty());
     assert!(!files_with(&sandbox, "?", "Clementine").is_empty());
-    let vcf = stored_night(&sandbox);
+    sandbox.ok(&format!("run {VARIANTS} -o carved data:cohort"));
+    let vcf = sandbox.vcf("carved");
     sandbox.shell("mv archived cohort/family.sam");
     sandbox.ok(&format!("run {VARIANTS} --reuse none -o recount data:cohort"));
     assert!(sandbox.vcf("recount") == vcf);

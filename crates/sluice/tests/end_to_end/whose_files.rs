@@ -312,6 +312,13 @@ async fn with_an_unrecorded_sheet(datasets: &[&str]) -> Sandbox {
     sandbox.ok("data put controls cohort/four.sam");
     sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
     sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --regions c:1-9000 data:twin"));
+    repeat_as_version_6(&sandbox, datasets).await;
+    sandbox.ok("data rm job-2");
+    sandbox
+}
+
+/// Runs the program of job 1 on these data sets.
+async fn repeat_as_version_6(sandbox: &Sandbox, datasets: &[&str]) {
     let contact = Contact::parse(sandbox.path("cluster").to_str().unwrap()).unwrap();
     let mut client = Client::new(&contact).unwrap();
     let mut program = client.dataset("job-1").await.unwrap().1.unwrap();
@@ -320,8 +327,6 @@ async fn with_an_unrecorded_sheet(datasets: &[&str]) -> Sandbox {
     let inputs = datasets.iter().map(|&name| Input::Dataset(name.into())).collect();
     client.submit(&JobSpec::new("old", program, inputs)).await.unwrap();
     sandbox.ok("wait 2");
-    sandbox.ok("data rm job-2");
-    sandbox
 }
 
 #[test]
@@ -337,6 +342,16 @@ fn a_sheet_of_version_6_that_undid_a_swap_is_not_overruled_by_a_job_without_one(
     sandbox.fails(run, "a withdrawn sample is in this file");
     let night = sandbox.ok(&format!("{run} --sample-sheet sheet"));
     assert_eq!(columns(&sandbox, &night), "Ann Bea Dora");
+}
+
+#[tokio::test]
+async fn an_old_job_that_counted_mates_once_cannot_tell_whose_the_files_are() {
+    let (sandbox, _) = swapped();
+    sandbox.ok("data put twin cohort/one.sam cohort/two.sam cohort/four.sam");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet --count-mates-once data:twin"));
+    repeat_as_version_6(&sandbox, &["cohort"]).await;
+    sandbox.fails("data withdraw cohort S1 --names-of 2", "run a new job over all of data:cohort");
+    assert!(sandbox.shell("sluice data ls cohort").contains("one.sam"));
 }
 
 #[tokio::test]

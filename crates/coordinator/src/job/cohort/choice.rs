@@ -7,9 +7,10 @@
 use crate::cluster::Cluster;
 use sluice_catalog::Entry;
 pub(super) use sluice_catalog::cohort::may_write;
-use sluice_catalog::cohort::{Coverage, Store, StoreChange, StoreId};
+use sluice_catalog::cohort::{Coverage, MemberKey, Store, StoreChange, StoreId};
 use sluice_catalog::limits::needs_store;
 use sluice_protocol::{CohortUse, DataFile, Input, JobId, JobSpec, Members, Refusal, Reuse};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(in crate::job) fn bytes_of(files: &[&DataFile]) -> u64 {
@@ -77,7 +78,15 @@ pub(in crate::job) fn coverage<'a>(
              reads only a part of each cannot add them"
         )));
     }
+    // Once it is accepted, a night waits for the carving.
+    let to_carve =
+        BTreeSet::from_iter(store.iter().flat_map(|store| store.to_carve()).map(|(key, _)| key));
+    let is_coming =
+        |file: &&DataFile| MemberKey::of(file).is_some_and(|key| to_carve.contains(&key));
     if !may_write(spec, &entry.owner) {
+        if job.is_none() && spec.reuse != Reuse::None && coverage.lacking.iter().all(is_coming) {
+            return Ok(coverage);
+        }
         let lacking = if spec.reuse == Reuse::None { files } else { lacking };
         return Err(Refusal::forbidden(format!(
             "{lacking} of {files} files would have to be added to the cohort store of {name}, which only \
