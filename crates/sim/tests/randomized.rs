@@ -375,6 +375,7 @@ fn every_promise_holds_when_data_sets_are_edited() {
 fn every_promise_holds_when_files_are_counted_as_they_are_found() {
     let rare = [
         "a committed job was told that copies differ",
+        "an adoption did without a replacement",
         "job failed for its adoption",
         "map found its copy touched",
         "job was refused for its adoption",

@@ -22,6 +22,7 @@ mod full_holders;
 mod full_schedulers;
 mod gone_for_good;
 mod greed;
+mod held_calls;
 mod http_api;
 mod inputs;
 mod integrity;
