@@ -2,7 +2,7 @@
 
 An independent review listed changes since 43c42085 that made tests less strict, and found that over 60 test names had gone. This page is
 a second independent review, by a model that made none of the changes. Its verdicts describe d312dcde, and **come from reading alone.**
-The eleven tests that it found weaker or untested have since been [brought back and run](#tests-that-are-back). The remedies in the next table were not part of that.
+The eleven tests that it found weaker or untested have since been [brought back and run](#tests-that-are-back). [What was done](#what-was-done) about the remedies in the next table follows it.
 
 ## The changes
 
@@ -20,6 +20,39 @@ The eleven tests that it found weaker or untested have since been [brought back 
 | The test of slow syncs did not show that its fault had hit (4b34b157). | **No longer.** Since b7a08258 an upload meets the disk, and `nodes` must name it. | Nothing. |
 | A wait of 100 s became 10 s in `copies.rs` (b9b9372d). | **No.** The two lines belong to different tests. The 10 s come before an assertion that `Recover` *was* sent, where shorter is stricter. The wait before "nothing was deleted" is still 100 s. | Nothing. |
 | `input-timeout` of 20 s became 5 s in `adoption.rs` (3115d8ae). | **No.** The job once had to succeed within it. Now it must fail when it runs out, name the missing replacement, and publish nothing. | Nothing. |
+
+## What was done
+
+A mutation is a patch in `scripts/mutations/`. The counts are of 300 seeds of one variation. Those of `steady-load` were taken before its bounds got their present form. These were written by a model that had made none of the changes above.
+
+| Check | Now | Shown by |
+|---|---|---|
+| Fencing at the ends | `torture --long-pauses` pauses both ends for 18 s, and then until others fill every slot. Only then does the blow count. | `fencing-at-the-ends`: a peak of 4 in 3 slots in three of four runs of six pauses, so a run now has 16. The sound build had a peak of 3. |
+| Rights to adopted files | The variation `rights` shares folders by user, and withdraws or withholds them. A job may commit after an `unshare` only if it had made all its parts when that was confirmed. Without that allowance one seed of 200 failed, whose commit was already on its way into the log. | `adoption-is-a-right`: 218 |
+| Stale kept runs | A kept run has the model's own identity of its bytes, which must be the present file's. | `key-without-a-stamp`: 263 |
+| Copies under load | The variation `steady-load` loses one or two disks three times, under endless nights, full threads or a full switch. The next second copy must come within 90 s, and the next third within 900 s. A bound on the whole repair was tried first, and failed sound runs whose nights had piled up outputs. | `repair-waits-for-jobs`: 254 |
+| A store's third copy | It is demanded like any other, which found [a bug](bugs/store-stays-at-two-copies-behind-a-cut.md). | That bug: 13 of 2,000 |
+| No unlinking without a removal | A batch or an expired version goes for good only with a member whose file and versions users have all removed. `expiring-cohort` lets versions expire. | `merge-unlinks`: 292 |
+| Protection never falls | A night's old batches have two copies at its commit, and a rewritten batch has three if the old one had. The leader leaves no promised blob one copy. | `night-on-one-copy`: 39, `merge-on-two-copies`: 87. The last rule has no mutation. |
+| The roster's size | It is lowered only while a lazy adoption is under way, and some seed must get there. | none |
+| Labels | No committed part has the label `phantom`. | none |
+| A worker that blocks its session | `workers_send_heartbeats_while_a_sync_a_read_or_an_unlink_is_held` runs real processes. | none |
+
+The simulator still has no withdrawals, and no restore of a cohort store. Its stand-ins are repaired under load only in a directed scenario. [The years](../checker/README.md#years) have all three.
+
+The judges of `checker/` were read against the list of promises. Each of these has a forged record.
+
+| It allowed | Now |
+|---|---|
+| A read that failed, if a later one succeeded. | Every status 1 counts. |
+| Any failed download of a data set that is ever edited. | Only one that overlaps an edit. |
+| Copies that never came back in the nights, which went on after three minutes. | Each wait is recorded and judged. |
+| A refusal of any indel, if it had the right words. | The reference must show a repeat that leaves the job's region. |
+| A night that skips any changes whose `--since` went back behind others. | Those must undo something, or have a sheet, a recount, a withdrawal or a removed output between them. |
+| Changes that add up to the right names, but the wrong reads. | Each sample's lanes are applied and compared, also after an older `--since` with other options. |
+| `--outputs` that removes an output without her. | It is a violation. |
+
+Three allowances are new. A sample whose file was replaced and then put back may be listed as changed. An indel may be refused if samtools shows it elsewhere in its repeat. And [an interrupted part](bugs/interrupted-part-stays-in-the-trash.md) may stay in the trash, which is a known issue.
 
 ## Tests that are back
 
@@ -57,6 +90,7 @@ input's content with each old part of the same length, which also refuses a mere
 
 43c42085 has 1,683 test functions, and d312dcde has 2,161. These are Rust functions under `#[test]` or `#[tokio::test]`, and Python functions that begin with `test`.
 68 names are gone, all in Rust. `a_script_that_goes_on_after_a_reported_lack_of_room_gives_no_answer` had gone too, and is back with all of its cases.
+A later count found no further name gone, and every successor below still there, but that of row 55, which has its old name again.
 
 | Verdict | Meaning | Tests |
 |---|---|---|
@@ -142,4 +176,4 @@ input's content with each old part of the same length, which also refuses a mere
 - The body of every old test and of every successor was read, but most of the functions that they call were not. Rows 27, 57 and 59 rest mainly on such functions.
 - Successors were sought by file, name and keyword. A case that is marked untested may be reached by a randomized test.
 - Tests that kept their names were not compared, except to see that none has gained `#[ignore]` or `#[should_panic]` after its `#[test]`.
-- Deleted scripts of `known-issues/`, and the other judges of `checker/`, were not examined.
+- Deleted scripts of `known-issues/` were not examined.

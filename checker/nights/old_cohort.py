@@ -33,7 +33,8 @@ class OldCohort(MorningCohort):
 
     def edit(self, random: Random) -> None:
         luck, files = random.random(), self.singles(random.random() < 0.3)
-        if luck < 0.15 and (own := sorted(self.own_copies())):
+        own = [file for file, folder in self.own_copies().items() if set(self.holders[file, folder]) - self.avoided]
+        if luck < 0.15 and own:
             self.adopt_again(random.sample(own, 1))
         elif luck < 0.3 and len(files) > 1:
             one, other = random.sample(files, 2)
