@@ -36,7 +36,7 @@ A mutation is a patch in `scripts/mutations/`. The counts are of 300 seeds of on
 | Protection never falls | A night's old batches have two copies at its commit, and a rewritten batch has three if the old one had. The leader leaves no promised blob one copy. | `night-on-one-copy`: 39, `merge-on-two-copies`: 87. The last rule has no mutation. |
 | The roster's size | It is lowered only while a lazy adoption is under way, and some seed must get there. | none |
 | Labels | No committed part has the label `phantom`. | none |
-| A worker that blocks its session | `workers_send_heartbeats_while_a_sync_a_read_or_an_unlink_is_held` runs real processes. | none |
+| A worker that blocks its session | `workers_send_heartbeats_while_a_sync_a_read_or_an_unlink_is_held` runs real processes. | It failed once the session deleted blobs itself. That is no patch. |
 
 The simulator still has no withdrawals, and no restore of a cohort store. Its stand-ins are repaired under load only in a directed scenario. [The years](../checker/README.md#years) have all three.
 
