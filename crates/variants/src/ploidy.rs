@@ -21,11 +21,17 @@ const RULE_COLUMNS: [TableColumn; 5] =
 const RULES: TableShape<'static> = TableShape {
     columns: &RULE_COLUMNS,
     has_samples: false,
+    explains_itself: |cells| matches!(cells, [_, _, _, "M" | "F" | ANY, "0" | "1" | "2"]),
     may_be_at: |title, place| is_in_order(&RULE_COLUMNS, title, place),
 };
 const SEXES: TableShape<'static> = TableShape {
     columns: &[&["sample", "sampleid", "samplename", "iid", "name", "id"], SEX, &["ploidy"], PLINK],
     has_samples: true,
+    explains_itself: |cells| match cells {
+        [_, "M" | "F"] => true,
+        [_, sample, _, _, "0" | "1" | "2", "-9" | "0" | "1" | "2"] => sample.len() > 1,
+        _ => false,
+    },
     may_be_at: |title, place| !SEX.contains(&title) || place == 1 || place == 4,
 };
 const SEX: TableColumn = &["sex", "gender"];

@@ -16,6 +16,7 @@ const LAST: Column = &["end", "chromend", "stop"];
 const BED: Shape<'static> = Shape {
     columns: &[CONTIG, FIRST, LAST],
     has_samples: false,
+    explains_itself: super::table::has_two_positions,
     may_be_at: |title, place| {
         is_in_order(&[CONTIG, FIRST, LAST], title, place)
             && !matches!((title, place), ("from" | "pos" | "position", 1))

@@ -24,7 +24,12 @@ pub struct SampleSheet(BTreeMap<String, BTreeMap<Vec<u8>, String>>);
 impl SampleSheet {
     /// Reads a table that has titles. Other columns than ours are ignored.
     pub fn read(path: &Path) -> Result<SampleSheet> {
-        let shape = Shape { columns: &COLUMNS, has_samples: true, may_be_at: |_, _| true };
+        let shape = Shape {
+            columns: &COLUMNS,
+            has_samples: true,
+            may_be_at: |_, _| true,
+            explains_itself: |_| false,
+        };
         let Table { titles, rows, doubtful } = read_table(path, &shape, |row| match row {
             Row::Titled(["", ..] | [_, "", ""]) => {
                 Err(format!("it does not say which reads are which sample; {ADVICE}"))

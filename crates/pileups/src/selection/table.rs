@@ -29,6 +29,8 @@ pub struct Shape<'a> {
     pub has_samples: bool,
     /// Whether a column that has this title may be at this place of a [plain](Row::Plain) row.
     pub may_be_at: fn(&str, usize) -> bool,
+    /// Whether the values alone show that these cells are a plain row.
+    pub explains_itself: fn(&[&str]) -> bool,
 }
 
 /// A line that is neither empty nor a sure comment.
@@ -166,6 +168,11 @@ pub fn is_in_order(columns: &[Column], title: &str, place: usize) -> bool {
     columns.iter().position(|column| column.contains(&title)).is_none_or(|own| own == place)
 }
 
+/// Whether two numbers follow the first of these cells.
+pub(super) fn has_two_positions(cells: &[&str]) -> bool {
+    cells.get(1..3).is_some_and(|two| two.iter().all(|cell| cell.starts_with(char::is_numeric)))
+}
+
 /// Whether a cell is what R, Python, a database or a spreadsheet in any language writes for a value that it
 /// lacks, such as `NA`, `#NV` or `#REF!`.
 pub fn marks_a_missing_value(cell: &str) -> bool {
@@ -214,7 +221,7 @@ fn lines(text: &str, separator: char) -> impl Iterator<Item = Line> {
             let rest = text.as_bytes()[start.byte() as usize..].iter();
             start.line() + rest.take_while(|byte| **byte == b'\n').count() as u64
         });
-        Line { number, record, separator }
+        Line { number, record, separator }.with_phrases_joined()
     });
     all.filter(|line| !matches!(line.cells()[..], [] | [END]))
 }
@@ -270,7 +277,8 @@ impl Shape<'_> {
                 || !line.is_prose()
                     && (widest == Some(cells.len()) || self.places(&cells).is_some_and(fit))
         };
-        comments.retain(|line| line.is_comment() && may_be_titles(line));
+        comments
+            .retain(|line| line.is_comment() && may_be_titles(line) && !self.is_belied(line, &top));
         let telling =
             comments.iter().rev().filter(|line| !self.tell_the_plain_order(&line.cells()));
         let mut candidates = top.iter().chain(telling);
@@ -305,10 +313,35 @@ impl Shape<'_> {
         }
     }
 
+    /// Whether some rows show that a comment above them is no line of titles: none fits it, and each can only be a plain one.
+    fn is_belied(&self, comment: &Line, rows: &[Line]) -> bool {
+        let words = comment.cells();
+        let Some(places) = self.places(&words) else { return false };
+        let belies = |row: &Line| {
+            let cells = row.cells();
+            let titled = places.iter().flatten().map(|at| *cells.get(*at).unwrap_or(&""));
+            let fits = match self.has_samples {
+                true => words.len() == cells.len(),
+                false => (self.explains_itself)(&Vec::from_iter(titled)),
+            };
+            !fits && (self.explains_itself)(&cells)
+        };
+        // A position that has no known title may be meant otherwise, as a length is.
+        let is_in_doubt = !self.has_samples && (places.contains(&None) || comment.separator != ' ');
+        !is_in_doubt && !rows.is_empty() && rows.iter().all(belies)
+    }
+
     /// Where each column is, if these cells are titles. A column's first name wins over its others, but a
     /// table of places that begins in the plain order is read so.
     fn places(&self, cells: &[&str]) -> Option<Vec<Option<usize>>> {
-        let titles = Vec::from_iter(cells.iter().map(|cell| letters(cell)));
+        // A position's title may have a remark, such as `start (bp)`.
+        let title = |cell: &&str| match cell.split_once('(') {
+            Some((word, remark)) if !self.has_samples && !letters(remark).contains("1based") => {
+                letters(word)
+            }
+            _ => letters(cell),
+        };
+        let titles = Vec::from_iter(cells.iter().map(title));
         let place = |column: &&[&str]| {
             column.iter().find_map(|name| titles.iter().position(|title| title == name))
         };
@@ -385,6 +418,23 @@ impl Titles {
 }
 
 impl Line {
+    /// In a comment with spaces, a remark in brackets belongs to the word before it. And `and` or an arrow is no title.
+    fn with_phrases_joined(self) -> Line {
+        if self.separator != ' ' || !self.is_comment() {
+            return self;
+        }
+        let mut cells = Vec::<String>::new();
+        for word in self.record.iter().filter(|word| !matches!(*word, "" | "and" | "->")) {
+            match cells.last_mut() {
+                Some(last) if word.starts_with('(') || last.rfind('(') > last.rfind(')') => {
+                    *last = format!("{last} {word}")
+                }
+                _ => cells.push(word.into()),
+            }
+        }
+        Line { record: cells.into(), ..self }
+    }
+
     /// In BED, a line that has no tab may stand among lines that do, and then has spaces between its cells.
     fn split_as_bed(self) -> Line {
         match self.separator == '\t' && self.record.len() == 1 {

@@ -269,3 +269,32 @@ fn a_comment_may_name_the_usual_columns_in_its_own_words() {
         assert!(!plain.is_empty() && plain == commented, "{comment}");
     }
 }
+
+#[test]
+fn a_comment_that_speaks_of_the_columns_changes_nothing() {
+    let bench = bench!();
+    write_lane(&bench);
+    let of_sexes = ["sample sex (M or F)", "sample and sex", "Sample name, sex", "sample sex note"];
+    let of_regions =
+        ["chrom start (0-based) end", "chr, start and end", "columns: chrom start end"];
+    for (option, comments, rows) in [
+        ("--genotypes --ploidy X --sexes", &of_sexes[..], "man M\nwoman F\n"),
+        ("--genotypes --ploidy X --sexes", &of_sexes, "f man 0 0 1 -9\nf woman 0 0 2 -9\n"),
+        ("--regions", &of_regions, "one 5 9 e1\ntwo 0 9 e2\n"),
+        ("--regions", &of_regions[..2], "one 5 9 2\ntwo 0 9 30\n"),
+    ] {
+        let read = |table: &str| {
+            bench.write("table", table);
+            let output = bench.run(&format!("{option} @table"), &["lane.sam"]);
+            output.unwrap_or_else(|failure| panic!("{table:?}: {failure}"));
+            bench.shell("gzip -dc out/variants.vcf.gz")
+        };
+        let expected = read(rows);
+        for comment in comments.iter().flat_map(|words| [format!("#{words}"), format!("# {words}")])
+        {
+            assert_eq!(read(&format!("{comment}\n{rows}")), expected, "{comment}");
+        }
+    }
+    bench.write("table", "#chrom start (1-based) end\none 5 9\n");
+    bench.refuses("--regions @table", &["lane.sam"], &["table: line"]);
+}
