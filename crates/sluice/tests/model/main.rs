@@ -291,6 +291,14 @@ impl<'a> Expected<'a> {
         (answer["job"].as_u64(), report)
     }
 
+    fn tally_unshifted(&self, tally: &Tally) {
+        tally.add("nights with unshifted reads", self.unshifted == Refused::InAnyPlan);
+        tally.add(
+            "and with harmless ones",
+            self.unshifted != Refused::Never && !self.allows_unshifted,
+        );
+    }
+
     /// Runs the job with these further words, and checks all that it gives.
     fn run(&mut self, format: &'static str, words: &str) -> JobReport {
         let command = format!("{} --format {format} {words}", self.command);
@@ -326,7 +334,6 @@ fn check_plans(sandbox: &Sandbox, seed: u64, tally: &Tally) {
     let (genotypes, story) = (pick(rng, &["", "--genotypes"]), format!("seed {seed}"));
     let mut expected = Expected::new((sandbox, &genome), &files, &options, genotypes, story);
     tally.add("rows", expected.table.rows.len() as u64);
-    tally.add("refusals of unshifted reads", expected.unshifted == Refused::InAnyPlan);
 
     let mut input_bytes = 0;
     for format in ["vcf", "parquet"] {

@@ -7,6 +7,7 @@ mod look_ups;
 mod repeats;
 mod samples;
 mod store;
+mod unshifted;
 
 use crate::cohort::{self, Draft, Genome, pick};
 use crate::rules::Options;
@@ -173,6 +174,7 @@ impl<'a> Study<'a> {
         self.tally.add("nights on a base", settled > 0);
         self.tally.add("with new samples", (1..labels).contains(&settled));
         self.tally.add("nights", true);
+        expected.tally_unshifted(self.tally);
         if expected.repeats == Refused::InAnyPlan {
             self.tally.add("nights with repeated reads", true);
             self.tally.add("of which some were kept", expected.refused_reused_bytes > 0);

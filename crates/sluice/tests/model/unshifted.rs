@@ -52,6 +52,26 @@ pub fn verdict(reference: &[Contig], files: &[SamFile], options: &Options) -> Re
     verdict
 }
 
+/// The leftmost spelling of each indel that has a row further right.
+pub fn sites(reference: &[Contig], files: &[SamFile], options: &Options) -> Vec<Allele> {
+    let rows =
+        rules::count(reference, files, &Options { only_sites: false, ..options.clone() }).0.rows;
+    let leftmost = |(shown, _): (Allele, _)| {
+        let mut allele = shown.clone();
+        while allele.can_shift_left() {
+            allele.site.position -= 1;
+            let before =
+                rules::spell(&[reference[allele.site.contig].letter_at(allele.site.position)]);
+            for letters in [&mut allele.reference, &mut allele.alternative] {
+                letters.pop();
+                letters.insert_str(0, &before);
+            }
+        }
+        is_further_right(reference, &allele, &shown).then_some(allele)
+    };
+    rows.into_iter().filter_map(leftmost).collect()
+}
+
 /// Whether another indel, further right, makes the same sequence of the reference as a site does.
 fn is_further_right(reference: &[Contig], site: &Allele, other: &Allele) -> bool {
     let (contig, start) = (site.site.contig, site.site.position);

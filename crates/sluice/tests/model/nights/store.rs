@@ -116,7 +116,7 @@ fn changes([before, now]: [&BTreeSet<Source>; 2]) -> Vec<(&str, &'static str)> {
 }
 
 /// A job that has committed.
-struct Night {
+pub(super) struct Night {
     job: u64,
     /// What one machine has written.
     vcf: String,
@@ -271,7 +271,7 @@ impl Study<'_> {
     }
 
     /// Runs tonight's job on one machine, and on the cluster.
-    fn count_on_the_store(&mut self, earlier: &[Night]) -> Night {
+    pub(super) fn count_on_the_store(&mut self, earlier: &[Night]) -> Night {
         let files = self.files();
         self.options.count_mates_once = false;
         options::update_sheet(&mut self.options.sample_sheet, &files, &mut self.rng);
@@ -298,6 +298,7 @@ impl Study<'_> {
         command.extend(since.map(|night| format!(" --since {}", night.job)));
         command += pick(&mut self.rng, &["", " --split-size 3kB"]);
         let (job, report) = expected.commit(&command);
+        expected.tally_unshifted(self.tally);
         let (job, question) = (job.unwrap(), expected.question.take());
         if delivery == "all" {
             expected.check_output(format, &command);
