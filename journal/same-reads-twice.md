@@ -97,14 +97,33 @@ Small CRAM files take twice the time, since nearly every slice has a sampled rea
 A file of 25 contigs adds 4.8 kB to a ledger. Every night compares all members, which took 4.1 s for 100,000 such files, in one run of a lightly optimized build on a busy machine. A map output's description grows likewise, so
 one has at most 4,096 runs, and one of over about 200 whole files no longer fits into a checkpoint.
 
+## Trimmed copies, and three other disguises
+
+**Problem.** [Four kinds of copy](bugs/trimmed-copy-counts-twice.md) still passed. The likeliest is a BAM beside the one with its primers clipped, in which no read keeps its place.
+
+| option | why, or why not |
+|---|---|
+| Choose reads by their first bases. | A crop of that end would pass, and every rule would need new limits. Not built. |
+| Choose reads by a hash of the name. | CRAM would decode all names. Not built. |
+| Choose by name, but only in the file's first stretch of 512 positions. | Chosen (`read_sample/trimmed.rs`). The first slice's names are decoded anyway. |
+
+A read of the copy lies within its namesake, on the same strand, since a mate may lie within the other too. Lanes whose reads are numbered in the order of their places have such namesakes by chance, so a third of them must be cut alike at one end.
+In a test with three depths, at least 198 of 200 cropped copies are found at each, and none of 200 such lanes is refused. A renamed read keeps its *core*, the run of 16 qualities with the least hash, unless that is cut off.
+
+**Other names and unrelated qualities.** This was excused as a second reading of the same molecules. But two readings have errors of their own, so they never agree in all reads. One sample's files that do are now refused.
+A simulated lane with the same places and no errors is refused too, since it is byte for byte such a copy.
+
+**Flat qualities under another sample's name.** We had written that no program can tell. That holds only for numbered reads. A sequencer's or an archive's names include the run, so those now count as evidence across samples.
+
+**One amplicon of many** was excused as the reads that cross a border. That excuse is now denied to files whose sampled reads are piled at a few starts.
+
 ## Left
 
 A smaller overlap is counted twice, and so are the reads that cross the border of touching regions. So is a copy that was aligned to other places, and a part of a FASTA file.
 
-A copy that was trimmed by quality or for adapters is found by the reads that it has left whole. One in which every read is cropped is not. A program could tell, by choosing reads by their first bases alone. That was not built: equal content would then
-be far weaker evidence, every rule above would need new limits, and a crop of both ends would still pass.
+A copy in which every read is trimmed is missed if it lacks the file's first stretch. It is also missed if its reads are renamed too, unless the cores of three of its first reads agree.
 
-No program can tell a copy with flat qualities under another sample's name from a simulated twin. `lanes_and_twins_pass_at_any_depth` makes such a twin, whose reads equal the other's in every field.
+No program can tell a copy with flat qualities and numbered reads under another sample's name from a simulated twin. `lanes_and_twins_pass_at_any_depth` makes such a twin, whose reads equal the other's in every field.
 
 The refusal comes when the mapping ends, not when the job begins.
 

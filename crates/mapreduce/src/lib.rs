@@ -69,7 +69,9 @@ pub use sluice_protocol::{
     SelectionPlan, Selectivity, Sequence, SkewSample, Staging, StoredRecords, TaskWarnings, tails,
 };
 pub use sluice_protocol::{Inspection, LabelRules, Marked, SheetLines, name_hash};
-pub use sluice_protocol::{ReadContent, ReadPlace, ReadSample, ReadSampler, SequenceFormat};
+pub use sluice_protocol::{
+    ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler, SequenceFormat,
+};
 pub use sorter::Sorter;
 pub use stages::{
     Append, Base, StageInput, Staged, stage_finish, stage_forward, stage_map, stage_reduce,

@@ -77,7 +77,7 @@ pub use members::{MemberId, Members};
 pub use memo::*;
 pub use profile::*;
 pub use quorum::*;
-pub use read_sample::{ReadContent, ReadPlace, ReadSample, ReadSampler};
+pub use read_sample::{ReadContent, ReadName, ReadPlace, ReadSample, ReadSampler};
 pub use refusal::*;
 pub use request::*;
 pub use roster::{Absent, RollCall, RosterEdit, Storage};

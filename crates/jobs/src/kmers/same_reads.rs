@@ -7,7 +7,7 @@ use super::scanner::Scanner;
 use sluice_mapreduce::*;
 use sluice_pileups::bgzf::Unzipped;
 use std::io::{BufRead, BufReader};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So much of a record's name, of its bases and of its qualities is compared.
 const MAX_FIELD_BYTES: usize = 512;
@@ -31,11 +31,11 @@ pub fn append(field: &mut Vec<u8>, piece: &[u8]) -> Result<()> {
 }
 
 impl Record {
-    /// A hash of the title's first word, without the `/1` or `/2` that tools add and drop.
-    fn name(&self) -> Option<u64> {
+    /// The title's first word, without the `/1` or `/2` that tools add and drop.
+    fn name(&self) -> Option<ReadName> {
         let word = self.title.get(1..)?.split(u8::is_ascii_whitespace).next()?;
         let ([name @ .., b'/', b'1' | b'2'] | name) = word;
-        (!name.is_empty()).then(|| xxh3_64(name))
+        ReadName::of(name)
     }
 }
 
@@ -53,11 +53,22 @@ impl Sampling {
         }
         record.bases.make_ascii_uppercase();
         let (hash, bases) = (xxh3_64_with_seed(&record.bases, record.length), record.length);
-        let content =
-            ReadContent { owner: 0, place: ReadPlace::NOWHERE, hash, bases: bases as usize };
+        let content = ReadContent {
+            owner: 0,
+            place: ReadPlace::NOWHERE,
+            is_reverse: false,
+            hash,
+            bases: bases as usize,
+        };
         self.0.count(&content);
         if self.0.wants(&content) {
-            self.0.add(&content, 0, record.name(), &record.qualities);
+            self.0.add(
+                &content,
+                bases as u32,
+                record.name(),
+                &record.qualities,
+                Some(&record.bases),
+            );
         }
     }
 
@@ -91,6 +102,9 @@ fn first_record(split: &InputSplit<'_>) -> Result<Option<(FirstReads, SequenceFo
         text.step(u64::MAX, anything, &mut |piece| append(&mut record.bases, piece))?;
     }
     // Mates that overlap fully have the same names and the same k-mers, but not the same bases.
-    let start = xxh3_64_with_seed(&record.bases.to_ascii_uppercase(), record.name().unwrap_or(0));
+    let start = xxh3_64_with_seed(
+        &record.bases.to_ascii_uppercase(),
+        record.name().map_or(0, |name| name.hash),
+    );
     Ok(Some((FirstReads { place: 0, names: Some(start), qualities: 0 }, format)))
 }

@@ -157,7 +157,7 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
         fixture.shell(&format!("awk 'NR % 4 == 1 {{ $0 = \"@r\" NR }} 1' draft > {name}"));
     }
     fixture.write("genome", reads.fasta(&[5000, 300], 60));
-    fixture.shell("sed '4~4s/./I/g' one > flat");
+    fixture.shell("sed '4~4s/./I/g' one > flat; sed 1~4s/r/SRR1234567./ flat > archived");
     for (original, recipe, is_sound) in [
         ("one", "gzip", false),
         ("one", "split -b 9000 --filter=bgzip", false),
@@ -165,6 +165,9 @@ fn the_same_reads_are_refused_in_any_form_and_other_reads_are_not() {
         ("one", "cat other -", false),
         ("one", "sed '1~4s/r/RUN1./' | tail -n 2000", false),
         ("one", "sed -n '1~4s/@/>/p; 2~4p'", false),
+        ("one", "sed -E '2~2s/^.{5}(.*).{9}$/\\1/'", false),
+        ("archived", "sed -E '2~2s/^.{5}(.*).{9}$/\\1/'", false),
+        ("archived", "sed -E '1~4s/r/SRR1234567./; 2~2s/.{9}$//' other", true),
         ("flat", "tail -n 800", false),
         ("flat", "sed '1~4s/r/RUN1./'", false),
         ("genome", "gzip", false),

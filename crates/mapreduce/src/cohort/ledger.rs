@@ -97,7 +97,13 @@ mod tests {
         let counted = Fingerprint { totals: RecordTotals { records, checksum: 1 }, first };
         let lanes = [("s".into(), [(0, Lane { counted, mapped: counted })].into())].into();
         let mut sampler = ReadSampler::new(0, 8);
-        sampler.count(&ReadContent { owner: 0, place: ReadPlace::NOWHERE, hash: 1, bases: 1 });
+        sampler.count(&ReadContent {
+            owner: 0,
+            place: ReadPlace::NOWHERE,
+            is_reverse: false,
+            hash: 1,
+            bases: 1,
+        });
         FileReads { lanes, sample: sampler.finish(), ..FileReads::default() }
     }
 

@@ -147,6 +147,15 @@ impl LocalStore {
         Ok(Ok(LocalVersion { members, findings, summaries }))
     }
 
+    /// Takes the batches of some stored [parts](Self::parts) in place of its own. They must have this version's summaries.
+    pub fn load(&mut self, version: &LocalVersion, parts: &[Vec<u8>]) -> Result<()> {
+        let batches =
+            |(part, summary): (&Vec<u8>, &Vec<u8>)| part.strip_prefix(&summary[..]).map(Vec::from);
+        self.ranges = Option::from_iter(parts.iter().zip(&version.summaries).map(batches))
+            .ok_or_else(malformed)?;
+        Ok(())
+    }
+
     /// A version's parts, as an [`OutputFormat`](crate::OutputFormat) gets them.
     pub fn parts(&self, version: &LocalVersion) -> Vec<Vec<u8>> {
         let part = |(summary, batches): (&Vec<u8>, &Vec<u8>)| [&summary[..], batches].concat();

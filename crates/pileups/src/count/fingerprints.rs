@@ -5,22 +5,19 @@
 
 use super::read::{FIRST_OF_PAIR, Qualities, REVERSE, Read, SECOND_OF_PAIR};
 use crate::input::{Group, Samples};
-use sluice_mapreduce::{FileReads, Fingerprint, FirstReads, Lane, ReadSample, RecordTotals};
+use sluice_mapreduce::{
+    FileReads, Fingerprint, FirstReads, Lane, ReadName, ReadSample, RecordTotals,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each lane takes about 100 bytes in the report of each map output. A file of more read groups has
 /// one lane for each sample, and a file of more samples has one for all.
 const MAX_LANES: usize = 256;
 
-/// The hash of a read's name, if it has one.
-pub fn hash_of_name(name: &[u8]) -> Option<u64> {
-    (!matches!(name, b"" | b"*")).then(|| xxh3_64(name))
-}
-
 /// What is needed only of sampled reads and of the earliest of a lane, and may be costly for a reader to find.
 pub struct Details {
-    /// The [hash](hash_of_name) of the name that the file stores.
-    pub name: Option<u64>,
+    /// The name that the file stores.
+    pub name: Option<ReadName>,
     /// The qualities, of a read that has only [`Qualities::Low`]. They are empty without `QUAL`.
     pub qualities: Option<Vec<u8>>,
 }
@@ -29,7 +26,7 @@ impl Details {
     /// Those of a read that has its name and its qualities at hand.
     #[cold]
     pub fn named(name: &[u8]) -> Details {
-        Details { name: hash_of_name(name), qualities: None }
+        Details { name: ReadName::of(name), qualities: None }
     }
 
     /// The qualities of the read that these are of. It has none without `QUAL`.
@@ -146,7 +143,7 @@ fn add_first(
     counts: bool,
     details: &Details,
 ) {
-    let names = details.name;
+    let names = details.name.map(|name| name.hash);
     let qualities = xxh3_64_with_seed(details.qualities_of(read), totals.checksum);
     let mapped = Fingerprint { totals, first: Some(FirstReads { place, names, qualities }) };
     *lane += Lane { mapped, counted: if counts { mapped } else { Fingerprint::default() } };

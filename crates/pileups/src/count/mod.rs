@@ -15,7 +15,7 @@ mod read;
 mod sampling;
 mod tally;
 
-pub use fingerprints::{Details, hash_of_name};
+pub use fingerprints::Details;
 pub use lanes::{LANES, prefetch, zeros};
 pub use read::{
     GroupTag, MATE_REVERSE, MATE_UNMAPPED, Mate, OPERATIONS, PAIRED, Qualities, REVERSE, Read,

@@ -72,6 +72,7 @@ impl Sampling {
         Ok(ReadContent {
             owner: self.owners[group.number as usize],
             place: ReadPlace { contig: self.ranks[contig as usize], position },
+            is_reverse: read.flags & REVERSE != 0,
             hash: hash_of_content(
                 read,
                 REVERSE,
@@ -117,7 +118,7 @@ impl Sampling {
     /// Adds a read that the sampler wants.
     #[cold]
     pub fn add(&mut self, read: &Read<'_>, content: &ReadContent, span: u32, details: &Details) {
-        self.sampler.add(content, span, details.name, details.qualities_of(read));
+        self.sampler.add(content, span, details.name, details.qualities_of(read), None);
     }
 }
 

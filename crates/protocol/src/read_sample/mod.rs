@@ -8,25 +8,34 @@
 //! - the first few contents of each contig and of each *owner*, such as a person, since those may be too
 //!   small a part of the file for the hash to find.
 //!
+//! Trimming changes every content. So a few more reads are chosen by a hash of their *name*, from the first stretch
+//! of the genome that the file has reads in.
+//!
 //! Each rule keeps the lowest in some order, and the lowest of a file are among the lowest of its splits.
 //! So a file's sample is the same however the file is split, and in whatever order its reads come.
 
+mod name;
 mod overlap;
 #[cfg(test)]
 mod tests;
+mod trimmed;
 
+pub use name::ReadName;
 pub(crate) use overlap::find_overlap;
 
 use crate::RecordTotals;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// So many contents are chosen by rank. Each takes about 25 bytes in a map output's report and in a ledger.
+/// So many contents are chosen by rank. Each takes about 30 bytes in a map output's report and in a ledger.
 const BY_RANK: usize = 128;
 /// So many are taken from the start of each contig and owner, and of at most so many of those.
 const FIRST: usize = 3;
 const MAX_CONTIGS: usize = 32;
 const MAX_OWNERS: usize = 2048;
+/// So many are chosen by name, from stretches of so many positions. Only there are all names needed, which CRAM is slow to give.
+const BY_NAME: usize = 24;
+const STRETCH_POSITIONS: u32 = 512;
 /// A file of fewer bytes has few splits, so each may choose as if it were the whole file.
 const SMALL_FILE_BYTES: u64 = 16 << 20;
 /// Qualities that change so often along a read are not equal to another's by chance.
@@ -53,6 +62,8 @@ pub struct ReadContent {
     pub owner: u64,
     /// Where it begins.
     pub place: ReadPlace,
+    /// Whether it is on the reverse strand.
+    pub is_reverse: bool,
     /// A hash of its place, strand and bases.
     pub hash: u64,
     /// The number of its bases.
@@ -68,15 +79,20 @@ impl ReadContent {
 }
 
 /// Stands for all reads of one owner that have one content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct SampledRead {
     rank: u64,
     place: ReadPlace,
+    is_reverse: bool,
     /// The most positions that any of them spans.
     span: u32,
     /// The least hash of their names, and of their distinctive qualities, or [`ABSENT`].
     name: u32,
     qualities: u32,
+    /// The least hash of their [cores](trimmed), or [`ABSENT`].
+    core: u32,
+    /// Whether all their names are [unique](ReadName::is_unique).
+    has_unique_name: bool,
     /// How many they are. It stops at its maximum.
     count: u16,
     /// Of a single read, at which of eight steps its qualities rise, and at which they fall. Binning
@@ -92,6 +108,8 @@ impl SampledRead {
         self.span = self.span.max(other.span);
         self.name = self.name.min(other.name);
         self.qualities = self.qualities.min(other.qualities);
+        self.core = self.core.min(other.core);
+        self.has_unique_name &= other.has_unique_name;
         self.count = self.count.saturating_add(other.count);
         self.slopes = [0; 2];
     }
@@ -107,6 +125,14 @@ fn content_key((owner, read): &Owned) -> ContentKey {
     (read.place, read.rank, *owner)
 }
 
+/// The contig, the stretch and the name of one.
+type NameKey = (u32, u32, u32);
+
+#[inline(always)]
+fn name_key(place: ReadPlace, name: u32) -> NameKey {
+    (place.contig, place.position / STRETCH_POSITIONS, name)
+}
+
 /// Some of the reads that count in some splits of one file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSample {
@@ -115,6 +141,8 @@ pub struct ReadSample {
     /// Every content up to this rank is in the sample.
     ceiling: u64,
     by_owner: Vec<(u64, Vec<SampledRead>)>,
+    /// The least read that has each of the lowest [`NameKey`]s, in their order.
+    by_name: Vec<Owned>,
 }
 
 impl ReadSample {
@@ -136,6 +164,7 @@ impl ReadSample {
             let mut both = ReadSampler::under(self.ceiling.min(other.ceiling));
             both.totals = [self.totals, other.totals].into_iter().sum();
             both.reads.extend(self.reads().chain(other.reads()));
+            self.by_name.iter().chain(&other.by_name).for_each(|read| both.add_by_name(*read));
             *self = both.finish();
         }
     }
@@ -184,6 +213,9 @@ pub struct ReadSampler {
     contigs: Starts,
     owners: Starts,
     reads: Vec<Owned>,
+    by_name: Vec<Owned>,
+    /// No later key belongs among those.
+    last_name: NameKey,
     /// Those that are no longer wanted are dropped when there are so many.
     prune_at: usize,
 }
@@ -202,14 +234,16 @@ impl ReadSampler {
     }
 
     fn under(ceiling: u64) -> ReadSampler {
-        let (totals, contigs, owners, reads) = Default::default();
-        ReadSampler { totals, ceiling, contigs, owners, reads, prune_at: FIRST }
+        let (totals, contigs, owners, reads, by_name) = Default::default();
+        let last_name = (u32::MAX, u32::MAX, u32::MAX);
+        ReadSampler { totals, ceiling, contigs, owners, reads, by_name, last_name, prune_at: FIRST }
     }
 
     /// Whether the read may belong in the sample.
     #[inline(always)]
     pub fn wants(&self, read: &ReadContent) -> bool {
         self.includes((read.place, read.rank(), read.owner))
+            || name_key(read.place, 0) <= self.last_name
     }
 
     #[inline(always)]
@@ -225,8 +259,21 @@ impl ReadSampler {
         self.totals += RecordTotals { records: 1, checksum: read.hash };
     }
 
-    /// Adds a read that spans so many positions, with a hash of its name if it has one.
-    pub fn add(&mut self, read: &ReadContent, span: u32, name: Option<u64>, qualities: &[u8]) {
+    /// Adds a read that spans so many positions. Only one that has no place needs its `bases`.
+    pub fn add(
+        &mut self,
+        read: &ReadContent,
+        span: u32,
+        name: Option<ReadName>,
+        qualities: &[u8],
+        bases: Option<&[u8]>,
+    ) {
+        let has_unique_name = name.is_some_and(|name| name.is_unique);
+        let name = name.map_or(ABSENT, |name| name.hash as u32);
+        let is_included = self.includes((read.place, read.rank(), read.owner));
+        if !is_included && name_key(read.place, name) > self.last_name {
+            return;
+        }
         let changes = qualities.windows(2).filter(|pair| pair[0] != pair[1]).count();
         let mut slopes = [0; 2];
         for [one, next] in qualities[qualities.len() / 3..].as_chunks().0.iter().take(8) {
@@ -235,8 +282,11 @@ impl ReadSampler {
         let sampled = SampledRead {
             rank: read.rank(),
             place: read.place,
+            is_reverse: read.is_reverse,
             span: span.max(1),
-            name: name.map_or(ABSENT, |hash| hash as u32),
+            name,
+            core: trimmed::core_of(bases.filter(|_| has_unique_name).unwrap_or(qualities)),
+            has_unique_name,
             qualities: match changes {
                 ..DISTINCTIVE_CHANGES => ABSENT,
                 _ => xxh3_64(qualities) as u32,
@@ -244,10 +294,21 @@ impl ReadSampler {
             count: 1,
             slopes,
         };
-        self.reads.push((read.owner, sampled));
+        self.add_by_name((read.owner, sampled));
+        self.reads.extend(is_included.then_some((read.owner, sampled)));
         if self.reads.len() >= self.prune_at {
             self.prune();
         }
+    }
+
+    fn add_by_name(&mut self, new: Owned) {
+        let key = |(_, read): &Owned| name_key(read.place, read.name);
+        match self.by_name.binary_search_by_key(&key(&new), key) {
+            Ok(at) => self.by_name[at] = new.min(self.by_name[at]),
+            Err(at) => self.by_name.insert(at, new),
+        }
+        self.by_name.truncate(BY_NAME);
+        self.last_name = self.by_name.get(BY_NAME - 1).map_or(self.last_name, key);
     }
 
     fn prune(&mut self) {
@@ -281,6 +342,6 @@ impl ReadSampler {
         let groups = self.reads.chunk_by(|one, other| one.0 == other.0);
         let of_owner = |all: &[Owned]| (all[0].0, all.iter().map(|(_, read)| *read).collect());
         let by_owner = groups.map(of_owner).collect();
-        ReadSample { totals: self.totals, ceiling: self.ceiling, by_owner }
+        ReadSample { totals: self.totals, ceiling: self.ceiling, by_owner, by_name: self.by_name }
     }
 }

@@ -4,7 +4,7 @@
 //! taken for the same if their qualities agree too, if only in their course, or their names within one owner, or if nearly all of one
 //! file's contents are the other's. journal/same-reads-twice.md says why each rule is as it is.
 
-use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead};
+use super::{ABSENT, Owned, ReadPlace, ReadSample, SampledRead, name_key, trimmed};
 use crate::FileReads;
 use std::collections::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const MIN_AGREEING: usize = 3;
 /// So many must agree if nothing else does.
 const MIN_BY_CONTENT: usize = 16;
+/// So many must agree, and none differ, if their names and their qualities are unrelated.
+const MIN_FLAWLESS: usize = 64;
 /// Files pass that share no more than one in so many of each one's reads, as the pieces do of a file that
 /// was divided by many small regions.
 const NEGLIGIBLE_SHARE: usize = 32;
@@ -22,6 +24,8 @@ const NEIGHBOURS: usize = 4;
 const AMPLICON_READS: u64 = 16;
 /// Or if they have so many contents, and the same share of its contents. One frequent content elsewhere may outweigh their reads.
 const AMPLICON_CONTENTS: u64 = 8;
+/// Reads that begin within so many positions of each other, but not at the same, are seldom of amplicons.
+const NEAR_POSITIONS: u32 = 16;
 /// So many more steps of the qualities must be able to agree than do by chance.
 const MIN_TELLING_STEPS: u32 = 64;
 
@@ -34,7 +38,7 @@ pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
     for (owner, _) in files.iter().flat_map(|file| &file.sample.by_owner) {
         *files_of.entry(*owner).or_default() += 1;
     }
-    let has_several = |owner: u64| files_of[&owner] > 1;
+    let has_several = |owner: u64| files_of.get(&owner).is_some_and(|files| *files > 1);
     let has_unnamed = files.iter().any(|file| file.named_after_file.is_some());
     let given = |mark: u32| (mark != ABSENT).then_some(u64::from(mark));
     let mut pairs = [
@@ -43,6 +47,13 @@ pub fn find_overlap(files: &[&FileReads]) -> Option<[usize; 2]> {
         neighbours(files, MIN_BY_CONTENT / 2, has_several, |owner, _| Some(owner)),
         neighbours(files, MIN_BY_CONTENT / 2, |_| true, |_, read| given(read.name)),
         neighbours(files, MIN_BY_CONTENT / 2, |_| has_unnamed, |_, _| Some(0)),
+        neighbours_by(files, 2, |file| marks_by_stretch(file, |_, read| given(read.core))),
+        neighbours_by(files, MIN_AGREEING, |file| {
+            marks_by_stretch(file, |owner, read| match has_unnamed || read.has_unique_name {
+                true => given(read.name),
+                false => given(read.name).filter(|_| has_several(owner)).map(|name| name ^ owner),
+            })
+        }),
     ]
     .concat();
     pairs.sort_unstable();
@@ -57,16 +68,39 @@ fn neighbours(
     takes_owner: impl Fn(u64) -> bool,
     mark: impl Fn(u64, &SampledRead) -> Option<u64>,
 ) -> Vec<[usize; 2]> {
-    // An entry is a hash of the content and the mark, with the file's number in its lowest bits.
+    let entry = |(owner, read): Owned| {
+        Some(xxh3_64_with_seed(&read.rank.to_le_bytes(), mark(owner, &read)?))
+    };
+    neighbours_by(files, times, |file| {
+        file.reads().filter(|(owner, _)| takes_owner(*owner)).filter_map(entry).collect()
+    })
+}
+
+/// A hash of each sampled read's mark and stretch, which trimming seldom changes.
+fn marks_by_stretch(
+    file: &ReadSample,
+    mark: impl Fn(u64, &SampledRead) -> Option<u64>,
+) -> Vec<u64> {
+    let entry = |(owner, read): Owned| {
+        let (contig, stretch, _) = name_key(read.place, 0);
+        Some(xxh3_64_with_seed(
+            [contig, stretch].map(u32::to_le_bytes).as_flattened(),
+            mark(owner, &read)?,
+        ))
+    };
+    file.reads().chain(file.by_name.iter().copied()).filter_map(entry).collect()
+}
+
+/// The pairs of files that are next to each other among those that give one hash, at least `times`.
+fn neighbours_by(
+    files: &[&FileReads],
+    times: usize,
+    hashes: impl Fn(&ReadSample) -> Vec<u64>,
+) -> Vec<[usize; 2]> {
+    // An entry is a hash, with the file's number in its lowest bits.
     let (mut entries, mask) = (Vec::new(), files.len().next_power_of_two() as u64 - 1);
     for (number, file) in (0..).zip(files) {
-        for (owner, reads) in file.sample.by_owner.iter().filter(|(owner, _)| takes_owner(*owner)) {
-            let entry = |read: &SampledRead| {
-                let hash = xxh3_64_with_seed(&read.rank.to_le_bytes(), mark(*owner, read)?);
-                Some(hash & !mask | number)
-            };
-            entries.extend(reads.iter().filter_map(entry));
-        }
+        entries.extend(hashes(&file.sample).into_iter().map(|hash| hash & !mask | number));
     }
     entries.sort_unstable();
     entries.dedup();
@@ -99,6 +133,20 @@ impl<'a> Side<'a> {
         reads.sort_unstable_by_key(|(owner, read)| (read.rank, *owner));
         let unnamed = named_after_file.as_ref().map(|name| ReadSample::owner(name.as_bytes()));
         Side { sample, reads, unnamed }
+    }
+
+    /// Whether its reads are piled up at a few starts. No border can then be crossed by less than a whole pile.
+    fn is_of_amplicons(&self) -> bool {
+        let ranked = self.reads.iter().filter(|(_, read)| read.rank <= self.sample.ceiling);
+        let mut starts =
+            Vec::from_iter(ranked.map(|(_, read)| (read.place, u64::from(read.count))));
+        starts.sort_unstable();
+        let steps = starts.windows(2).filter(|pair| pair[0].0.contig == pair[1].0.contig);
+        let steps = steps.map(|pair| pair[1].0.position - pair[0].0.position);
+        let near = steps.clone().filter(|step| (1..=NEAR_POSITIONS).contains(step)).count();
+        let piled = steps.filter(|step| *step == 0).count()
+            + starts.iter().filter(|(_, count)| *count >= AMPLICON_READS).count();
+        piled as u64 >= AMPLICON_CONTENTS && piled > 4 * near
     }
 
     /// Its read of this content, and of this owner if it has one.
@@ -199,6 +247,28 @@ impl<'a> Pair<'a> {
             Self::same_by_contents,
         ];
         rules.into_iter().filter_map(|rule| rule(self)).any(|same| !self.lie_on_borders(&same))
+            || self.has_trimmed_copy()
+    }
+
+    fn has_trimmed_copy(&self) -> bool {
+        let [ours, theirs] = self.sides.each_ref().map(|side| {
+            let mut all =
+                Vec::from_iter(side.sample.by_name.iter().copied().chain(side.sample.reads()));
+            all.sort_by_key(|(owner, read)| (*owner, read.rank, read.name));
+            all.dedup_by_key(|(owner, read)| (*owner, read.rank, read.name));
+            all
+        });
+        let may_be_one = |[(one, read), (other, _)]: [&Owned; 2]| {
+            let is_unnamed = self
+                .sides
+                .iter()
+                .flat_map(|side| side.unnamed)
+                .any(|who| who == *one || who == *other);
+            read.place != ReadPlace::NOWHERE && (one == other || is_unnamed || read.has_unique_name)
+        };
+        [[&ours[..], &theirs], [&theirs, &ours]]
+            .into_iter()
+            .any(|files| trimmed::same_by_cores(files) || trimmed::same_by_names(files, may_be_one))
     }
 
     fn matching(&self, wanted: impl Fn(&Match) -> bool) -> Vec<&Match> {
@@ -267,7 +337,9 @@ impl<'a> Pair<'a> {
             let may_be_one = match found.owners {
                 Owners::Same => true,
                 Owners::Unknown => found.names() != Some(false),
-                Owners::Different => false,
+                Owners::Different => {
+                    found.names() == Some(true) && found.reads[0].1.has_unique_name
+                }
             };
             may_be_one && found.is_single() && self.is_comparable(&found.reads[0].1)
         });
@@ -279,7 +351,9 @@ impl<'a> Pair<'a> {
             same.iter().all(|found| found.owners == Owners::Same && found.is_aligned());
         let is_nameless =
             2 * same.iter().filter(|found| found.names().is_none()).count() > same.len();
-        if were_read_apart(&same) && !(is_one_persons && is_nameless) {
+        // Two readings of the same molecules have errors of their own.
+        let is_flawless = same.len() >= singles.max(MIN_FLAWLESS);
+        if were_read_apart(&same) && !(is_one_persons && (is_nameless || is_flawless)) {
             return None;
         }
         let [ours, theirs] = self.sides.each_ref().map(|side| side.sample.totals);
@@ -305,6 +379,9 @@ impl<'a> Pair<'a> {
 
     /// Whether these are only the reads that cross from one file's regions into the other's.
     fn lie_on_borders(&self, same: &[&Match]) -> bool {
+        if self.sides.iter().all(Side::is_of_amplicons) {
+            return false;
+        }
         let is_negligible = same.len() * NEGLIGIBLE_SHARE <= self.fewest(|_| true);
         let mut rest = same;
         while let [first, ..] = rest {

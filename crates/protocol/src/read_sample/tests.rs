@@ -8,6 +8,7 @@ struct Read {
     place: ReadPlace,
     name: u64,
     qualities: u64,
+    span: u32,
 }
 
 fn random(seed: u64, purpose: u8) -> u64 {
@@ -20,20 +21,27 @@ fn lane(seed: u64, owners: u64, reads: u64, (contigs, length): (u64, u64)) -> Ve
         let own = seed << 32 | name;
         let [contig, position] = [random(own, 0) % contigs, random(own, 1) % length];
         let place = ReadPlace { contig: contig as u32, position: position as u32 };
-        Read { owner: name % owners, place, name, qualities: own }
+        Read { owner: name % owners, place, name, qualities: own, span: 100 }
     };
     (0..reads).map(read).collect()
 }
 
 fn sample_of(reads: &[Read], file_bytes: u64) -> ReadSample {
     let mut sampler = ReadSampler::new(file_bytes, 8);
-    for &Read { owner, place, name, qualities } in reads {
-        let hash = random(u64::from(place.contig) << 32 | u64::from(place.position), 2);
-        let content = ReadContent { owner, place, hash, bases: 100 };
+    for &Read { owner, place, name, qualities, span } in reads {
+        let hash =
+            random(u64::from(place.contig) << 32 | u64::from(place.position), 102 - span as u8);
+        let content = ReadContent { owner, place, is_reverse: false, hash, bases: 100 };
         sampler.count(&content);
         if sampler.wants(&content) {
             let qualities = [3, 4, 5].map(|purpose| random(qualities, purpose).to_le_bytes());
-            sampler.add(&content, 100, Some(random(name, 6)), qualities.as_flattened());
+            sampler.add(
+                &content,
+                span,
+                Some(ReadName { hash: random(name, 6), is_unique: false }),
+                qualities.as_flattened(),
+                None,
+            );
         }
     }
     sampler.finish()
@@ -125,6 +133,31 @@ fn lanes_whose_reads_are_numbered_alike_pass_at_any_depth() {
     for length in [1, 10, 100, 1000, 10_000, 100_000] {
         let files = Vec::from_iter((0..200).map(|seed| file(&lane(seed, 1, 2000, (1, length)))));
         assert_eq!(compare_reads(&files, true), Ok(()), "{length}");
+    }
+}
+
+#[test]
+fn a_cropped_copy_is_nearly_always_found_and_a_lane_of_shorter_reads_passes() {
+    let crop = |reads: &[Read], left: u32| {
+        let cut = |read: &Read| {
+            let place = ReadPlace { position: read.place.position + left, ..read.place };
+            Read { place, span: 70, qualities: !read.qualities, ..*read }
+        };
+        file(&Vec::from_iter(reads.iter().map(cut)))
+    };
+    let in_order = |mut reads: Vec<Read>| {
+        reads.sort_by_key(|read| read.place);
+        Vec::from_iter((0..).zip(reads).map(|(name, read)| Read { name, ..read }))
+    };
+    for length in [500, 5000, 1 << 20] {
+        let (mut found, mut refused) = (0, 0);
+        for seed in 0..200 {
+            let [one, other] =
+                [seed, seed + 200].map(|seed| in_order(lane(seed, 1, 2000, (1, length))));
+            found += u32::from(compare_reads(&[file(&one), crop(&one, 20)], true).is_err());
+            refused += u32::from(compare_reads(&[file(&one), crop(&other, 0)], true).is_err());
+        }
+        assert!(found >= 198 && refused == 0, "{length}: {found} {refused}");
     }
 }
 

@@ -75,13 +75,18 @@ fn a_merged_file_is_refused_beside_its_lanes() {
     for lane in ["A.bam", "B.bam", "C.bam"] {
         assert_twice(&bench, "", &["merged.bam", lane]);
     }
+    for lane in ["A.bam", "B.bam"] {
+        assert_twice(&bench, "", &["one-group.cram", lane]);
+    }
     let named = ["A.bam and ", "one-group.cram have the same reads"];
     bench.refuses("", &["A.bam", "B.bam", "C.bam", "D.bam", "one-group.cram"], &named);
     bench.run("", &["merged.bam", "D.bam"]).unwrap();
+    bench.run("", &["one-group.cram", "D.bam"]).unwrap();
 
     lane(&bench, "E", 5, false);
     lane(&bench, "F", 9, false);
     bench.shell("samtools merge -o both.bam E.bam F.bam");
+    assert_twice(&bench, "--pooled", &["both.bam", "F.bam"]);
     let named = ["F.bam and ", "both.bam have the same reads", "--allow-duplicates"];
     bench.refuses("--pooled", &["both.bam", "E.bam", "F.bam"], &named);
     assert_eq!(bench.run("", &["both.bam", "E.bam", "F.bam"]).unwrap().samples().len(), 3);

@@ -9,6 +9,8 @@ const RENAME: &str = r#"awk -v OFS='\t' '!/^@/ { $1 = "RUN1." NR } 1'"#;
 const BIN: &str =
     r#"awk -v OFS='\t' '!/^@/ { gsub(/[5-9:;<=>]/, ":", $11); gsub(/[?@A-I]/, "F", $11) } 1'"#;
 const FLATTEN: &str = r#"awk -v OFS='\t' '!/^@/ { gsub(/./, "I", $11) } 1'"#;
+/// Gives one read in ten an error.
+const MISREAD: &str = r#"awk -v OFS='\t' '!/^@/ && NR % 10 == 0 { sub(/A/, "C", $10) } 1'"#;
 const UNGROUP: &str = "grep -v ^@RG | cut -f1-11";
 
 /// Writes `ref.fa`, and `NAME.sam` with 2,010 reads of 100 bases that are numbered from 0 and have no errors.
@@ -128,7 +130,7 @@ fn lanes_and_twins_pass_at_any_depth() {
         simulate(&bench, "read-again", &["s"], starts, [0, 2]);
         simulate(&bench, "twin", &["t"], starts, [0, 3]);
         bench.shell(&format!(
-            "{RENAME} read-again.sam > same-molecules.sam
+            "{RENAME} read-again.sam | {MISREAD} > same-molecules.sam
             for name in one twin; do
                 {FLATTEN} $name.sam > flat-$name.sam; cat $name.sam | {UNGROUP} > bare-$name.sam
             done"
@@ -179,40 +181,117 @@ fn a_file_may_be_divided_by_contigs_and_by_touching_regions() {
     assert_verdict(&mut bench, &["large:2001-4000", "large:3000-6000"], false, "overlapping");
 }
 
-/// Asserts that the two files are refused which these commands make of one lane.
-#[track_caller]
-fn assert_both_refused([one, other]: [&str; 2]) {
-    // An expected failure can be skipped only by a panic.
-    let bench =
-        &mut Bench::new().expect("without the tools, nothing shows if it was counted twice");
-    simulate(bench, "all", &["s"], 19_900, [0, 0]);
-    bench.shell(&format!("cat all.sam | {one} > one.sam; cat all.sam | {other} > other.sam"));
-    assert_verdict(bench, &["one.sam", "other.sam"], false, other);
+/// Cuts so many bases off the left and the right of every read.
+fn crop(left: usize, right: usize) -> String {
+    let (first, length) = (left + 1, 100 - left - right);
+    let cut = |field| format!("${field} = substr(${field}, {first}, {length})");
+    format!(
+        r#"awk -v OFS='\t' '!/^@/ {{ $4 += {left}; $6 = "{length}M"; {}; {} }} 1'"#,
+        cut(10),
+        cut(11)
+    )
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
-fn files_that_share_a_hundredth_of_their_reads_are_refused() {
-    let halves = ["awk '/^@/ || NR % 200 <= 100'", "awk '/^@/ || NR % 200 >= 100'"];
-    assert_both_refused(halves);
-}
-
-/// This is expected to fail: see the known issues.
-#[test]
-#[should_panic = "it was counted twice"]
 fn a_trimmed_copy_is_refused() {
-    let trim = r#"awk -v OFS='\t' '!/^@/ { $6 = "95M"; $10 = substr($10, 1, 95); $11 = substr($11, 1, 95) } 1'"#;
-    assert_both_refused(["cat", trim]);
+    let mut bench = bench!();
+    let clip_primers = r#"awk -v OFS='\t' '!/^@/ { $4 += 22; $6 = "22S78M" } 1'"#;
+    for starts in [4, 19_900] {
+        simulate(&bench, "all", &["s"], starts, [0, 0]);
+        let mut recipes = vec![
+            crop(0, 5),
+            crop(10, 20),
+            clip_primers.into(),
+            format!("{} | {CRAM} -q 20", crop(3, 0)),
+            format!("{} | {FLATTEN}", crop(7, 25)),
+            format!("{} | {UNGROUP}", crop(0, 50)),
+            format!("{} | sed s/SM:s/SM:other/", crop(5, 5)),
+        ];
+        recipes.extend((starts > 4).then(|| format!("{} | {RENAME}", crop(0, 5))));
+        for recipe in recipes {
+            bench.shell(&format!("cat all.sam | {recipe} > copy"));
+            assert_verdict(
+                &mut bench,
+                &["all.sam", "copy"],
+                false,
+                &format!("{starts} starts, {recipe}"),
+            );
+        }
+    }
 }
 
-/// This is expected to fail: see the known issues.
 #[test]
-#[should_panic = "it was counted twice"]
+fn a_lane_of_shorter_reads_passes_though_they_are_numbered_alike() {
+    let mut bench = bench!();
+    for (seed, starts) in (0..).zip([300, 1000, 3000, 19_900]) {
+        simulate(&bench, "one", &["s"], starts, [seed, seed]);
+        simulate(&bench, "two", &["s"], starts, [seed + 9, seed + 9]);
+        for recipe in ["cat", RENAME, &format!("{RENAME} | {FLATTEN}")] {
+            let short = crop(0, 25);
+            bench.shell(&format!(
+                "cat one.sam | {recipe} > a.sam; cat two.sam | {short} | {recipe} > b.sam"
+            ));
+            assert_verdict(
+                &mut bench,
+                &["a.sam", "b.sam"],
+                true,
+                &format!("{starts} starts, {recipe}"),
+            );
+        }
+    }
+}
+
+#[test]
+fn the_two_ends_of_pairs_pass_though_one_lies_within_the_other() {
+    let mut bench = bench!();
+    simulate(&bench, "one", &["s"], 19_900, [0, 0]);
+    simulate(&bench, "two", &["s"], 19_900, [0, 1]);
+    let (name, flip) = ("sed s/^r/SRR1234567./", r"awk -v OFS='\t' '!/^@/ { $2 = 16 - $2 } 1'");
+    bench.shell(&format!(
+        "{name} one.sam > a.sam; {name} two.sam | {flip} | {} > b.sam",
+        crop(20, 0)
+    ));
+    assert_verdict(&mut bench, &["a.sam", "b.sam"], true, "mates");
+}
+
+#[test]
 fn files_that_share_one_of_many_amplicons_are_refused() {
-    let panel = r"awk -v OFS='\t' '!/^@/ { $4 = 1 + NR % 99 * 200 } $3 !~ /small/'";
-    let halves = ["<=", ">="].map(|side| format!("{panel} | awk '/^@/ || $4 {side} 9801'"));
-    assert_both_refused([&halves[0], &halves[1]]);
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    for amplicons in [19, 39] {
+        let (panel, middle) = (format!("$4 = 1 + NR % {amplicons} * 200"), 1 + amplicons / 2 * 200);
+        bench.shell(&format!(
+            r"awk -v OFS='\t' '!/^@/ {{ {panel} }} $3 !~ /small/' all.sam > panel.sam
+            awk '/^@/ || $4 <= {middle}' panel.sam > left.sam
+            awk '/^@/ || $4 >= {middle}' panel.sam > right.sam
+            awk '/^@/ || $4 > {middle}' panel.sam > rest.sam"
+        ));
+        assert_verdict(&mut bench, &["left.sam", "right.sam"], false, &panel);
+        assert_verdict(&mut bench, &["left.sam", "rest.sam"], true, &panel);
+    }
+}
+
+#[test]
+fn a_copy_with_other_names_and_unrelated_qualities_is_refused() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    simulate(&bench, "other-qualities", &["s"], 19_900, [0, 2]);
+    for filter in ["cat", "samtools view -b -q 20"] {
+        bench.shell(&format!("{RENAME} other-qualities.sam | {filter} > copy"));
+        assert_verdict(&mut bench, &["all.sam", "copy"], false, filter);
+    }
+}
+
+#[test]
+fn a_sequencers_names_show_a_copy_with_flat_qualities_under_another_samples_name() {
+    let mut bench = bench!();
+    simulate(&bench, "numbered", &["s"], 19_900, [0, 0]);
+    for run in ["A00123:45:HXYZ2DSXX:1:1101:7:", "SRR1234567."] {
+        bench.shell(&format!(
+            "sed s/^r/{run}/ numbered.sam > all.sam; {FLATTEN} all.sam | sed s/SM:s/SM:other/ | {CRAM} > copy"
+        ));
+        assert_verdict(&mut bench, &["all.sam", "copy"], false, run);
+    }
 }
 
 #[test]

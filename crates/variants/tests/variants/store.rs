@@ -381,10 +381,11 @@ fn many_samples_render_alike_on_any_threads_and_a_look_up_reads_only_its_own() {
     assert!(alone == together);
 }
 
+const SMALL_OPTIONS: &str = "--min-alt-reads 2 --genotypes --ploidy X --allow-unknown-sexes";
+
 /// A night with a top-up, on which each kind of chunk, an annex and a deep cell occur.
-fn small_version(bench: &Bench) -> Parts {
-    let options = "--min-alt-reads 2 --genotypes --ploidy X --allow-unknown-sexes";
-    let job = &*bench.job(options).unwrap();
+fn small_night(bench: &Bench) -> (Cohort, LocalVersion) {
+    let job = &*bench.job(SMALL_OPTIONS).unwrap();
     let reads = [
         "0 one 1 4M AGGT *",
         "16 one 1 3M5I1M ACGTTNTTT *",
@@ -400,9 +401,23 @@ fn small_version(bench: &Bench) -> Parts {
     let top_up = [&reads[..], &["0 one 5 1M A *"]].concat();
     cohort.put(job, "ann-2.sam", lane("ann", &top_up).replace("\nr\t", "\nq\t"));
     cohort.files.remove("cat.sam");
-    let parts = cohort.store.parts(&cohort.night(job, [Some(&first); 2]));
-    assert_eq!(text("vcf", &parts), text("vcf", &count_plainly(bench, options, &cohort.files)));
+    let second = cohort.night(job, [Some(&first); 2]);
+    (cohort, second)
+}
+
+/// The parts of a version, which must give what a job over the cohort's files does.
+fn checked_parts(bench: &Bench, cohort: &Cohort, version: &LocalVersion) -> Parts {
+    let parts = cohort.store.parts(version);
+    assert_eq!(
+        text("vcf", &parts),
+        text("vcf", &count_plainly(bench, SMALL_OPTIONS, &cohort.files))
+    );
     parts
+}
+
+fn small_version(bench: &Bench) -> Parts {
+    let (cohort, version) = small_night(bench);
+    checked_parts(bench, &cohort, &version)
 }
 
 /// A store outlives releases. Never write this file again once it is released; add another for a new form.
@@ -415,7 +430,7 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     if std::env::var_os("WRITE_STORE_FIXTURE").is_some() {
         std::fs::write(path("second"), postcard::to_stdvec(&fresh).unwrap()).unwrap();
     }
-    // The second form's ledger has a sample of each file's reads.
+    // The second form's ledger has a sample of each file's reads, and its batches say what they were merged from.
     let [stored, latest]: [Parts; 2] = ["first", "second"]
         .map(|form| postcard::from_bytes(&std::fs::read(path(form)).unwrap()).unwrap());
     for format in ["vcf", "sites", "new-samples", "changes"] {
@@ -425,6 +440,21 @@ fn a_version_that_was_stored_in_the_first_form_is_still_read() {
     assert!(text("changes", &stored).ends_with("ann\tchanged\ncat\twithdrawn\n"));
     // No export reads the ledger or the sums, but the next night does.
     assert!(latest == fresh, "a stored form has changed, and later nights must read the old one");
+
+    let (job, (mut cohort, version)) = (&*bench.job(SMALL_OPTIONS).unwrap(), small_night(&bench));
+    cohort.store.load(&version, &stored).expect("the form of the sums has changed");
+    cohort.put(job, "bea-2.sam", lane("bea", &["0 one 1 4M AGGT *"; 3]));
+    cohort.files.remove("ann-2.sam");
+    cohort
+        .store
+        .merge(job, &version.members.iter().chain(cohort.present().iter()).collect())
+        .unwrap();
+    let next = checked_parts(&bench, &cohort, &cohort.night(job, [Some(&version); 2]));
+    assert!(text("changes", &next).ends_with("change\nann\tchanged\nbea\tchanged\n"));
+    cohort.put(job, "copy.sam", cohort.files["bea.sam"].clone());
+    let refusal =
+        cohort.store.version(job, cohort.present(), None, None).err().unwrap().to_string();
+    assert!(refusal.contains("bea.sam and copy.sam have the same reads"), "{refusal}");
 }
 
 #[test]

@@ -5,15 +5,15 @@ use super::codecs::{self, Decompressor};
 use super::compression_header::CompressionHeader;
 use super::container::Slice;
 use super::encoding::Streams;
-use crate::count::hash_of_name;
 use crate::input::split_reader::SplitReader;
+use sluice_mapreduce::ReadName;
 
 pub struct LazyNames<'a> {
     compression: &'a CompressionHeader,
     slice: &'a Slice<'a>,
     /// The memory that the slice's records take meanwhile.
     held_bytes: usize,
-    hashes: Option<Vec<Option<u64>>>,
+    hashes: Option<Vec<Option<ReadName>>>,
 }
 
 impl<'a> LazyNames<'a> {
@@ -31,14 +31,14 @@ impl<'a> LazyNames<'a> {
         })
     }
 
-    /// The [hash](hash_of_name) of one of the stored names, or `None` if their blocks are corrupt.
+    /// The [hash](ReadName::of) of one of the stored names, or `None` if their blocks are corrupt.
     #[cold]
     pub fn hash(
         &mut self,
         index: usize,
         file: &SplitReader<'_>,
         decompressor: &mut Decompressor,
-    ) -> Option<Option<u64>> {
+    ) -> Option<Option<ReadName>> {
         if self.hashes.is_none() {
             self.hashes = Some(self.decode(file, decompressor)?);
         }
@@ -49,9 +49,9 @@ impl<'a> LazyNames<'a> {
         &self,
         file: &SplitReader<'_>,
         decompressor: &mut Decompressor,
-    ) -> Option<Vec<Option<u64>>> {
+    ) -> Option<Vec<Option<ReadName>>> {
         let (compression, records) = (self.compression, self.slice.span.records);
-        let (mut contents, mut bytes) = (Vec::new(), records * size_of::<Option<u64>>());
+        let (mut contents, mut bytes) = (Vec::new(), records * size_of::<Option<ReadName>>());
         for block in self.slice.blocks[1..].iter().filter(|block| compression.has_names(block.id)) {
             bytes += block.raw_bytes;
             (bytes <= file.max_record_bytes()).then_some(())?;
@@ -67,7 +67,7 @@ impl<'a> LazyNames<'a> {
         let next = |_| {
             name.clear();
             compression.series(b"RN").array(&mut streams, &mut name)?;
-            Some(hash_of_name(&name))
+            Some(ReadName::of(&name))
         };
         Some((0..records).map_while(next).collect())
     }

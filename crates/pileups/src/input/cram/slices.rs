@@ -12,9 +12,7 @@ use super::names::LazyNames;
 use super::qualities::QualityBlock;
 use super::rans::Content;
 use super::records::{NO_NAME, ProvedBases, Record, RecordDecoder, Run};
-use crate::count::{
-    Counter, Details, GroupTag, OPERATIONS, Qualities, Read, UNMAPPED, hash_of_name,
-};
+use crate::count::{Counter, Details, GroupTag, OPERATIONS, Qualities, Read, UNMAPPED};
 use crate::input::Mapper;
 use crate::input::ReadGroup;
 use crate::input::header::Header;
@@ -22,7 +20,7 @@ use crate::input::split_reader::SplitReader;
 use crate::options::PileupOptions;
 use crate::reference::{Reference, code};
 use md5::{Digest, Md5};
-use sluice_mapreduce::{Failure, Result};
+use sluice_mapreduce::{Failure, ReadName, Result};
 use std::ops::Range;
 
 /// What a buffer may keep, beyond twice the size of the block that it is next used for.
@@ -256,7 +254,7 @@ impl<'a> SliceCounter<'a> {
             |read: &Read<'_>, stored_name: &[u8], name_index, decompressor: &mut _| {
                 let name = match names.as_mut().zip(name_index) {
                     Some((names, index)) => names.hash(index, file, decompressor),
-                    None => Some(hash_of_name(stored_name)),
+                    None => Some(ReadName::of(stored_name)),
                 };
                 let qualities = match (read.qualities, quality_block) {
                     (Qualities::Low { first, .. }, Some(block)) => {

@@ -1,0 +1,82 @@
+//! Tells a copy in which the reads were trimmed or clipped, so that no content is left as it was.
+//!
+//! A trimmed read lies within its original. It keeps its name, unless it is renamed too, and as a rule its *core*: the
+//! run of its qualities that has the least hash.
+
+use super::{ABSENT, Owned, SampledRead};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A core has so many letters, and they change at least half as often.
+const CORE_LETTERS: usize = 16;
+/// So many cores must agree. Those whose names agree too count twice.
+const MIN_CORES: usize = 3;
+/// So many names must agree if no cores do.
+const MIN_NAMES: usize = 6;
+
+/// The hash of the core of a read's qualities or bases, if they vary enough to have one.
+pub fn core_of(letters: &[u8]) -> u32 {
+    let varies =
+        |run: &&[u8]| run.windows(2).filter(|pair| pair[0] != pair[1]).count() >= CORE_LETTERS / 2;
+    let hashes = letters.windows(CORE_LETTERS).filter(varies).map(xxhash_rust::xxh3::xxh3_64);
+    hashes.min().map_or(ABSENT, |hash| hash as u32)
+}
+
+/// How many positions a read lacks at each end of a longer one, if it lies within that.
+fn cuts(whole: &SampledRead, part: &SampledRead) -> Option<[u32; 2]> {
+    let left = part.place.position.checked_sub(whole.place.position)?;
+    let right = whole.span.checked_sub(part.span)?.checked_sub(left)?;
+    // A read may lie within its mate.
+    ((whole.place.contig, whole.is_reverse) == (part.place.contig, part.is_reverse)
+        && part.span < whole.span)
+        .then_some([left, right])
+}
+
+/// The pairs of reads, one of each file, that agree in a mark. They are listed by that mark.
+fn pairs<'a>(
+    [original, copy]: [&'a [Owned]; 2],
+    mark: fn(&SampledRead) -> u32,
+) -> BTreeMap<u32, Vec<[&'a Owned; 2]>> {
+    let mut wholes = Vec::from_iter(original.iter().filter(|(_, read)| mark(read) != ABSENT));
+    wholes.sort_unstable_by_key(|(_, read)| mark(read));
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for part in copy {
+        let sought = mark(&part.1);
+        let rest = &wholes[wholes.partition_point(|(_, read)| mark(read) < sought)..];
+        for whole in rest.iter().take_while(|(_, read)| mark(read) == sought) {
+            found.entry(sought).or_default().push([*whole, part]);
+        }
+    }
+    found
+}
+
+/// Whether the second file has trimmed reads of the first, whoever they are said to be of.
+pub fn same_by_cores(files @ [original, copy]: [&[Owned]; 2]) -> bool {
+    // A core that a file repeats is a simulator's.
+    let weigh = |pairs: Vec<[&Owned; 2]>| match pairs[..] {
+        [[(_, whole), (_, part)]] => cuts(whole, part)
+            .map(|_| 1 + usize::from(whole.name == part.name && part.name != ABSENT)),
+        _ => None,
+    };
+    let agreeing: usize = pairs(files, |read| read.core).into_values().filter_map(weigh).sum();
+    // Some draw their qualities from a few, so a small share of the first reads may agree by chance.
+    let is_cut = |(_, part): &&Owned| {
+        original.iter().any(|(_, whole)| whole.name == part.name && cuts(whole, part).is_some())
+    };
+    agreeing >= MIN_CORES && 4 * agreeing >= copy.iter().filter(is_cut).count()
+}
+
+/// The same by their names, for owners that may be one. Names may be mere numbers, so most namesakes must be cut alike at one end.
+pub fn same_by_names(files: [&[Owned]; 2], may_be_one: impl Fn([&Owned; 2]) -> bool) -> bool {
+    let (mut names, mut by_cut) = (0, BTreeMap::<_, BTreeSet<u32>>::new());
+    for (name, mut pairs) in pairs(files, |read| read.name) {
+        pairs.retain(|pair| may_be_one(*pair));
+        names += usize::from(!pairs.is_empty());
+        for [(_, whole), (_, part)] in pairs {
+            // Unique names need no more proof, so all their cuts are taken for one.
+            for cut in cuts(whole, part).into_iter().flatten().enumerate() {
+                by_cut.entry(Some(cut).filter(|_| !part.has_unique_name)).or_default().insert(name);
+            }
+        }
+    }
+    by_cut.values().any(|alike| alike.len() >= MIN_NAMES && 3 * alike.len() > names)
+}
