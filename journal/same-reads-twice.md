@@ -107,7 +107,8 @@ one has at most 4,096 runs, and one of over about 200 whole files no longer fits
 | Choose reads by a hash of the name. | CRAM would decode all names. Not built. |
 | Choose by name, but only in the file's first stretch of 512 positions. | Chosen (`read_sample/trimmed.rs`). The first slice's names are decoded anyway. |
 
-A read of the copy lies within its namesake, on the same strand, since a mate may lie within the other too. Lanes whose reads are numbered in the order of their places have such namesakes by chance, so a third of them must be cut alike at one end.
+A read of the copy lies within its namesake, on the same strand, since a mate may lie within the other too. Lanes whose reads are numbered in the order of their places have such namesakes by chance, so they must be cut alike, and have no qualities that tell them apart.
+The first rule asked only for a like cut at one end. The plain model's lanes, whose reads have many lengths and few starts, were refused by it.
 In a test with three depths, at least 198 of 200 cropped copies are found at each, and none of 200 such lanes is refused. A renamed read keeps its *core*, the run of 16 qualities with the least hash, unless that is cut off.
 
 **Other names and unrelated qualities.** This was excused as a second reading of the same molecules. But two readings have errors of their own, so they never agree in all reads. One sample's files that do are now refused.

@@ -11,6 +11,9 @@ struct Read {
     span: u32,
 }
 
+/// Stands for qualities that do not vary.
+const FLAT: u64 = u64::MAX;
+
 fn random(seed: u64, purpose: u8) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&seed.to_le_bytes(), purpose.into())
 }
@@ -34,7 +37,8 @@ fn sample_of(reads: &[Read], file_bytes: u64) -> ReadSample {
         let content = ReadContent { owner, place, is_reverse: false, hash, bases: 100 };
         sampler.count(&content);
         if sampler.wants(&content) {
-            let qualities = [3, 4, 5].map(|purpose| random(qualities, purpose).to_le_bytes());
+            let draw = |purpose| if qualities == FLAT { 0 } else { random(qualities, purpose) };
+            let qualities = [3, 4, 5].map(|purpose| draw(purpose).to_le_bytes());
             sampler.add(
                 &content,
                 span,
@@ -141,7 +145,7 @@ fn a_cropped_copy_is_nearly_always_found_and_a_lane_of_shorter_reads_passes() {
     let crop = |reads: &[Read], left: u32| {
         let cut = |read: &Read| {
             let place = ReadPlace { position: read.place.position + left, ..read.place };
-            Read { place, span: 70, qualities: !read.qualities, ..*read }
+            Read { place, span: 70, qualities: FLAT, ..*read }
         };
         file(&Vec::from_iter(reads.iter().map(cut)))
     };

@@ -4,7 +4,7 @@
 //! run of its qualities that has the least hash.
 
 use super::{ABSENT, Owned, SampledRead};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A core has so many letters, and they change at least half as often.
 const CORE_LETTERS: usize = 16;
@@ -12,6 +12,8 @@ const CORE_LETTERS: usize = 16;
 const MIN_CORES: usize = 3;
 /// So many names must agree if no cores do.
 const MIN_NAMES: usize = 6;
+/// Trimmers drop shorter reads.
+const MIN_SPAN: u32 = 25;
 
 /// The hash of the core of a read's qualities or bases, if they vary enough to have one.
 pub fn core_of(letters: &[u8]) -> u32 {
@@ -65,18 +67,35 @@ pub fn same_by_cores(files @ [original, copy]: [&[Owned]; 2]) -> bool {
     agreeing >= MIN_CORES && 4 * agreeing >= copy.iter().filter(is_cut).count()
 }
 
-/// The same by their names, for owners that may be one. Names may be mere numbers, so most namesakes must be cut alike at one end.
+/// The same by their names, for owners that may be one. Nearly all namesakes must lie within the first file's.
 pub fn same_by_names(files: [&[Owned]; 2], may_be_one: impl Fn([&Owned; 2]) -> bool) -> bool {
-    let (mut names, mut by_cut) = (0, BTreeMap::<_, BTreeSet<u32>>::new());
-    for (name, mut pairs) in pairs(files, |read| read.name) {
-        pairs.retain(|pair| may_be_one(*pair));
-        names += usize::from(!pairs.is_empty());
-        for [(_, whole), (_, part)] in pairs {
-            // Unique names need no more proof, so all their cuts are taken for one.
-            for cut in cuts(whole, part).into_iter().flatten().enumerate() {
-                by_cut.entry(Some(cut).filter(|_| !part.has_unique_name)).or_default().insert(name);
+    let (mut names, mut outside, mut unique) = ([0; 2], 0, 0);
+    let mut by_cuts = BTreeMap::<_, usize>::new();
+    for mut pairs in pairs(files, |read| read.name).into_values() {
+        pairs.retain(|pair| may_be_one(*pair) && pair[0].1.is_reverse == pair[1].1.is_reverse);
+        let is_whole = |[(_, one), (_, other)]: &[&Owned; 2]| {
+            (one.place, one.span) == (other.place, other.span)
+        };
+        if pairs.is_empty() || pairs.iter().any(is_whole) {
+            continue;
+        }
+        let strand = usize::from(pairs[0][0].1.is_reverse);
+        names[strand] += 1;
+        match pairs
+            .iter()
+            .find_map(|[(_, whole), (_, part)]| Some((whole, part, cuts(whole, part)?)))
+        {
+            None => outside += 1,
+            Some((_, part, _)) if part.has_unique_name => unique += 1,
+            // Other names may be mere numbers. So the reads must be cut alike, and have no qualities that tell them apart.
+            Some((whole, part, cuts))
+                if whole.core.max(part.core) == ABSENT && part.span >= MIN_SPAN =>
+            {
+                *by_cuts.entry((strand, cuts)).or_default() += 1
             }
+            Some(_) => {}
         }
     }
-    by_cut.values().any(|alike| alike.len() >= MIN_NAMES && 3 * alike.len() > names)
+    by_cuts.retain(|(strand, _), alike| 3 * *alike >= 2 * names[*strand]);
+    8 * outside <= names[0] + names[1] && unique + by_cuts.values().sum::<usize>() >= MIN_NAMES
 }

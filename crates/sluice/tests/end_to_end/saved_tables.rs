@@ -76,12 +76,13 @@ fn a_comment_above_a_plain_table_changes_nothing() {
     for (option, comment, rows) in [
         ("--regions", "#chrom\tchromStart\tchromEnd\tname\tstart\tend", "c\t0\t900\tG\t150\t900\n"),
         ("--regions", "#chr start and end of each exon", "c 0 9000\n"),
+        ("--regions", "#chr start and end of each exon", "c 0 9000 12\n"),
         (sexes, "#sex of each sample", "ann M\nbea F\n"),
         (sexes, "#FamilyID SampleID PID MID Sex Pheno", pedigree),
         (sexes, "#Family ID Individual ID Paternal ID Maternal ID Sex Phenotype", pedigree),
     ] {
         assert!(count(option, &format!("{comment}\n{rows}")) == count(option, rows), "{comment}");
     }
-    sandbox.write("table", "#chr start and end of each exon\nc 0 9000 12\n");
+    sandbox.write("table", "#chr start then end of each exon\nc 0 9000 12\n");
     sandbox.fails(&format!("run {VARIANTS} --regions table cohort/*.sam"), "titles or a comment");
 }
