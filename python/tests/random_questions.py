@@ -8,8 +8,11 @@ import tempfile
 import unittest
 import warnings
 from collections import Counter
+from io import BytesIO
 from pathlib import Path
 from random import Random
+
+from pyarrow import parquet
 
 import sluice
 
@@ -28,6 +31,10 @@ COLUMNS = ["chrom", "pos", "ref", "alt", "sample", *COUNTS, "genotype", "AC", "A
 
 def of_any_job(message):
     return re.sub(r"job \d+", "job", str(message).strip())
+
+
+def lines_of(rows):
+    return [" ".join(str(row[column]) for column in COLUMNS if column in row) for row in rows]
 
 
 class OneAnswer(unittest.TestCase):
@@ -49,37 +56,43 @@ class OneAnswer(unittest.TestCase):
                 rows = getattr(job, kind)(**options).to_pylist()
             except sluice.SluiceError as error:
                 return of_any_job(error)
-        lines = [" ".join(str(row[column]) for column in COLUMNS if column in row) for row in rows]
-        return lines, sorted(of_any_job(one.message) for one in seen if one.category is UserWarning)
+        return lines_of(rows), sorted(of_any_job(one.message) for one in seen if one.category is UserWarning)
 
     def from_the_command(self, job, kind, options, form):
         words = ["sluice", "fetch", "--cluster=sluice-cluster", str(job.id), f"--format={form}", *FLAGS[kind]]
         for name, value in options.items():
-            words += ["--" + name.replace("_", "-")] + ([] if value is True else [",".join(value)])
+            words += ["--" + name.replace("_", "-")] + ([] if value is True else [value if isinstance(value, str) else ",".join(value)])
         done = subprocess.run(words, capture_output=True, check=False)
         if done.returncode:
             return of_any_job(done.stderr.decode().partition("error: ")[2])
         text = done.stdout.partition(b"\n")[2].replace(b"\t", b" ")
-        if form != "tsv":
+        if form == "parquet":
+            text = "\n".join(lines_of(parquet.read_table(BytesIO(done.stdout)).to_pylist())).encode()
+        elif form != "tsv":
             text = subprocess.check_output(["bcftools", "query", "-f", QUERIES[kind], "-"], input=done.stdout)
         return text.decode().splitlines(), sorted(map(of_any_job, re.findall("warning: (.*)", done.stderr.decode())))
 
     def test_a_question_is_answered_or_refused_alike(self):
         cluster, random, outcomes = sluice.Cluster("sluice-cluster"), Random(int(os.environ.get("SEED", "1"))), Counter()
         files = sorted(Path("cohort").glob("*.bam"))
-        night = {"reference": "cohort/reference.fa", "genotypes": True, "min_alt_reads": 1, "regions": "chr1:1-900,chr2"}
-        jobs = [cluster.submit("variants", files, **night)]
-        jobs.append(cluster.submit("variants", cluster.put("cohort", files), deliver="changes", **night))
-        sites, stored = (job.sites().to_pylist() for job in jobs)
-        self.assertEqual(sites, stored)
-        for _ in range(60):
-            kind, options = question(random, sites)
-            expected = self.from_python(jobs[0], kind, options)
-            self.assertEqual(self.from_python(jobs[1], kind, options), expected, (kind, options))
-            for job in jobs:
-                for form in ["tsv"] if kind == "carriers" else ["vcf", "bcf"]:
-                    self.assertEqual(self.from_the_command(job, kind, options, form), expected, (job.id, kind, options, form))
-            outcomes["refused" if isinstance(expected, str) else "warned" if expected[1] else bool(expected[0])] += 1
+        stored_files = cluster.put("cohort", files)
+        Path("groups.csv").write_text("S001,a\nS002,b\n")
+        for count, choices in (60, {"min_alt_reads": 1, "regions": "chr1:1-900,chr2"}), (30, {"min_alt_reads": 2}):
+            night = {"reference": "cohort/reference.fa", "genotypes": True, **choices}
+            jobs = [cluster.submit("variants", files, **night)]
+            jobs.append(cluster.submit("variants", stored_files, deliver="changes", **night))
+            sites, stored = (job.sites().to_pylist() for job in jobs)
+            self.assertEqual(sites, stored)
+            for _ in range(count):
+                kind, options = question(random, sites)
+                if kind == "frequencies" and "regions" not in night:
+                    options["groups"] = "groups.csv"
+                expected = self.from_python(jobs[0], kind, options)
+                self.assertEqual(self.from_python(jobs[1], kind, options), expected, (kind, options))
+                for job in jobs:
+                    for form in ["tsv"] if kind == "carriers" else ["vcf", "bcf", "parquet"]:
+                        self.assertEqual(self.from_the_command(job, kind, options, form), expected, (job.id, kind, options, form))
+                outcomes["refused" if isinstance(expected, str) else "warned" if expected[1] else bool(expected[0])] += 1
         self.assertTrue(outcomes["refused"] and outcomes["warned"] and outcomes[True], outcomes)
 
 
