@@ -26,8 +26,38 @@ const OTHER_KINDS: [&str; 31] = [
 /// The same for the archives that FastQC and MultiQC leave beside reads.
 const REPORTS: [&str; 2] = ["_fastqc", "multiqc_data"];
 /// What other programs derive from a file of reads, and name by adding to its name.
-const DERIVED: [&str; 10] =
-    ["bigwig", "bri", "bw", "fxi", "idx", "pbi", "png", "sbi", "splitting-bai", "tdf"];
+const DERIVED: [&str; 30] = [
+    "bb",
+    "bigbed",
+    "bigwig",
+    "bmp",
+    "bri",
+    "bw",
+    "d4",
+    "db",
+    "fxi",
+    "gif",
+    "h5",
+    "hdf5",
+    "idx",
+    "jpeg",
+    "jpg",
+    "npy",
+    "pbi",
+    "pickle",
+    "pkl",
+    "png",
+    "pytor",
+    "root",
+    "sbi",
+    "snf",
+    "somalier",
+    "splitting-bai",
+    "sqlite",
+    "tdf",
+    "tif",
+    "tiff",
+];
 /// What `--overwrite` leaves in a folder that it puts aside.
 pub const RECEIPT: &str = ".replaced-by-sluice";
 /// The length of the random end that the name of such a folder may have.
@@ -203,6 +233,11 @@ mod tests {
         for name in ["a.bam.bai", "a.bam.md5", "a.fq.gz", "logs/a.log", ".a.bam", "README"] {
             assert!(!reads(name, b"@read 1").unwrap(), "{name}");
         }
+        assert!(
+            ["a.bam.jpg", "a.bam.d4", "a.bam.hdf5"]
+                .iter()
+                .all(|name| !reads(name, b"\xff\0\0").unwrap())
+        );
         assert!(!reads("genome.dict", b"@HD\t").unwrap());
         assert!(reads("a.bam.old", &bam).unwrap_err().to_string().contains("in/a.bam.old"));
 

@@ -237,3 +237,15 @@ fn no_plan_genotypes_a_site_that_reads_show_further_right_even_in_the_next_windo
         }
     }
 }
+
+#[test]
+fn a_table_of_groups_may_lack_a_new_sample_and_have_one_who_has_left() {
+    let sandbox = counted_twice(&[("S001", "2M", "GT"), ("S003", "3M", "GTC")], "--genotypes");
+    for job in [1, 2] {
+        sandbox.write("groups", "S001,a\nS002,a\n");
+        let said = sandbox.shell(&format!("sluice fetch {job} --no-samples --groups groups 2>&1"));
+        assert!(said.contains("AN_a=2") && said.contains("lacks 1 of the samples"), "{said}");
+        sandbox.write("groups", "S001,a\nS002,a\ns-3,a\n");
+        sandbox.fails(&format!("fetch {job} --groups groups -o none"), "S003, and has s-3");
+    }
+}

@@ -94,7 +94,7 @@ impl Groups {
     }
 
     /// Sorts these samples into the groups, and warns of those that the table lacks. A line that names none of
-    /// `all` the output's samples may be one of those, misspelt.
+    /// `all` the output's samples and resembles one of those may be misspelt.
     pub fn of<'a>(
         &self,
         names: &[&str],
@@ -117,8 +117,16 @@ impl Groups {
                 return Err(Failure::Input(why));
             }
             let known = BTreeSet::from_iter(all()?);
-            let mut lines = self.samples.iter().map(|(sample, _)| sample.as_str());
-            if let Some(other) = lines.find(|sample| !known.contains(sample)) {
+            let lines = self.samples.iter().map(|(sample, _)| sample.as_str());
+            let strangers = lines.filter(|sample| !known.contains(sample));
+            let strangers = HashMap::<_, _>::from_iter(
+                strangers.flat_map(|name| likenesses(name).map(|like| (like, name))),
+            );
+            let resembled =
+                |name: &str| likenesses(name).iter().find_map(|like| strangers.get(like));
+            if let Some((first, other)) =
+                unlisted.iter().find_map(|name| Some((name, resembled(name)?)))
+            {
                 return Err(Failure::Input(format!(
                     "--groups lacks the sample {first}, and has {other}, which is none; correct \
                      that, or give each sample a line, with an empty cell for no group"
@@ -138,6 +146,16 @@ impl Groups {
         let class_of_sample = names.iter().map(class_of).collect();
         let suffixes = [String::new()].into_iter().chain(self.suffixes.clone()).collect();
         Ok(Grouping { suffixes, classes, class_of_sample })
+    }
+}
+
+/// A misspelt name keeps one of these: its digits but for zeros, or if it has none, its first or last two letters.
+fn likenesses(name: &str) -> [String; 2] {
+    let digits = String::from_iter(name.chars().filter(|sign| ('1'..='9').contains(sign)));
+    let letters = title_letters(name);
+    match digits.is_empty() {
+        true => [letters.chars().take(2).collect(), letters.chars().rev().take(2).collect()],
+        false => [digits, letters],
     }
 }
 
