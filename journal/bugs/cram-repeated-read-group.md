@@ -19,3 +19,4 @@ gave reads to another sample.
 
 **Left.** The refusal. With the groups x, x and y, the number 1 is y from samtools and x from htsjdk. Only a guess at the writer, from the codecs that it happened to choose,
 could settle that, and a wrong guess gives reads to another person. `known-issues/sound-cram-with-a-repeated-read-group-is-refused` is expected to fail.
+Even the right guess would not do. That script has samtools write one file with a read of each parent, and one with two groups of the mother, which `reheader` then gives one ID. They are equal byte for byte.

@@ -34,10 +34,10 @@ fn cuts(whole: &SampledRead, part: &SampledRead) -> Option<[u32; 2]> {
 }
 
 /// The pairs of reads, one of each file, that agree in a mark. They are listed by that mark.
-fn pairs<'a>(
-    [original, copy]: [&'a [Owned]; 2],
+fn pairs(
+    [original, copy]: [&[Owned]; 2],
     mark: fn(&SampledRead) -> u32,
-) -> BTreeMap<u32, Vec<[&'a Owned; 2]>> {
+) -> BTreeMap<u32, Vec<[&Owned; 2]>> {
     let mut wholes = Vec::from_iter(original.iter().filter(|(_, read)| mark(read) != ABSENT));
     wholes.sort_unstable_by_key(|(_, read)| mark(read));
     let mut found = BTreeMap::<_, Vec<_>>::new();
