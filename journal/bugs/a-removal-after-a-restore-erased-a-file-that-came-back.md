@@ -6,6 +6,6 @@
 
 **Cause.** The store erased a dropped file as soon as the outputs that it knew of were removed.
 
-**Fix.** After a restore, all files that are out of the data set count as being in a backup, and go to the trash. A person who was withdrawn before the backup is still erased when a user removes her outputs, though the lost history may have readmitted her.
+**Fix.** After a restore, all files that are out of the data set count as being in a backup, and go to the trash. A person who was withdrawn before the backup is still erased when a user removes her outputs, unless the lost history [has readmitted her](erasure-after-a-restore-destroys-a-readmitted-night.md).
 
 **Test.** `a_file_that_came_back_after_a_backup_outlives_a_removal_under_that_backup`.

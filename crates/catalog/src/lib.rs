@@ -600,6 +600,7 @@ impl MetaState {
             Change::Revoke(all, holder) => self.revoke(all, holder),
             Change::Recall(held) => {
                 self.recall_claims(held);
+                self.reprieve_readmitted(held);
                 self.repeat_lost_withdrawals(change);
                 self.recall(held)
             }

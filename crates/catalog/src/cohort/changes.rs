@@ -52,6 +52,8 @@ pub enum StoreChange {
     Carve { first: MemberId, files: Vec<MemberKey>, blobs: Vec<BasePart> },
     /// Has these members made again by the next night that finds their files. One whose file is archived first still counts.
     Renew(Members),
+    /// Lets go of members that nothing needs, and whose batch is lost. If that comes back, it is rewritten without them.
+    Strike(Members),
 }
 
 impl StoreChange {
@@ -239,6 +241,11 @@ impl MetaState {
                 if members.is_empty() { Ok(()) } else { self.check_new_blobs(store, blobs) }
             }
             StoreChange::Head(version) => self.check_version(store, version),
+            StoreChange::Strike(members) => {
+                require(members.difference(&store.unneeded()).is_empty(), "a member is needed")?;
+                let mut left = store.batches_of(members).map(|old| old.members.difference(members));
+                require(left.all(|left| !left.is_empty()), "a batch needs members")
+            }
             StoreChange::Remove if let Some(job) = store.versions.keys().next() => {
                 Err(Refusal::conflict(format!(
                     "the output of job {job} needs this store, as do {} more; remove those first",
@@ -372,6 +379,10 @@ impl MetaState {
                 let twin = twin.filter(|_| has_all);
                 let head = Version { job, twin, ..Version::clone(version) };
                 store.set_head(last_job, Some(head.into()));
+            }
+            StoreChange::Strike(members) => {
+                let runs = store.strike(members);
+                self.dispose(runs, Fate::Removed);
             }
             StoreChange::DropHead => store.set_head(last_job, None),
             StoreChange::Retire(members) => {

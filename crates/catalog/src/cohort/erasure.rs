@@ -17,7 +17,9 @@ use super::{Fate, MemberKey, Source, Store, Version};
 use crate::{Entry, MetaState};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{BasePart, DataFile, JobId, JobState, MemberId, Members, name_hash};
+use sluice_protocol::{
+    BasePart, DataFile, Fact, JobId, JobState, MemberId, Members, Memo, name_hash,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -90,6 +92,24 @@ impl Store {
         self.traces.outlive_nights();
         let leaving = self.held.difference(self.current()).union(&self.never_added());
         self.erasures.in_backups = self.erasures.in_backups.union(&leaving);
+    }
+
+    fn reprieve(&mut self, members: &Members) {
+        let Erasures { reprieved, in_backups, .. } = &mut self.erasures;
+        (*reprieved, *in_backups) = (reprieved.union(members), in_backups.union(members));
+    }
+
+    /// Lets these members leave without a rewrite of their batches. Returns the runs that are erased with them.
+    pub(super) fn strike(&mut self, members: &Members) -> Vec<Range<u64>> {
+        for (member, key) in self.keys(members) {
+            self.files.erase(member, &key);
+            self.spare(member, key);
+        }
+        self.held = self.held.difference(members);
+        for batch in self.batches.iter_mut().filter(|batch| batch.members.intersects(members)) {
+            *batch = batch.without(members);
+        }
+        self.erase_spared()
     }
 
     /// The spared members who have been in no batch of this history.
@@ -236,8 +256,25 @@ impl MetaState {
     pub(crate) fn reprieve_recalled(&mut self, name: &str) {
         for store in self.stores.values_mut().filter(|store| store.dataset == name) {
             let leaving = store.without_kept(&store.held).union(&store.never_added());
-            let Erasures { reprieved, in_backups, .. } = &mut store.erasures;
-            (*reprieved, *in_backups) = (reprieved.union(&leaving), in_backups.union(&leaving));
+            store.reprieve(&leaving);
+        }
+    }
+
+    /// Follows the readmissions among a worker's memos that the log has lost. She stays withdrawn here, but a later
+    /// output of that history may have her old members.
+    pub(crate) fn reprieve_readmitted(&mut self, held: &[Memo]) {
+        for memo in self.memos.forgotten(held) {
+            let Fact::Consent { owner, dataset, label, files: None, .. } = memo.fact else {
+                continue;
+            };
+            let is_absent = |entry: &&Entry| {
+                entry.owner == owner && entry.withdrawals.current.contains_key(&label)
+            };
+            let Some(entry) = self.datasets.get(&dataset).filter(is_absent) else { continue };
+            for store in self.stores.values_mut().filter(|store| store.dataset == dataset) {
+                let hers = store.former_members_of(entry, &[label]);
+                store.reprieve(&hers.intersection(&store.held));
+            }
         }
     }
 

@@ -35,6 +35,16 @@ pub(super) struct Finds {
     pub forgotten: Members,
 }
 
+impl Batch {
+    /// The same blobs, from which these members are no longer read.
+    pub(super) fn without(&self, members: &Members) -> Arc<Batch> {
+        let members = self.members.difference(members);
+        let files = self.files().filter(|(member, _)| members.contains(*member));
+        let (files, blobs) = (files.map(|(_, key)| *key).collect(), self.blobs.clone());
+        Arc::new(Batch { members, files, blobs, bytes: self.bytes })
+    }
+}
+
 impl Store {
     /// The members that it keeps only for a newer backup.
     pub fn forgotten(&self) -> &Members {
@@ -117,14 +127,10 @@ impl Store {
         let key = |member| known.get(&member).copied().unwrap_or_else(|| self.find_again(member));
         let files = members.iter().map(key).collect();
         for old in std::mem::take(&mut self.batches) {
-            let left = old.members.difference(members);
-            if left.is_empty() {
-                runs.push(self.give_up(&old));
-                continue;
+            match old.without(members) {
+                left if left.members.is_empty() => runs.push(self.give_up(&old)),
+                left => self.batches.push(left),
             }
-            let files = old.files().filter(|(member, _)| left.contains(*member));
-            let (files, blobs) = (files.map(|(_, key)| *key).collect(), old.blobs.clone());
-            self.batches.push(Arc::new(Batch { members: left, files, blobs, bytes: old.bytes }));
         }
         let mut ids = Vec::from_iter(blobs.iter().map(|part| part.blob.0));
         ids.sort_unstable();

@@ -1,5 +1,6 @@
 //! The `sluice` command as its users see it, on real clusters of separate processes.
 
+mod absent_stores;
 mod adding_up;
 mod adoption;
 mod backup;

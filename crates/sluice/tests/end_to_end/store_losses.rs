@@ -10,7 +10,7 @@ use sluice::local_cluster::Signal;
 
 const HER: &str = "Wilhelmina";
 
-fn adopt(sandbox: &Sandbox, samples: &[&str]) {
+pub fn adopt(sandbox: &Sandbox, samples: &[&str]) {
     samples.iter().for_each(|name| write_sample(sandbox, name));
     sandbox.ok(&format!("data adopt cohort {}", sandbox.path("cohort").display()));
 }

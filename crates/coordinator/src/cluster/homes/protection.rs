@@ -89,6 +89,11 @@ impl Cluster {
         self.is_lost(blob) && self.meta.workers.iter().all(has_joined)
     }
 
+    /// Whether a worker on the roster does without a disk, with which a lost blob may come back.
+    pub fn lacks_disks(&self) -> bool {
+        self.workers.iter().any(|(id, worker)| worker.failed_disks > 0 && !self.is_off_roster(id))
+    }
+
     fn is_lost(&self, blob: BlobId) -> bool {
         self.is_only_on(blob, |worker| self.is_off_roster(worker))
     }

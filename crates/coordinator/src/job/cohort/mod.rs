@@ -9,6 +9,7 @@
 //! | [`choice`] | whether a user's job runs on a store |
 //! | [`night`] | the next step of such a job |
 //! | [`rewritten`] | whether the files that it does not read are still those that the store has |
+//! | [`staying`] | whether it can leave a store that has failed it |
 //! | [`upkeep`] | the next step that nobody waits for: filling, moving the head, merging and erasing |
 //! | [`merging`] | which batches are merged |
 //! | [`steps`] | what each step is begun with |
@@ -23,6 +24,7 @@ pub(super) mod choice;
 mod merging;
 mod night;
 mod rewritten;
+mod staying;
 mod steps;
 mod upkeep;
 
@@ -124,6 +126,7 @@ impl Cohorts {
 
     fn advance_night(&mut self, cluster: &mut Cluster, running: &mut Running, job: JobId) {
         let Some(night) = self.nights.get_mut(&job) else { return };
+        night.review_stay(cluster);
         while step_of(running, job).is_none() {
             match night.advance(cluster, running) {
                 Next::Wait => return,
@@ -166,7 +169,7 @@ impl Cohorts {
             (Phase::Concluded(Conclusion::Fail(reason)), night) => {
                 tracing::warn!(reason, "a step on the cohort store has failed");
                 match night {
-                    Some(night) => night.note_failure(),
+                    Some(night) => night.note_failure(cluster),
                     None => self.upkeep.note_failure(cluster, step),
                 }
             }

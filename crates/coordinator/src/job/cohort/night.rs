@@ -10,6 +10,7 @@
 //! done the ones before. The user sees one job, whose report adds the steps up.
 
 use super::rewritten::RewriteCheck;
+use super::staying::FileSearch;
 use super::steps::{self, Order};
 use super::{Running, append_to, choice};
 use crate::cluster::Cluster;
@@ -49,6 +50,11 @@ pub(super) struct Night {
     rewritten: RewriteCheck,
     /// Whether some file is only in the store, which it then uses however little else that has.
     has_archived_files: bool,
+    /// Its search for the files for whose sake it [stays](super::staying), and how often it has stayed.
+    stay: Option<Box<FileSearch>>,
+    stays: u32,
+    /// When it first waited for a disk that a worker does without.
+    missed_disks_at: Option<Time>,
     /// How many of its steps were in vain.
     setbacks: u32,
     /// What its steps have reported, and how many files they have read.
@@ -66,6 +72,10 @@ enum State {
     Ready,
     /// It waits for this append, which is another job's.
     Behind(JobId),
+    /// It needs a batch that only a failed disk can have.
+    AwaitingDisks,
+    /// It is to leave the store for this reason, unless some file is only there.
+    Searching(String, Box<FileSearch>),
     /// It is to do without the store for this reason, unless a file that has a stand-in has been rewritten.
     Leaving(String),
     /// Its end is proposed.
@@ -100,6 +110,9 @@ impl Night {
             awaits_holders: false,
             rewritten: RewriteCheck::default(),
             has_archived_files: false,
+            stay: None,
+            stays: 0,
+            missed_disks_at: None,
             setbacks: 0,
             so_far: JobReport::default(),
             read_files: 0,
@@ -113,8 +126,32 @@ impl Night {
         self.is_optional
     }
 
+    /// Whether it would rather do so than wait for the store.
+    fn would_leave(&self) -> bool {
+        self.is_optional && self.stay.is_none()
+    }
+
+    /// Ends its stay, if all of its files have been found.
+    pub fn review_stay(&mut self, cluster: &mut Cluster) {
+        self.stay.take_if(|search| {
+            search.must_stay(cluster, self.job, &self.spec, &self.stale) == Some(false)
+        });
+    }
+
     /// What to do, now that it has no step.
     pub fn advance(&mut self, cluster: &mut Cluster, running: &Running) -> Next {
+        if let State::Searching(why, search) = &mut self.state {
+            match search.must_stay(cluster, self.job, &self.spec, &self.stale) {
+                None => return Next::Wait,
+                Some(false) => self.state = State::Leaving(std::mem::take(why)),
+                Some(true) => {
+                    self.stay =
+                        Some(std::mem::replace(search, FileSearch::new(cluster.now()).into()));
+                    (self.state, self.has_archived_files) = (State::Ready, true);
+                    (self.stays, self.setbacks) = (self.stays + 1, 0);
+                }
+            }
+        }
         if let State::Leaving(why) = &self.state {
             match self.rewritten.advance(cluster, self.job, None) {
                 Ok(true) => return Next::DoWithout(why.clone()),
@@ -126,7 +163,11 @@ impl Night {
         match self.next_step(cluster, running) {
             Ok(next) => next,
             Err(refusal) if self.is_optional() => {
-                (self.state, self.rewritten) = (State::Leaving(refusal.reason), Default::default());
+                self.state = match self.may_gain_by_waiting(cluster) {
+                    true => State::Searching(refusal.reason, FileSearch::new(cluster.now()).into()),
+                    false => State::Leaving(refusal.reason),
+                };
+                (self.stay, self.rewritten) = Default::default();
                 self.advance(cluster, running)
             }
             Err(refusal) => {
@@ -134,6 +175,29 @@ impl Night {
                 Next::Wait
             }
         }
+    }
+
+    /// Whether it may have been refused its store only because it would not wait.
+    fn may_gain_by_waiting(&self, cluster: &Cluster) -> bool {
+        let Some(store) = cluster.meta().store_for(&self.spec) else { return false };
+        let is_held_up = self.setbacks >= MAX_TRIES
+            || matches!(self.state, State::Behind(_))
+            || !cluster.lost_members(store).is_empty();
+        is_held_up
+            && self.would_leave()
+            && self.stays < MAX_TRIES
+            && choice::dataset(cluster, &self.spec).is_ok()
+    }
+
+    /// It needs a batch that is lost. Says whether it waits, since a disk may only be mounted late.
+    fn await_disks(&mut self, cluster: &Cluster) -> bool {
+        let (now, timeout) = (cluster.now(), cluster.settings().input_timeout);
+        let waits =
+            cluster.lacks_disks() && now - *self.missed_disks_at.get_or_insert(now) < timeout;
+        if waits {
+            self.state = State::AwaitingDisks;
+        }
+        waits
     }
 
     fn next_step(&mut self, cluster: &mut Cluster, running: &Running) -> Result<Next, Refusal> {
@@ -147,14 +211,23 @@ impl Night {
         {
             self.stale = self.stale.union(&store.held().difference(&self.appended));
         }
+        let has_lost_some = |store: &Store| {
+            cluster.lost_members(store).intersects(&meta.coverage(store, Some(job)).members)
+        };
+        if self.awaits_holders
+            && !self.would_leave()
+            && meta.store_for(spec).is_some_and(has_lost_some)
+            && self.await_disks(cluster)
+        {
+            return Ok(Next::Wait);
+        }
         let absent = meta.store_for(spec).map(|store| self.absent(cluster, store));
-        let (absent, cover) = (absent.unwrap_or_default(), |stale: &Members| {
-            choice::coverage(cluster, Some(job), spec, stale)
-        });
-        let coverage = match cover(&self.stale.union(&absent)) {
+        let absent = absent.unwrap_or_default();
+        let coverage = match choice::coverage(cluster, Some(job), spec, &self.stale.union(&absent))
+        {
             Err(_) if !absent.is_empty() => {
                 self.awaits_holders = true;
-                cover(&self.stale)?
+                return self.next_step(cluster, running);
             }
             coverage => coverage?,
         };
@@ -162,7 +235,9 @@ impl Night {
             choice::lacks_most(cluster, spec, &coverage).zip(meta.store_for(spec))
             && !self.has_archived_files
         {
-            let stored = (store.id, &coverage.members.clone());
+            // Lost members count too, since they may come back.
+            let stored =
+                (store.id, &meta.coverage(store, Some(job)).members.difference(&self.stale));
             match self.rewritten.advance(cluster, job, Some(stored)) {
                 Ok(true) if self.rewritten.has_found_all() => return Ok(Next::DoWithout(why)),
                 Ok(true) => {
@@ -198,6 +273,9 @@ impl Night {
             if let Some(earlier) = steps::lost_baseline(cluster, store, &baseline) {
                 if meta.version_of(earlier).is_none() && store.head().is_some() {
                     cluster.propose(StoreChange::DropHead.of(id), None);
+                    return Ok(Next::Wait);
+                }
+                if self.await_disks(cluster) {
                     return Ok(Next::Wait);
                 }
                 return Err(Refusal::failed(format!(
@@ -246,7 +324,7 @@ impl Night {
                 return choice::dataset(cluster, &self.spec).map(|_| true);
             }
             State::Behind(other) if let Some(other) = running.get(&other) => {
-                return match self.is_optional() && report::waiting_for(other, cluster).is_some() {
+                return match self.would_leave() && report::waiting_for(other, cluster).is_some() {
                     true => Err(Refusal::conflict(
                         "another job that adds to the cohort store is held up",
                     )),
@@ -284,18 +362,20 @@ impl Night {
         }))
     }
 
-    /// The members that it would rather make again than wait for. An optional night does without the store.
+    /// The members that it would rather make again than wait for, unless it would leave the store.
     fn absent(&self, cluster: &Cluster, store: &Store) -> Members {
-        match self.is_optional || self.awaits_holders {
+        match self.would_leave() || self.awaits_holders {
             true => Members::default(),
             false => cluster.absent_members(store),
         }
     }
 
-    /// Whether its step waits for members that it could make again, or makes some that have come back.
+    /// Whether its step waits for members that it could make again, makes some that have come back, or is of a stay that has ended.
     pub fn has_better_step(&self, cluster: &Cluster, step: &Step) -> bool {
         let Some(store) = cluster.meta().stores.get(&step.store) else { return false };
+        let is_patient = matches!(step.sponsor, Sponsor::Night { is_optional: false, .. });
         match &step.work {
+            _ if is_patient && self.would_leave() => true,
             Work::Version(version) => {
                 self.absent(cluster, store).intersects(&version.order.members)
             }
@@ -307,12 +387,13 @@ impl Night {
     /// Its step has failed. Says whether it can still wait for holders of what that was to make again.
     pub fn fall_back_on_holders(&mut self, cluster: &Cluster) -> bool {
         let Some(store) = cluster.meta().store_for(&self.spec) else { return false };
-        let may_return = !self.remade.difference(&cluster.lost_members(store)).is_empty();
+        let may_return = !self.remade.difference(&cluster.lost_members(store)).is_empty()
+            || !self.remade.is_empty() && cluster.lacks_disks();
         may_return && !std::mem::replace(&mut self.awaits_holders, true)
     }
 
     fn order(&self, store: StoreId) -> Order<'_> {
-        let (job, is_optional, so_far) = (self.job, self.is_optional(), self.so_far.clone().into());
+        let (job, is_optional, so_far) = (self.job, self.would_leave(), self.so_far.clone().into());
         Order { store, spec: &self.spec, sponsor: Sponsor::Night { job, is_optional, so_far } }
     }
 
@@ -334,8 +415,10 @@ impl Night {
     }
 
     /// A step of an optional night has failed. If the fault is the input's, the ordinary job will say so.
-    pub fn note_failure(&mut self) {
-        self.setbacks = MAX_TRIES;
+    pub fn note_failure(&mut self, cluster: &Cluster) {
+        if self.would_leave() || !self.fall_back_on_holders(cluster) {
+            self.setbacks = MAX_TRIES;
+        }
     }
 
     pub fn commit(
@@ -444,6 +527,9 @@ impl Night {
         };
         let in_this_round = step.map(|step| step.view(cluster).input.file_count() as u32);
         let filling = match (&report.store, &self.state) {
+            (_, State::AwaitingDisks) => {
+                Some("waiting for a disk that a worker has lost, which may have a batch of the cohort store".into())
+            }
             (_, State::Behind(_)) => {
                 Some("waiting for another job to add its files to the cohort store".into())
             }

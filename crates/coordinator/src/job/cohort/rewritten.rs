@@ -31,6 +31,8 @@ pub(super) struct RewriteCheck {
     rewritten: Vec<(NodeId, String)>,
     /// The names of the files that have stand-ins, or holders that are down.
     with_unasked_copies: BTreeSet<String>,
+    /// Those of them that have a stand-in on a worker that is up.
+    with_stand_ins: BTreeSet<String>,
     /// The members that are carved or to be renewed, by their files' names, and those whose files are there.
     carved: BTreeMap<String, MemberId>,
     carved_with_files: Vec<MemberId>,
@@ -107,6 +109,11 @@ impl RewriteCheck {
         self.unfound.is_empty() && !self.met.is_empty()
     }
 
+    /// The same, where a stand-in will do.
+    pub fn can_read_all(&self) -> bool {
+        self.unfound.is_subset(&self.with_stand_ins) && !self.met.is_empty()
+    }
+
     /// The carved members whose files a holder still has. Each is told once.
     pub fn take_carved_with_files(&mut self) -> Members {
         self.carved_with_files.drain(..).collect()
@@ -157,6 +164,7 @@ impl RewriteCheck {
                 || cluster.stand_in_holders(file).iter().any(|holder| cluster.workers()[*holder].up)
             {
                 self.carved_with_files.extend(carved);
+                self.with_stand_ins.insert(file.name.clone());
             } else {
                 self.carved.extend(carved.map(|member| (file.name.clone(), member)));
             }

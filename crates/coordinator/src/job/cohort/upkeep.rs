@@ -4,7 +4,7 @@
 //!
 //! 1. The members of files that a withdrawal has marked are [carved](Store::to_carve).
 //! 2. Its head is moved on, if only that keeps a withdrawn member. A head that cannot be moved is dropped.
-//! 3. A batch is rewritten without the members that nothing needs.
+//! 3. A batch is rewritten without the members that nothing needs. If it is wholly lost, they are only struck from it.
 //! 4. It is *filled* with the files that an ordinary job has counted, and then gets its head.
 //! 5. Small batches are [merged](super::merging).
 //!
@@ -70,6 +70,7 @@ enum Chore {
     Carve(BTreeMap<MemberId, MemberKey>),
     MoveHead,
     Merge(Vec<BatchId>, Members),
+    Strike(Members),
 }
 
 impl Upkeep {
@@ -272,7 +273,7 @@ impl Upkeep {
         let lost = cluster.lost_members(store);
         batches.retain(|batch| !batch.members.intersects(&lost));
         batches.retain(|batch| tended.failures == 0 || batch.blobs.iter().all(is_there));
-        let chore = next_chore(store, &batches)?;
+        let chore = next_chore(store, &batches).or_else(|| to_strike(cluster, store, &lost))?;
         tended.due_since = Some(since);
         let small = store.batches().iter().filter(|batch| merging::is_small(batch.members.len()));
         let patience = if store.has_to_erase() { MAX_ERASURE_DELAY } else { MAX_UPKEEP_DELAY };
@@ -296,6 +297,7 @@ impl Upkeep {
                 let members = store.current().clone();
                 return Some(order.version(cluster, members, None));
             }
+            Chore::Strike(members) => StoreChange::Strike(members),
             Chore::Merge(replaced, members) if members.is_empty() => {
                 StoreChange::Merge { replaced, members, blobs: Vec::new() }
             }
@@ -406,6 +408,15 @@ fn next_chore(store: &Store, readable: &[&Batch]) -> Option<Chore> {
         }
     }
     Some(merge_of(store, &to_erase.map(|batch| vec![batch]).or_else(|| tier_to_merge(readable))?))
+}
+
+/// The unneeded members of the batches of which nothing is left to rewrite, and for which no other has been found.
+fn to_strike(cluster: &Cluster, store: &Store, lost: &Members) -> Option<Chore> {
+    let unneeded = Some(lost).filter(|lost| !lost.is_empty())?.intersection(&store.unneeded());
+    let is_gone =
+        |batch: &&Arc<Batch>| batch.blobs.iter().all(|part| cluster.is_surely_lost(part.blob));
+    let batch = store.batches_of(&unneeded).find(is_gone)?;
+    (!cluster.may_find_members(store)).then(|| Chore::Strike(batch.members.intersection(&unneeded)))
 }
 
 pub(in crate::job) fn is_merge_due(store: &Store) -> bool {

@@ -1,0 +1,144 @@
+//! A night waits for a cohort store that is briefly away, if nothing else has what it needs.
+
+use crate::backup::wipe_and_restore;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::store_homes::{add, files_with, night, store, until_at_rest};
+use crate::store_losses::adopt;
+use sluice::local_cluster::Signal;
+
+const HER: &str = "Wilhelmina";
+
+/// Each worker has two disks. The folder `here` has the VCF of all three files.
+fn with_an_archived_file() -> Sandbox {
+    let sandbox = Sandbox::with_cluster("--threads 1 --schedulers 1");
+    crate::disks::add_disks(&sandbox);
+    adopt(&sandbox, &["Ada", "Bea", "Cleo"]);
+    night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    sandbox.shell("rm cohort/Cleo.sam");
+    sandbox
+}
+
+fn stop_workers(sandbox: &Sandbox) {
+    sandbox.signal("worker", Signal::KILL);
+    until("the workers have left", || sandbox.workers_up() == 0);
+}
+
+#[track_caller]
+fn until_job_2_waits_for(sandbox: &Sandbox, what: &str) {
+    until("the night waits", || {
+        let status = sandbox.ok("status 2");
+        assert_ne!(status["state"], "failed", "{status}");
+        status.to_string().contains(what)
+    });
+}
+
+/// Runs job 2, for the first part of which all blobs are on disks that are not mounted.
+fn run_with_late_disks(sandbox: &Sandbox, options: &str) {
+    stop_workers(sandbox);
+    sandbox.shell(
+        "for n in 1 2 3; do
+             find cluster/worker-$n/blobs -type f -exec mv -t disk-$n/blobs {} +
+             mv disk-$n away-$n; touch disk-$n
+         done",
+    );
+    sandbox.restart();
+    until("the store misses its files", || store(sandbox).files == 0);
+    sandbox.ok(&format!("submit {VARIANTS} {options} data:cohort"));
+    until_job_2_waits_for(sandbox, "a disk");
+    stop_workers(sandbox);
+    sandbox.shell("for n in 1 2 3; do rm disk-$n; mv away-$n disk-$n; done");
+    sandbox.restart();
+    sandbox.shell("sluice wait 2 && sluice fetch 2 -o whole");
+}
+
+#[test]
+fn a_night_with_an_archived_file_outlasts_a_restart_of_the_workers() {
+    let sandbox = with_an_archived_file();
+    stop_workers(&sandbox);
+    sandbox.ok(&format!("submit {VARIANTS} data:cohort"));
+    until("the store has failed it", || {
+        !sandbox.shell("grep -rls 'cohort store has failed' cluster || true").is_empty()
+    });
+    sandbox.restart();
+    sandbox.shell("sluice wait 2 && sluice fetch 2 -o whole");
+    assert!(sandbox.vcf("whole") == sandbox.vcf("here"));
+}
+
+#[test]
+fn a_night_with_an_archived_file_waits_for_late_disks() {
+    let sandbox = with_an_archived_file();
+    // Their pileups would stand in for the file.
+    stop_workers(&sandbox);
+    sandbox.shell("rm -rf cluster/worker-?/kept disk-?/kept");
+    sandbox.restart();
+    run_with_late_disks(&sandbox, "");
+    assert!(sandbox.vcf("whole") == sandbox.vcf("here"));
+}
+
+#[test]
+fn changes_after_a_drop_wait_for_late_disks() {
+    let sandbox = with_an_archived_file();
+    sandbox.ok("data drop cohort Cleo.sam");
+    run_with_late_disks(&sandbox, "--deliver changes");
+    assert!(
+        sandbox
+            .shell("sluice fetch 2 --deliver changes -o last; cat last/changes.tsv")
+            .contains("Cleo")
+    );
+}
+
+#[test]
+fn a_night_after_a_lost_readmission_outlives_a_removal_under_the_older_backup() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    adopt(&sandbox, &["Ada", HER]);
+    night(&sandbox);
+    until_at_rest(&sandbox, 3);
+    let hers = files_with(&sandbox, "?/blobs", HER);
+    sandbox.ok(&format!("data withdraw cohort {HER}"));
+    sandbox.ok("admin backup older");
+    sandbox.ok(&format!("data readmit cohort {HER}"));
+    sandbox.shell(&format!("sluice data add cohort --adopt $PWD/cohort {HER}.sam"));
+    let second = night(&sandbox);
+    sandbox.ok("admin backup newer");
+    let remove_under_older = || {
+        wipe_and_restore(&sandbox, "older");
+        sandbox.ok("data rm job-1");
+        until_at_rest(&sandbox, 3);
+    };
+    remove_under_older();
+    until("her blobs have left", || hers.lines().all(|blob| !sandbox.path(blob).exists()));
+    wipe_and_restore(&sandbox, "newer");
+    until_at_rest(&sandbox, 3);
+    second.reads_back(&sandbox);
+    remove_under_older();
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    until("her batch is erased", || !files_with(&sandbox, "?", HER).contains("trash"));
+}
+
+#[test]
+fn an_erasure_does_not_wait_for_a_batch_that_a_lost_history_has_erased() {
+    let sandbox = Sandbox::with_cluster("--threads 1");
+    adopt(&sandbox, &["Ada", HER]);
+    night(&sandbox).remove(&sandbox);
+    add(&sandbox, "Bea");
+    night(&sandbox).remove(&sandbox);
+    sandbox.ok("admin backup backup");
+    sandbox.ok(&format!("data withdraw cohort {HER} --outputs"));
+    sandbox.ok("data drop cohort Ada.sam");
+    until("their batch is erased", || {
+        store(&sandbox).batches == 1 && files_with(&sandbox, "?", HER).is_empty()
+    });
+    until_at_rest(&sandbox, 3);
+    wipe_and_restore(&sandbox, "backup");
+    until("nothing is left to erase", || {
+        let store = store(&sandbox);
+        store.files + store.lacking_files == 2
+            && store.former_files + store.files_to_erase == 0
+            && store.erasure_waits_for.is_none()
+    });
+    sandbox.shell(&format!("rm cohort/{HER}.sam"));
+    sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none -o anew data:cohort"));
+    night(&sandbox).reads_back(&sandbox);
+    until_at_rest(&sandbox, 3);
+}
