@@ -2,7 +2,7 @@
 
 use crate::backup::wipe_and_restore;
 use crate::sandbox::{Sandbox, VARIANTS, until};
-use crate::store_homes::{add, files_with, night, store, until_at_rest};
+use crate::store_homes::{add, files_with, night, store, until_at_rest, write_sample};
 use crate::store_losses::adopt;
 use sluice::local_cluster::Signal;
 
@@ -141,4 +141,19 @@ fn an_erasure_does_not_wait_for_a_batch_that_a_lost_history_has_erased() {
     sandbox.ok(&format!("run {VARIANTS} --deliver changes --since none -o anew data:cohort"));
     night(&sandbox).reads_back(&sandbox);
     until_at_rest(&sandbox, 3);
+}
+
+#[test]
+fn a_night_does_not_advise_the_removal_of_an_output_that_is_removed() {
+    let sandbox = with_an_archived_file();
+    sandbox.ok("data rm job-1");
+    stop_workers(&sandbox);
+    write_sample(&sandbox, "Cleo");
+    sandbox.shell("find cluster/worker-?/blobs disk-?/blobs -type f -delete");
+    sandbox.restart();
+    until("the store misses its files", || store(&sandbox).files == 0);
+    sandbox.write("sheet", "file,sample\nAda.sam,Ann\nBea.sam,Bea\nCleo.sam,Cleo\n");
+    let run = format!("run {VARIANTS} --sample-sheet sheet --deliver changes -o last data:cohort");
+    sandbox.fails(&run, "--since none");
+    sandbox.ok(&format!("{run} --since none"));
 }

@@ -278,10 +278,17 @@ impl Night {
                 if self.await_disks(cluster) {
                     return Ok(Next::Wait);
                 }
+                let remedy = match meta.version_of(earlier) {
+                    Some(_) => format!(
+                        "remove it with `sluice data rm job-{earlier}`, and submit the job again"
+                    ),
+                    None => {
+                        "give --since none, and replace what you have by that job's output".into()
+                    }
+                };
                 return Err(Refusal::failed(format!(
                     "the output of job {earlier} is lost, and with it the list of its samples; bring \
-                     back a disk that has it, or else remove it with `sluice data rm job-{earlier}`, \
-                     and submit the job again"
+                     back a disk that has it, or else {remedy}"
                 )));
             }
             match self.rewritten.advance(cluster, job, Some((id, &members))) {
