@@ -9,3 +9,5 @@
 **Fix.** Only those of uploads are retired. Those of adopted files are marked, and the next fill or night makes again each whose file is there. To run every check on the store was rejected: it would no longer be independent of the store, and a job with a plan of its own cannot.
 
 **Test.** `a_file_that_is_archived_after_a_check_still_counts_and_the_others_are_taken_in_again`.
+
+A review of the fix found two faults. Each night waited 30 s for a former holder of an archived file, as it does for a carved member. And a night that could not add to the store failed. It now reads the files if all are there, and else uses the members.

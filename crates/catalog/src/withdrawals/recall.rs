@@ -83,6 +83,18 @@ impl MetaState {
             let file = present.get(&traced.name).filter(is_it);
             traced.contents.extend(file.into_iter().flat_map(|file| contents(file)));
         }
+        // A file of hers may have had another name. As it may also be another's copy, it is only marked.
+        let files = entry.dataset.files.iter();
+        let names = FxHashMap::from_iter(files.filter_map(|file| Some((file.hash?, &file.name))));
+        for (files, former) in recalled.values_mut() {
+            let unplaced = files.iter().filter(|traced| !present.contains_key(&traced.name));
+            let renamed = Vec::from_iter(unplaced.filter_map(|traced| {
+                let name = name_hash(names.get(traced.contents.first()?)?);
+                let is_known = former.contains(&(name, traced.contents[0]));
+                (!is_known).then(|| TracedFile { name, is_dropped: false, ..traced.clone() })
+            }));
+            files.splice(..0, renamed);
+        }
         let mut hers = FxHashMap::<_, bool>::default();
         for file in recalled.values().flat_map(|(files, _)| files) {
             for content in &file.contents {

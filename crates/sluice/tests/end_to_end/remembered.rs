@@ -289,7 +289,7 @@ fn a_worker_stores_a_withdrawal_as_soon_as_it_can() {
     until("it is stored", || !sandbox.shell(search).is_empty());
 }
 
-fn restored_schedulers(sandbox: &Sandbox) -> impl Sized {
+pub fn restored_schedulers(sandbox: &Sandbox) -> impl Sized + use<> {
     sandbox.shell("rm -r cluster/scheduler-?");
     [1, 2, 3].map(|id| {
         sandbox.start(&format!("scheduler --config cluster/scheduler-{id}.toml --restore before"))

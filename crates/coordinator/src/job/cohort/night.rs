@@ -302,7 +302,13 @@ impl Night {
             }
             // Only its file has the counters of a carved member.
             let stale = self.stale.union(&self.rewritten.take_carved_with_files());
-            if stale != self.stale && choice::coverage(cluster, Some(job), spec, &stale).is_ok() {
+            // A job that cannot renew a member reads the files instead, if they are all there.
+            let may_do_without = self.is_optional
+                && self.rewritten.has_found_all()
+                && stale.intersects(&cluster.meta().stores[&id].to_renew);
+            if stale != self.stale
+                && (may_do_without || choice::coverage(cluster, Some(job), spec, &stale).is_ok())
+            {
                 self.stale = stale;
                 return self.next_step(cluster, running);
             }

@@ -168,8 +168,11 @@ impl RewriteCheck {
             } else {
                 self.carved.extend(carved.map(|member| (file.name.clone(), member)));
             }
+            let is_awaited = stored
+                .zip(carved)
+                .is_some_and(|((store, _), member)| store.carved().contains(member));
             for (worker, listed) in file.adopted_copies() {
-                if let Some(holder) = carved.and_then(|_| cluster.workers().find(worker)) {
+                if let Some(holder) = cluster.workers().find(worker).filter(|_| is_awaited) {
                     self.awaited.entry(holder).or_insert(cluster.now() + MAX_PATIENCE);
                 }
                 let Some(worker) = new.get(worker) else { continue };
