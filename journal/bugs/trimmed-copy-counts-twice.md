@@ -11,3 +11,4 @@
 **Test.** `a_trimmed_copy_is_refused` and the five tests after it in `shared_reads.rs`, and `the_same_reads_are_refused_in_any_form_and_other_reads_are_not` for `kmers`.
 
 **Cost.** A file's sample has 24 more reads, and 7 more bytes for each. Each split hashes the names of the reads in its first stretch, and `kmers` hashes all names.
+On 100 MB of BAM, three alternating runs of a lightly optimized build took 0.68 to 0.70 s of CPU before and 0.64 to 0.69 s after, on a busy machine. CRAM and deep amplicons were not timed.

@@ -12,9 +12,8 @@ from io import BytesIO
 from pathlib import Path
 from random import Random
 
-from pyarrow import parquet
-
 import sluice
+from pyarrow import parquet
 
 SAMPLES = ["S001", "S002", "S003"]
 FLAGS = {"to_arrow": [], "sites": ["--no-samples"], "frequencies": ["--no-samples", "--frequencies"], "carriers": ["--carriers"]}
