@@ -1055,6 +1055,7 @@ impl MetaState {
         // Version 5 left the blobs to be set aside.
         if let Some(entry) = self.take_out(name, Fate::Expired).filter(|_| !self.replays(5)) {
             self.expired_blobs.note(&entry.dataset.files);
+            self.trace_expired_output(&entry);
         }
     }
 

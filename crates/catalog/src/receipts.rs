@@ -332,10 +332,13 @@ impl MetaState {
                     let name = &edit.added.name;
                     let before = self.entry(name).map(|entry| entry.withdrawals.clone());
                     self.edit_with_receipt(edit);
+                    let mut labels = Vec::new();
                     if let Some(consent) = &edit.consent {
-                        self.end_reprieves(name, &consent.withdrawn_labels());
+                        labels = consent.withdrawn_labels();
+                        self.end_reprieves(name, &labels);
+                        self.erase_expired_outputs(name, &labels);
                     }
-                    self.remember_consents(name, &before.unwrap_or_default());
+                    self.remember_consents(name, &before.unwrap_or_default(), &labels);
                 }
                 Change::Remove(name) => self.remove_with_attachments(name),
                 Change::Submit { spec, .. } if self.job_of(spec).is_none() => {

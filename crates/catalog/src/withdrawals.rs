@@ -4,6 +4,7 @@
 //! whenever it is added again. A file that it marked gets the same mark again. The keys by which outputs
 //! know those files are kept too, so that the outputs can be traced after the files are gone.
 
+mod expired;
 mod recall;
 
 use crate::bases::FileKeys;
@@ -43,6 +44,8 @@ pub(crate) struct Withdrawals {
     /// Whether one was [made again](recall) while the data set could not be edited.
     #[serde(with = "since::OptionalField::<7>")]
     has_unedited_files: bool,
+    #[serde(with = "since::OptionalField::<7>")]
+    expired: VecDeque<Arc<expired::ExpiredOutput>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,7 +172,11 @@ impl Withdrawals {
         let only_hers = self.former_files_of(label, has_sheet).filter(|(declared, file)| {
             let is_shared = files.iter().any(|hers| hers.name == file.name && !hers.is_dropped);
             let are_all_out = declared.iter().all(|label| self.current.contains_key(label));
-            !is_shared && (declared.len() == 1 || are_all_out)
+            // Two people's files may have swapped their names.
+            let has_her_header = self.former.iter().any(|(hers, last)| {
+                hers == declared && files.iter().any(|hers| hers.contents == last.contents)
+            });
+            !is_shared && (declared.len() == 1 && has_her_header || are_all_out)
         });
         let renamed = self.former.iter().filter(|(_, file)| {
             files.iter().any(|hers| hers.is_dropped && hers.contents == file.contents)
@@ -477,14 +484,23 @@ impl MetaState {
         }
     }
 
-    /// Has the workers remember how a data set's withdrawals differ from these.
-    pub(crate) fn remember_consents(&mut self, name: &str, before: &Arc<Withdrawals>) {
+    /// Has the workers remember how a data set's withdrawals differ from these. Version 6 made no memos, so its
+    /// withdrawals are news when they are `asked` for again.
+    pub(crate) fn remember_consents(
+        &mut self,
+        name: &str,
+        before: &Arc<Withdrawals>,
+        asked: &[u64],
+    ) {
         let has_news =
             |entry: &&Entry| !Arc::ptr_eq(&entry.withdrawals, before) && !self.replays(6);
         let Some(entry) = self.datasets.get(name).filter(has_news) else { return };
         let (before, after) = (&before.current, &entry.withdrawals.current);
         let labels = BTreeSet::from_iter(before.keys().chain(after.keys())).into_iter();
-        let changed = labels.filter(|label| before.get(label) != after.get(label));
+        let changed = labels.filter(|label| {
+            before.get(label) != after.get(label)
+                || after.get(label).is_some_and(|hers| !hers.traces_absent && asked.contains(label))
+        });
         let id = entry.id();
         let is_trusted = |job: &crate::JobRecord| job.spoken_for().any(|other| *other == id);
         let has_sheet = LazyCell::new(|| self.latest_sheet(&id, is_trusted).is_some());
@@ -577,4 +593,11 @@ fn a_file_that_version_6_dropped_in_her_absence_is_let_in_once_she_is_readmitted
     assert_eq!(edit("add early", &[]), None);
     edit("readmit Ann", &[]);
     assert_eq!(edit("add again", &[]), Some(vec![name_hash("Bob")]));
+
+    // A repeat of such a withdrawal changes nothing, but the workers have yet to hear of it.
+    let same = Arc::new(Withdrawals::clone(&meta.datasets["cohort"].withdrawals));
+    for (asked, memos) in [(&[][..], 0), (&[name_hash("Bob")], 1)] {
+        meta.remember_consents("cohort", &same, asked);
+        assert_eq!(meta.memos.latest.len(), memos);
+    }
 }

@@ -69,3 +69,4 @@ mod unread_input;
 mod unread_losses;
 mod verdicts;
 mod whose_files;
+mod withdrawn_histories;

@@ -431,3 +431,22 @@ fn a_swapped_file_that_is_replaced_does_not_give_her_reads_to_another() {
     sandbox.ok("data add cohort cohort/mixed.sam --remove new.sam");
     assert_eq!(columns(&sandbox, &sandbox.ok(&run)), "S3");
 }
+
+#[test]
+fn a_restore_keeps_anothers_file_whose_name_her_newer_one_has_taken() {
+    let sandbox = Sandbox::with_cluster("--threads 1 --workers 2");
+    [("a", "Ann"), ("b", "Bob")]
+        .iter()
+        .for_each(|(stem, name)| write_file(&sandbox, stem, &[name]));
+    sandbox.ok("data put cohort cohort/a.sam cohort/b.sam");
+    sandbox.ok("admin backup before");
+    [("a", "Bob"), ("b", "Ann")]
+        .iter()
+        .for_each(|(stem, name)| write_file(&sandbox, stem, &[name]));
+    sandbox.ok("data add cohort --replace cohort/a.sam cohort/b.sam");
+    sandbox.write("sheet", "sample,file\nBob,a.sam\nAnn,b.sam\n");
+    sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet data:cohort"));
+    assert_eq!(dropped(&sandbox, "Ann"), json!(["b.sam"]));
+    crate::backup::wipe_and_restore(&sandbox, "before");
+    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "Bob");
+}

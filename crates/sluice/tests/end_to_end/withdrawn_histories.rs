@@ -1,0 +1,151 @@
+//! After a random history, nothing of a withdrawn person is left in any worker's folder. `SEEDS` says how many to try.
+
+use crate::backup::wipe_and_restore;
+use crate::kept::write_reads;
+use crate::samples::columns;
+use crate::sandbox::{Sandbox, VARIANTS, until};
+use crate::store_homes::files_with;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+
+struct History {
+    sandbox: Sandbox,
+    rng: StdRng,
+    /// The people in each file of the data set, besides one who always stays.
+    files: BTreeMap<String, Vec<String>>,
+    withdrawn: BTreeSet<String>,
+    last_place: u32,
+}
+
+impl History {
+    fn new(seed: u64) -> History {
+        let sandbox = crate::stand_ins::cluster(&["x"; 3]);
+        sandbox.ok("data adopt reads reads a.sam");
+        let (rng, (files, withdrawn, last_place)) =
+            (StdRng::seed_from_u64(seed), Default::default());
+        History { sandbox, rng, files, withdrawn, last_place }
+    }
+
+    /// Each read has its person's name in a tag, so a search for that finds her reads too.
+    fn put(&mut self, file: String, people: Vec<String>) {
+        let groups = people.iter().zip(0..).map(|(name, id)| format!("@RG\tID:{id}\tSM:{name}\n"));
+        let tags = people.iter().zip(0..).map(|(name, id)| format!("\tRG:Z:{id}\tCO:Z:{name}"));
+        let tags = Vec::from_iter(tags);
+        self.last_place += 10;
+        let reads = (self.last_place..).zip(&tags).map(|(place, tags)| (place, "G", &tags[..]));
+        write_reads(&self.sandbox, &file, &String::from_iter(groups), &Vec::from_iter(reads));
+        self.sandbox.shell(&match self.rng.random() {
+            true => format!("sluice data add reads --replace {file}"),
+            false => format!(
+                "cp {file} root-1/reads && cp {file} root-2/reads && \
+                 sluice data add reads --replace --adopt reads {file}"
+            ),
+        });
+        self.files.insert(file, people);
+    }
+
+    fn present(&self) -> BTreeSet<String> {
+        self.files
+            .values()
+            .flatten()
+            .filter(|name| !self.withdrawn.contains(*name))
+            .cloned()
+            .collect()
+    }
+
+    /// An upload that she shares stays whole.
+    fn traces_of(&self, name: &str) -> String {
+        let content = |path: &str| std::fs::read(self.sandbox.path(path)).ok();
+        let whole = Vec::from_iter(self.files.keys().map(|file| content(file)));
+        let found = files_with(&self.sandbox, "?", name);
+        Vec::from_iter(found.lines().filter(|path| !whole.contains(&content(path)))).join(" ")
+    }
+
+    fn night(&self, options: &str) {
+        let night = self.sandbox.ok(&format!("run {VARIANTS} {options} data:reads"));
+        let expected = Vec::from_iter(self.present().into_iter().chain(["a".into()]));
+        assert_eq!(columns(&self.sandbox, &night), expected.join(" "));
+    }
+
+    fn withdraw(&mut self, name: String) {
+        self.sandbox.ok(&format!("data withdraw reads {name} --outputs"));
+        self.withdrawn.insert(name);
+        self.files.retain(|_, people| people.iter().any(|name| !self.withdrawn.contains(name)));
+    }
+
+    fn step(&mut self, number: u32) {
+        let file = self.files.keys().choose(&mut self.rng).cloned();
+        let person = self.present().into_iter().choose(&mut self.rng);
+        let choice = (self.rng.random_range(0..14), file.zip(person));
+        println!("step {number}: {choice:?}");
+        match choice {
+            (0..3, _) | (_, None) => {
+                let people =
+                    (0..self.rng.random_range(1..=3)).map(|nth| format!("Person{number}x{nth}"));
+                self.put(format!("f{number}.sam"), people.collect())
+            }
+            (3..6, _) => self.night("--deliver changes --since none"),
+            (6, _) => self.night("--min-mapq 5"),
+            (7, _) => _ = self.sandbox.ok(&format!("run {VARIANTS} --pooled data:reads")),
+            (8, Some((file, _))) => self.put(file.clone(), self.files[&file].clone()),
+            (9, Some((file, _))) => {
+                self.sandbox.shell(&format!("rm -f root-1/reads/{file}"));
+                self.night("--reuse none")
+            }
+            (10, _) => {
+                self.sandbox.ok("admin keep-outputs 1s");
+                until("all expire", || self.sandbox.ok("data ls")["datasets"][1].is_null());
+                self.sandbox.ok("admin keep-outputs 1h");
+            }
+            (11, Some((_, person))) => {
+                let backup = format!("backup{number}");
+                self.sandbox.ok(&format!("admin backup {backup}"));
+                self.withdraw(person.clone());
+                wipe_and_restore(&self.sandbox, &backup);
+                self.withdraw(person)
+            }
+            (_, Some((_, person))) => self.withdraw(person),
+        }
+    }
+}
+
+#[test]
+fn nothing_of_a_withdrawn_person_is_left_on_any_worker() {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    for seed in (number("FIRST_SEED", 0)..).take(number("SEEDS", 2) as usize) {
+        let mut history = History::new(seed);
+        (0..20).for_each(|number| history.step(number));
+        history.present().into_iter().step_by(2).for_each(|name| history.withdraw(name));
+        for name in &history.withdrawn {
+            let mut last = String::new();
+            until(&format!("{name} is erased with seed {seed}"), || {
+                let found = history.traces_of(name);
+                if found != last {
+                    println!("{name} is in {found}");
+                }
+                last = found;
+                last.is_empty()
+            });
+        }
+        history.night("");
+    }
+}
+
+#[test]
+fn a_withdrawal_erases_the_expired_outputs_that_have_her_and_no_others() {
+    let mut history = History::new(0);
+    history.put("pair.sam".into(), vec!["Wanda".into(), "Clementine".into()]);
+    for options in ["", "--samples Wanda", "--samples Clementine"] {
+        history.sandbox.ok(&format!("run {VARIANTS} --reuse none {options} data:reads"));
+    }
+    let in_trash =
+        |history: &History, name| files_with(&history.sandbox, "?/trash", name).lines().count();
+    history.sandbox.ok("admin keep-outputs 1s");
+    until("all expire", || history.sandbox.ok("data ls")["datasets"][1].is_null());
+    until("they are in the trash", || in_trash(&history, "Wanda") > 0);
+    history.withdraw("Wanda".into());
+    until("she is erased", || history.traces_of("Wanda").is_empty());
+    until("the other's output is left", || in_trash(&history, "Clementine") > 0);
+}
