@@ -9,6 +9,7 @@ use sluice_catalog::{Change, Entry, output_name};
 use sluice_protocol::{Consent, DataFile, Descendants, Edit, Refusal};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Gives the keys by which ordinary outputs know files of this data set.
 pub(super) fn file_keys(entry: &Entry) -> impl Fn(&[&DataFile]) -> FileKeys {
@@ -22,14 +23,18 @@ impl Leader {
         entry: &Entry,
         labels: &BTreeSet<String>,
         caller: &Caller,
-    ) -> Descendants {
+    ) -> Result<Descendants, Refusal> {
         let (meta, survey) = (self.cluster.meta(), &mut Default::default());
         let mut all = meta.descendants(entry, labels, caller, file_keys(entry));
-        for job in all.jobs.iter_mut().filter(|job| job.is_readable && self.cluster.is_settled()) {
+        for job in all.jobs.iter_mut().filter(|job| job.is_readable) {
             let output = meta.datasets.get(&output_name(job.job));
             job.is_lost = output.is_some_and(|output| self.summary(output, survey).copies == 0);
         }
-        all
+        if all.jobs.iter().any(|job| job.is_lost) && !self.cluster.is_settled() {
+            let why = "the workers that have some outputs may be about to join";
+            return Err(Refusal::unavailable(why, Duration::from_millis(250)));
+        }
+        Ok(all)
     }
 
     /// The edit, unless the same request has made it already.

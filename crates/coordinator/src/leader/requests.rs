@@ -228,7 +228,7 @@ impl Leader {
             }
             Request::Descendants { name, labels } => {
                 let entry = meta.editable(&name)?;
-                Reply::Descendants(self.descendants(entry, &labels, caller))
+                Reply::Descendants(self.descendants(entry, &labels, caller)?)
             }
             Request::Undeclared { name, file } => {
                 let search =

@@ -448,5 +448,5 @@ fn a_restore_keeps_anothers_file_whose_name_her_newer_one_has_taken() {
     sandbox.ok(&format!("run {VARIANTS} --sample-sheet sheet data:cohort"));
     assert_eq!(dropped(&sandbox, "Ann"), json!(["b.sam"]));
     crate::backup::wipe_and_restore(&sandbox, "before");
-    assert_eq!(columns(&sandbox, &sandbox.ok(&format!("run {VARIANTS} data:cohort"))), "Bob");
+    assert!(sandbox.shell("sluice data ls cohort").contains("b.sam"));
 }

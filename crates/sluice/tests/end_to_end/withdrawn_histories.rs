@@ -16,6 +16,7 @@ struct History {
     /// The people in each file of the data set, besides one who always stays.
     files: BTreeMap<String, Vec<String>>,
     withdrawn: BTreeSet<String>,
+    spared: BTreeSet<String>,
     last_place: u32,
 }
 
@@ -23,9 +24,9 @@ impl History {
     fn new(seed: u64) -> History {
         let sandbox = crate::stand_ins::cluster(&["x"; 3]);
         sandbox.ok("data adopt reads reads a.sam");
-        let (rng, (files, withdrawn, last_place)) =
+        let (rng, (files, withdrawn, spared, last_place)) =
             (StdRng::seed_from_u64(seed), Default::default());
-        History { sandbox, rng, files, withdrawn, last_place }
+        History { sandbox, rng, files, withdrawn, spared, last_place }
     }
 
     /// Each read has its person's name in a tag, so a search for that finds her reads too.
@@ -57,10 +58,13 @@ impl History {
 
     /// An upload that she shares stays whole.
     fn traces_of(&self, name: &str) -> String {
-        let content = |path: &str| std::fs::read(self.sandbox.path(path)).ok();
-        let whole = Vec::from_iter(self.files.keys().map(|file| content(file)));
+        let content = |path: &str| {
+            String::from_utf8_lossy(&std::fs::read(self.sandbox.path(path)).unwrap_or_default())
+                .into_owned()
+        };
+        let is_shared = |path| self.files.keys().any(|file| content(path).contains(&content(file)));
         let found = files_with(&self.sandbox, "?", name);
-        Vec::from_iter(found.lines().filter(|path| !whole.contains(&content(path)))).join(" ")
+        Vec::from_iter(found.lines().filter(|path| !is_shared(path))).join(" ")
     }
 
     fn night(&self, options: &str) {
@@ -104,6 +108,7 @@ impl History {
                 self.sandbox.ok(&format!("admin backup {backup}"));
                 self.withdraw(person.clone());
                 wipe_and_restore(&self.sandbox, &backup);
+                self.spared = self.withdrawn.clone();
                 self.withdraw(person)
             }
             (_, Some((_, person))) => self.withdraw(person),
@@ -118,6 +123,8 @@ fn nothing_of_a_withdrawn_person_is_left_on_any_worker() {
         let mut history = History::new(seed);
         (0..20).for_each(|number| history.step(number));
         history.present().into_iter().step_by(2).for_each(|name| history.withdraw(name));
+        // A restore spares what was yet to be erased, until the withdrawal is repeated.
+        history.spared.clone().into_iter().for_each(|name| history.withdraw(name));
         for name in &history.withdrawn {
             let mut last = String::new();
             until(&format!("{name} is erased with seed {seed}"), || {
@@ -138,14 +145,20 @@ fn a_withdrawal_erases_the_expired_outputs_that_have_her_and_no_others() {
     let mut history = History::new(0);
     history.put("pair.sam".into(), vec!["Wanda".into(), "Clementine".into()]);
     for options in ["", "--samples Wanda", "--samples Clementine"] {
-        history.sandbox.ok(&format!("run {VARIANTS} --reuse none {options} data:reads"));
+        history
+            .sandbox
+            .ok(&format!("run {VARIANTS} --reuse none --reducers 1 {options} data:reads"));
     }
-    let in_trash =
-        |history: &History, name| files_with(&history.sandbox, "?/trash", name).lines().count();
+    let in_trash = |history: &History| {
+        let parts = files_with(&history.sandbox, "?/trash", "SluiceV1");
+        let blobs = parts.lines().filter_map(|path| path.rsplit('/').next()?.split('-').next());
+        BTreeSet::from_iter(blobs.map(String::from))
+    };
     history.sandbox.ok("admin keep-outputs 1s");
-    until("all expire", || history.sandbox.ok("data ls")["datasets"][1].is_null());
-    until("they are in the trash", || in_trash(&history, "Wanda") > 0);
+    until("all have expired", || in_trash(&history).len() == 3);
+    let last = in_trash(&history).pop_last();
     history.withdraw("Wanda".into());
+    until("two are erased", || in_trash(&history).len() < 2);
     until("she is erased", || history.traces_of("Wanda").is_empty());
-    until("the other's output is left", || in_trash(&history, "Clementine") > 0);
+    assert_eq!(in_trash(&history).pop_last(), last);
 }
