@@ -126,11 +126,22 @@ fn nothing_of_a_withdrawn_person_is_left_on_any_worker() {
         // A restore spares what was yet to be erased, until the withdrawal is repeated.
         history.spared.clone().into_iter().for_each(|name| history.withdraw(name));
         for name in &history.withdrawn {
-            let mut last = String::new();
+            let (mut last, began) = (String::new(), std::time::Instant::now());
             until(&format!("{name} is erased with seed {seed}"), || {
                 let found = history.traces_of(name);
                 if found != last {
                     println!("{name} is in {found}");
+                }
+                // What a lost history has made is set aside. A purge must not hide what the trash has.
+                let is_aside = || {
+                    history.sandbox.nodes().workers.iter().any(|worker| worker.set_aside_blobs > 0)
+                };
+                if !found.is_empty()
+                    && !found.contains("trash")
+                    && began.elapsed().as_secs() > 15
+                    && is_aside()
+                {
+                    history.sandbox.ok("admin purge");
                 }
                 last = found;
                 last.is_empty()
