@@ -304,6 +304,17 @@ def a_data_sets_name_stands_for_its_owners_newest_whole_output_that_the_caller_m
                 yield f"{asked} does not warn that the data set has changed"
 
 
+def may_have_a_file_of(case: Case, night: Night, withdrawal: Withdrawal) -> bool:
+    """The others' lanes of a shared file count only before her first withdrawal, since they are then stored with hers."""
+    chosen = set(withdrawal.samples)
+    first = min(one.end for one in case.record.all(Withdrawal) if chosen & set(one.samples))
+    holdings = [held for held in case.all_holdings if held.cohort == withdrawal.cohort]
+    files = [lanes for held in holdings for lanes in held.files.values() if chosen & lanes.keys()]
+    hers = {pair for lanes in files for pair in lanes.items() if pair[0] in chosen or night.start < first}
+    counted = {pair for held in case.possible[night.job] for lanes in held.files.values() for pair in lanes.items()}
+    return bool(hers & counted)
+
+
 @promise
 def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: Case) -> Iterator[str]:
     gone: set[int] = set()
@@ -319,12 +330,8 @@ def a_withdrawal_drops_her_own_files_and_names_every_output_that_has_her(case: C
                 has_her = all(samples_of(held.files, {}).keys() & chosen for held in case.possible[job])
                 if has_her and (job not in named or named[job]["removed"] != one.removes_them):
                     yield f"{title} says of job {job}, which has her: {named.get(job)}"
-                chosen = set(one.samples)
-                files = [lanes for held in case.all_holdings for lanes in held.files.values() if chosen & lanes.keys()]
-                hers = {pair for lanes in files for pair in lanes.items()}
-                counted = {pair for held in case.possible[job] for lanes in held.files.values() for pair in lanes.items()}
-                if named.get(job, {}).get("removed") and not hers & counted:
-                    yield f"{title} removed job {job}, which has no file of hers"
+            if named.get(job, {}).get("removed") and not may_have_a_file_of(case, night, one):
+                yield f"{title} removed job {job}, which has no file of hers"
         gone |= {job for job in named if named[job]["removed"]}
 
 

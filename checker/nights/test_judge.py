@@ -229,6 +229,17 @@ FORGERIES = {
         [withdrawal([{"job": 1, "removed": False}], removes_them=True)],
         [withdrawal([{"job": 1, "removed": False}], files="123")],
         [Withdrawal("cohort", ["al"], 62, 63, [{"job": 3, "removed": True}], True, ["2", "3"])],
+        # Another cohort's output goes, or one that has only her relative's lane.
+        *(
+            [
+                Holding("o", 0, 1, {"9": {"di": "x", "ed": "y"}}),
+                Holding("o", 70, 71, {"9": {"ed": "y"}}),
+                Withdrawal("o", ["di"], 70, 71, [], False, ["9"]),
+                night(8, 72, cohort="o", tells_changes=False),
+                Withdrawal("o", ["di"], 80, 81, [{"job": job, "removed": True}], True, ["9"]),
+            ]
+            for job in (3, 8)
+        ),
     ],
     judge.a_restore_brings_back_all_that_its_backup_knew: [
         [replace(RESTORE, jobs=[1, 2])],

@@ -9,3 +9,5 @@
 **Fix.** Every unlink of a blob or a kept run goes through one function. One that fails is repeated each second in which the disk works, unless the file has been replaced or stored again. A restart lists the disk anyway.
 
 **Test.** `an_unlink_that_fails_is_repeated_unless_the_blob_is_stored_again` in the store. It calls the new function, so it was not run on the old code. The tester's script failed before the fix.
+
+A review of the fix found that the store showed nothing to erase while such unlinks were owed. A disk that refuses their repeat now counts as failed.

@@ -11,3 +11,5 @@
 **Test.** `a_rolled_back_night_that_was_never_delivered_outlasts_its_cancellation` in the catalog. It was an expected failure, and now recalls whatever memos the lost history has made.
 
 **Cost.** One small message to each worker for each night.
+
+A review of the fix found the loss again if the file was dropped before the point of the rollback, since the run was withdrawn by then. A recalled memo now takes that back, as a restore does.

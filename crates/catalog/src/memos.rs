@@ -11,7 +11,7 @@
 //! owner's older withdrawals were summed up, all of her shares go. Workers are believed, as they are
 //! about all else. They can only take rights away.
 
-use super::{Change, MetaState, Place, Store};
+use super::{Change, MetaState, Place};
 use serde::{Deserialize, Serialize};
 use sluice_protocol::{
     Credential, Fact, Input, JobId, Memo, Revocation, RevokedHolder, Right, Role, Sharing,
@@ -265,10 +265,10 @@ impl MetaState {
                     self.places.entry(worker).and_modify(|place| place.rack = None);
                 }
                 Fact::Delivery { job, .. } => {
-                    self.stores.values_mut().for_each(|store| store.spare_for_lost_history());
+                    self.follow_lost_history();
                     self.note_begun(job)
                 }
-                Fact::Version => self.stores.values_mut().for_each(Store::spare_for_lost_history),
+                Fact::Version => self.follow_lost_history(),
                 Fact::Consent { .. } if self.memos.doubt.is_some() => {
                     self.memos.waiting.push(memo.clone())
                 }

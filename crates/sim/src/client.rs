@@ -118,6 +118,9 @@ impl World {
         if let Request::Fetch(blobs) = &mut request {
             blobs.retain(|blob| client.wanted.contains(blob));
         }
+        if let Request::Remove(name) = &request {
+            self.checker.asked_removals.insert(name.clone());
+        }
         if let Request::Export(export) = &mut request {
             self.trim_export(node, export);
         }

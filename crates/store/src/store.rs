@@ -116,7 +116,8 @@ impl Store {
 
     /// How many of the folders that were given have failed.
     pub fn failed_disks(&self) -> usize {
-        self.0.unopened + self.volumes().len() - self.working().count()
+        let working = self.working().filter(|volume| !volume.0.refuses_unlinks.load(Relaxed));
+        self.0.unopened + self.volumes().len() - working.count()
     }
 
     fn working(&self) -> impl Iterator<Item = &Volume> {

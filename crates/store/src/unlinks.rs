@@ -8,6 +8,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A file that could not be unlinked, and what tells it from a later one of its name, if the disk said that.
 pub(crate) struct OwedUnlink(PathBuf, Option<(u64, i64, i64)>);
@@ -32,8 +33,9 @@ impl Volume {
         }
     }
 
-    /// Tries again those that have failed, unless another file has the name or the blob is stored again.
-    pub fn repeat_unlinks(&self) {
+    /// Tries again those that have failed, unless another file has the name or the blob is stored again. A disk that still
+    /// refuses some counts as failed, so that an erasure is not shown as done. Returns whether that has changed.
+    pub fn repeat_unlinks(&self) -> bool {
         let mut owed = std::mem::take(&mut *lock(&self.0.owed_unlinks));
         owed.retain(|OwedUnlink(path, then)| {
             let publishing = lock(&self.0.publishing);
@@ -43,7 +45,9 @@ impl Volume {
                 || then.zip(identity(path)).is_some_and(|(then, now)| then != now);
             !is_wanted && remove(path).is_err()
         });
+        let refuses = !owed.is_empty();
         lock(&self.0.owed_unlinks).extend(owed);
+        self.0.refuses_unlinks.swap(refuses, Relaxed) != refuses
     }
 }
 
@@ -59,7 +63,7 @@ fn an_unlink_that_fails_is_repeated_unless_the_blob_is_stored_again() {
         fs::rename(folder, &aside).unwrap();
         std::os::unix::fs::symlink(folder, folder).unwrap();
         volume.delete(vec![(id, None)])();
-        volume.repeat_unlinks();
+        assert!(volume.repeat_unlinks() && volume.0.refuses_unlinks.load(Relaxed));
         fs::remove_file(folder).and_then(|()| fs::rename(&aside, folder)).unwrap();
         lock(&volume.0.index).extend(is_stored_again.then_some(id));
         volume.repeat_unlinks();

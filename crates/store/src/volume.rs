@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     pub folder: Folder,
     pub trash: Trash,
     pub owed_unlinks: Mutex<Vec<OwedUnlink>>,
+    pub refuses_unlinks: AtomicBool,
     pub health: Mutex<Health>,
     /// Whether it has failed, and is in use only because there is no other.
     pub is_last_resort: AtomicBool,
@@ -82,6 +83,7 @@ impl Volume {
             folder,
             trash: Trash::default(),
             owed_unlinks: Mutex::default(),
+            refuses_unlinks: AtomicBool::new(false),
             health: Mutex::new(Health::Sound),
             is_last_resort: AtomicBool::new(false),
             last_measure: Mutex::default(),

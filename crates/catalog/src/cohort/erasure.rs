@@ -305,16 +305,25 @@ impl MetaState {
     /// the history that is lost, with members and batches that this one is about to let go of.
     pub(crate) fn restore_stores(&mut self) {
         self.spare_unfinished_work();
+        for store in self.stores.values_mut().filter(|store| store.is_attached) {
+            if let Some(entry) = self.datasets.get(&store.dataset) {
+                store.follow_withdrawals(entry);
+                store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
+            }
+        }
+        self.follow_lost_history();
+    }
+
+    /// Has the stores spare what the outputs of a history may need that is lost for certain.
+    pub(crate) fn follow_lost_history(&mut self) {
         for id in Vec::from_iter(self.stores.keys().copied()) {
             let reader = self.first_reader(&self.stores[&id].dataset);
             let Some(store) = self.stores.get_mut(&id) else { continue };
+            store.spare_for_lost_history();
             let Some(entry) = self.datasets.get(&store.dataset).filter(|_| store.is_attached)
             else {
                 continue;
             };
-            store.follow_withdrawals(entry);
-            store.spare_for_lost_history();
-            store.next_member = store.next_member.saturating_add(MEMBERS_SKIPPED);
             let mut withdrawals = entry.withdrawals.current.values();
             if reader.is_some_and(|job| withdrawals.all(|withdrawal| withdrawal.last_job < job)) {
                 store.traces.reprieve();

@@ -440,6 +440,7 @@ fn a_batch_that_a_lost_history_may_have_committed_does_not_go_with_a_dropped_fil
     };
     assert!(is_unlinked(&without_it(begun.clone())));
     assert!(!is_unlinked(&without_it(restored(begun.clone()))));
+    assert!(!is_unlinked(&rolled_back(without_it(begun.clone()))));
 
     let mut meta = without_it(rolled_back(begun.clone()));
     meta.apply(&end(JobId(2), Ending::Cancelled));

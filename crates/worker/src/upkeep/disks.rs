@@ -97,8 +97,8 @@ fn step(worker: &Arc<Worker>, volume: &Volume, may_return: bool) -> bool {
         // A folder that was merely emptied is no reason to end the session.
         outcome = volume.mend().and_then(|()| volume.probe());
     }
-    if outcome.is_ok() {
-        volume.repeat_unlinks();
+    if outcome.is_ok() && volume.repeat_unlinks() {
+        worker.disks_changed.notify_one();
     }
     if outcome.is_ok() && volume.health() == Health::Sound {
         if worker.store.set_health(volume, Health::Sound) {
