@@ -5,15 +5,17 @@
 //! name. So a search never changes what a data set holds, however late it ends.
 
 use crate::file_index::name_key;
-use crate::{Entry, MetaState};
+use crate::{Entry, MetaState, StandIns};
 use serde::{Deserialize, Serialize};
-use sluice_protocol::{DataFile, FoundFile, Location};
+use sluice_protocol::{ContentHash, DataFile, FoundFile, Location};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Beyond so many searches of one data set, or so many files in them, the oldest are given up.
+/// Beyond so many searches of one data set, or so many files in them, the oldest are given up, and their files keep their stand-ins.
 const MAX_SEARCHES: usize = 256;
 const MAX_FILES: usize = 50_000;
+/// Searches of the same places are joined up to this size.
+const MAX_JOINED_FILES: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopySearch {
@@ -41,6 +43,10 @@ impl CopySearch {
         let by_operator = files.iter().all(|file| file.by_operator);
         CopySearch { number, folder, by_operator, workers, names, vacancies: 0 }
     }
+
+    fn places(&self) -> impl PartialEq {
+        (&self.folder, self.by_operator, &self.workers, self.vacancies)
+    }
 }
 
 /// What a [`Change::Search`](crate::Change::Search) does.
@@ -67,9 +73,22 @@ impl SearchStep {
 impl Entry {
     /// The files of a search of which this worker may have a further copy.
     pub fn sought_on(&self, search: &CopySearch, worker: &str) -> impl Iterator<Item = &DataFile> {
+        self.files_of(search).filter(move |file| may_gain_copy(file, search, worker))
+    }
+
+    fn files_of(&self, search: &CopySearch) -> impl Iterator<Item = &DataFile> {
         let places = search.names.iter().flat_map(|name| self.places().of_name_key(*name));
-        let files = places.map(|place| &self.dataset.files[place]);
-        files.filter(move |file| may_gain_copy(file, search, worker))
+        places.map(|place| &self.dataset.files[place])
+    }
+
+    /// What to record of these files, so that those with one copy keep the stand-ins that they have.
+    fn second_copies<'a>(
+        &self,
+        files: impl Iterator<Item = &'a DataFile>,
+        stand_ins: &StandIns,
+    ) -> Vec<(ContentHash, (u64, usize))> {
+        let single = files.filter(|file| self.wanted_copies(file) == 1);
+        single.filter_map(|file| stand_ins.of(file)).map(|own| (own.hash, (own.bytes, 2))).collect()
     }
 
     fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
@@ -113,18 +132,34 @@ fn may_gain_copy(file: &DataFile, search: &CopySearch, worker: &str) -> bool {
 
 impl MetaState {
     pub(super) fn take_search_step(&mut self, dataset: &str, step: &SearchStep) {
+        let is_old = self.replays(6);
         let Some(entry) = self.datasets.get_mut(dataset) else { return };
         match step {
             SearchStep::Begin { owner, .. } if *owner != entry.owner => {}
             SearchStep::Begin { search, .. } => {
+                let mut search = search.clone();
+                // It keeps the new number, so that no answer which is under way can end it.
+                let joins = |last: &mut Arc<CopySearch>| {
+                    !is_old
+                        && last.places() == search.places()
+                        && last.names.len() + search.names.len() <= MAX_JOINED_FILES
+                };
+                if let Some(last) = entry.searches.pop_if(joins) {
+                    search.names.extend(&last.names);
+                }
                 let mut files = search.names.len();
                 let staying =
                     entry.searches.iter().rev().take(MAX_SEARCHES - 1).take_while(|older| {
                         files += older.names.len();
                         files <= MAX_FILES
                     });
-                entry.searches.drain(..entry.searches.len() - staying.count());
-                entry.searches.push(search.clone().into());
+                let given_up =
+                    Vec::from_iter(entry.searches.drain(..entry.searches.len() - staying.count()));
+                let sought =
+                    given_up.iter().filter(|_| !is_old).flat_map(|search| entry.files_of(search));
+                let wanted = entry.second_copies(sought, &self.stand_ins);
+                entry.history.depleted.extend(wanted);
+                entry.searches.push(search.into());
             }
             SearchStep::Answered { search, worker, found }
             | SearchStep::AnsweredInPart { search, worker, found } => {
@@ -167,9 +202,33 @@ impl MetaState {
             let sought = searches.flat_map(|search| entry.sought_on(search, worker));
             let lazy = entry
                 .files_by_holders_or_content(std::iter::empty(), contents().filter(|_| is_unheard));
-            let single = sought.chain(lazy).filter(|file| entry.wanted_copies(file) == 1);
-            let kept = Vec::from_iter(single.filter_map(|file| self.stand_ins.of(file)));
-            entry.history.depleted.extend(kept.iter().map(|own| (own.hash, (own.bytes, 2))));
+            let wanted = entry.second_copies(sought.chain(lazy), &self.stand_ins);
+            entry.history.depleted.extend(wanted);
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn many_small_adoptions_during_one_outage_are_all_sought() {
+    let (mut meta, owner) = (MetaState::default(), || String::from("ada"));
+    let file = DataFile::new("a".into(), 1, None, Location::Adopted(Vec::new()));
+    let dataset = sluice_protocol::Dataset {
+        name: "reads".into(),
+        files: vec![],
+        copies: Default::default(),
+    };
+    meta.apply(&crate::Change::Add {
+        dataset: dataset.into(),
+        owner: owner(),
+        token: "once".into(),
+        absences: Default::default(),
+    });
+    for number in 0..2 * MAX_SEARCHES as u64 {
+        let search = CopySearch::new(number, "/reads".into(), ["w".into()].into(), &[&file]);
+        meta.workers.register("w");
+        meta.take_search_step("reads", &SearchStep::Begin { owner: owner(), search });
+    }
+    let sought = meta.datasets["reads"].searches.iter().map(|search| search.names.len());
+    assert_eq!(sought.sum::<usize>(), 2 * MAX_SEARCHES);
 }

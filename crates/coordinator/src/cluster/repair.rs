@@ -74,7 +74,7 @@ impl Cluster {
             self.repair.recorded = self.now;
             let moved = std::mem::take(&mut self.replicas.moved).into_iter();
             let holders =
-                moved.map(|blob| (blob, self.replicas.holder_names(blob, &self.workers))).collect();
+                moved.map(|blob| (blob, self.replicas.names_to_log(blob, &self.workers))).collect();
             self.propose(Change::Holders(holders), None);
         }
     }

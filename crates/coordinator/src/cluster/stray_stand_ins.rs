@@ -12,7 +12,7 @@ use super::Cluster;
 use super::examinations::Examined;
 use super::stand_ins::{MAX_ADDED, may_have_adopted_files};
 use rustc_hash::{FxHashMap, FxHashSet};
-use sluice_catalog::{Change, Entry, StandIn};
+use sluice_catalog::{Change, Entry, Origin, StandIn};
 use sluice_protocol::{BasePart, BlobId, ContentHash, DataFile, Finding, Question, Time};
 use sluice_slots::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,6 +108,15 @@ impl Cluster {
                 && let Some(strays) = by_content.remove(&StandIn::id_of(hash))
             {
                 self.judge_strays_of(file, hash, &strays, &mut verdicts);
+            }
+        }
+        // To upload a file in place of the adopted one is no removal, and a backup may still rely on its stand-ins.
+        let uploads = self.meta.datasets.values().filter(|entry| {
+            matches!(entry.origin, Origin::Client { .. }) && entry.totals().blocks > 0
+        });
+        if !by_content.is_empty() {
+            for file in uploads.flat_map(|entry| &entry.dataset.files).inspect(|_| seen += 1) {
+                file.hash.inspect(|hash| _ = by_content.remove(&StandIn::id_of(*hash)));
             }
         }
         verdicts.steps += seen / HASHES_PER_STEP;

@@ -542,3 +542,24 @@ fn third_copies_give_their_room_up_to_one_in_a_second_rack() {
         assert!(holders.iter().any(|worker| *worker >= WORKERS / 2), "{blob} stays in one rack");
     }
 }
+
+#[test]
+fn no_leader_calls_a_worker_drained_that_has_returned_without_a_last_copy() {
+    let mut world = cluster(0);
+    let uploader = world.add_client("ada", put("reads"));
+    assert_eq!(world.refusal(uploader), None);
+    world.wait_a_minute();
+    let blob = *world.checker.promised["reads"].first().unwrap();
+    let holders = world.workers_that(|worker| worker.disk.blobs.contains(&blob));
+    for &holder in &holders {
+        world.kill(holder);
+        world.worker(holder).disk.blobs.remove(&blob);
+        world.start(holder);
+    }
+    world.begin_drain(holders[0]);
+    for _ in 0..2 {
+        world.wait_a_minute();
+        assert!(!world.is_any_drained());
+        world.depose(LeaderFault::Killed, ms(0));
+    }
+}

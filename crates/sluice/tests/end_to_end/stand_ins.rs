@@ -459,3 +459,16 @@ fn a_worker_that_lacks_one_of_its_disks_is_asked_again_for_the_files_on_that() {
         until("so is the other", || has_copy("second/notes"));
     }
 }
+
+#[test]
+fn an_upload_in_its_files_place_leaves_a_stand_in_in_the_trash_until_it_is_removed() {
+    let sandbox = cluster(&["x"; 3]);
+    sandbox.shell("sluice data adopt reads reads && rm root-1/reads/a.sam");
+    until("it has a stand-in", || copies_and_stand_ins(&sandbox) == [2, 1]);
+    sandbox.ok("data add reads reads/a.sam");
+    let is_in_trash = || !sandbox.shell("grep -rls ^@RG cluster/worker-?/trash || true").is_empty();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    until("it is in the trash", is_in_trash);
+    sandbox.ok("data rm reads");
+    until("nothing is left of it", || holders(&sandbox).is_empty());
+}
