@@ -11,3 +11,6 @@
 **Test.** `a_lazy_adoption_beside_an_absent_disk_makes_a_stand_in_and_then_finds_the_copy` and `a_worker_that_lacks_one_of_its_disks_is_asked_again_for_the_files_on_that`.
 
 **Cost.** Two new steps in the log. A worker whose folder stays empty is asked every few minutes.
+
+**A review of the fix** found two harms on a worker whose folder is rightly empty. Every single file got a stand-in, and a file that was later met half copied differed for good.
+Now an empty folder alone gives a lazy adoption no stand-ins, and a later answer's copy of another length is left out. `missed_copies.rs` tests both.

@@ -6,7 +6,7 @@
 
 **Cause.** An adoption waited for every worker that was up, for as long as its session lasted.
 
-**Fix.** A worker that makes no progress for 30 s is treated like one that lacks its disk, if others have all the named files. Its copies are sought later.
+**Fix.** A worker that makes no progress for 30 s is treated like one that lacks its disk, if others have all the named files. What it was to hash goes to them, and its copies are sought later.
 Otherwise the adoption must wait, and the client is told which worker it is.
 
 **Test.** `an_adoption_by_name_goes_on_without_a_worker_whose_disk_hangs` in `coordinator`.

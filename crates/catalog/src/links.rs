@@ -5,44 +5,58 @@
 
 use crate::{Entry, MetaState};
 use sluice_protocol::{DataFile, PlainFile};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
-/// Such a link is looked for in so many of the folders, beginning with the earliest.
+/// Such a link is looked for in so many folders at most. To search only some could find just a file that was replaced.
 const MAX_FOLDERS: usize = 16;
 
 pub struct Links {
-    earliest: Vec<PathBuf>,
     folders: BTreeSet<PathBuf>,
+    /// The same, by their last components.
+    by_name: BTreeMap<Option<OsString>, BTreeSet<PathBuf>>,
 }
 
 impl Links {
     pub fn new(meta: &MetaState, entry: &Entry) -> Links {
         let lazy = entry.adoption.iter().map(|adoption| adoption.folder.as_str());
-        let mut links = Links { earliest: Vec::new(), folders: BTreeSet::new() };
-        for folder in lazy.chain(meta.audit.adopted_folders(&entry.dataset.name)) {
+        Links::in_folders(lazy.chain(meta.audit.adopted_folders(&entry.dataset.name)))
+    }
+
+    fn in_folders<'a>(folders: impl Iterator<Item = &'a str>) -> Links {
+        let mut links = Links { folders: BTreeSet::new(), by_name: BTreeMap::new() };
+        for folder in folders {
             let steps = Path::new(folder).components().filter(|step| *step != Component::CurDir);
             let folder = PathBuf::from_iter(steps);
-            if links.folders.insert(folder.clone()) && links.earliest.len() < MAX_FOLDERS {
-                links.earliest.push(folder);
-            }
+            links
+                .by_name
+                .entry(folder.file_name().map(OsString::from))
+                .or_default()
+                .insert(folder.clone());
+            links.folders.insert(folder);
         }
         links
     }
 
     /// The paths of which one has led to a copy. There are none if it was found under its own.
     pub fn to(&self, file: &DataFile, (worker, copy): &(String, PlainFile)) -> Vec<String> {
+        let own = copy.path.strip_suffix(&file.name).map(Path::new);
         if let Some(link) = file.link_to(worker) {
-            vec![link]
-        } else if copy.path.strip_suffix(&file.name).is_some_and(|folder| self.has(folder.as_ref()))
-        {
-            Vec::new()
-        } else {
-            self.earliest
-                .iter()
-                .map(|folder| folder.join(&file.name).to_string_lossy().into())
-                .collect()
+            return vec![link];
+        } else if own.is_some_and(|folder| self.has(folder)) {
+            return Vec::new();
         }
+        let namesakes =
+            own.and_then(|folder| self.by_name.get(&folder.file_name().map(OsString::from)));
+        let few = [&self.folders]
+            .into_iter()
+            .chain(namesakes)
+            .find(|folders| folders.len() <= MAX_FOLDERS);
+        few.into_iter()
+            .flatten()
+            .map(|folder| folder.join(&file.name).to_string_lossy().into())
+            .collect()
     }
 
     /// A relative folder may lie below any root.
@@ -55,15 +69,18 @@ impl Links {
 #[cfg(test)]
 #[test]
 fn only_a_copy_outside_all_adopted_folders_has_an_unrecorded_link() {
-    let earliest = vec![PathBuf::from("/data/reads/"), "late".into()];
-    let links = Links { folders: earliest.iter().cloned().collect(), earliest };
-    let to = |path: &str| {
+    let nights = Vec::from_iter((0..20).map(|night| format!("/scratch/{night}")));
+    let many = Links::in_folders(nights.iter().map(String::as_str));
+    let few = Links::in_folders(["/data/reads/", "late"].into_iter());
+    let to = |links: &Links, path: &str| {
         let copy = ("w".into(), PlainFile { path: path.into(), ..PlainFile::default() });
         links.to(
             &DataFile::new("x/a".into(), 1, None, sluice_protocol::Location::Adopted(vec![])),
             &copy,
         )
     };
-    assert!(to("/data/reads/x/a").is_empty() && to("/root/late/x/a").is_empty());
-    assert_eq!(to("/store/x/a"), ["/data/reads/x/a", "late/x/a"]);
+    assert!(to(&few, "/data/reads/x/a").is_empty() && to(&few, "/root/late/x/a").is_empty());
+    assert_eq!(to(&few, "/store/x/a"), ["/data/reads/x/a", "late/x/a"]);
+    assert_eq!(to(&many, "/mnt/19/x/a"), ["/scratch/19/x/a"]);
+    assert!(to(&many, "/store/x/a").is_empty());
 }

@@ -28,6 +28,14 @@ fn an_adoption_by_name_goes_on_without_a_worker_whose_disk_hangs() {
     adopt_without_the_first_hasher(AdoptOptions { only, ..AdoptOptions::default() }, true);
 }
 
+#[test]
+fn an_adoption_goes_on_without_a_hasher_whose_disk_hangs() {
+    adopt_without_the_first_hasher(
+        AdoptOptions { roll_call: RollCall::AnyOne, ..AdoptOptions::default() },
+        true,
+    );
+}
+
 fn adopt_without_the_first_hasher(options: AdoptOptions, stays_up: bool) {
     let (mut leader, hash) = (rig::leader(Default::default()), ContentHash::of(b"words"));
     let mut events = VecDeque::from(WORKERS.map(|session| {

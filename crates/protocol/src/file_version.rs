@@ -14,6 +14,9 @@ pub const HEAD_BYTES: u64 = 64 << 10;
 /// A larger file has reads. A smaller one may be all header.
 pub const MAX_HEADER_BYTES: u64 = 16 << 20;
 
+/// A worker's weakest doubt of a listing ends so. Such a folder may well be rightly empty.
+pub const MERELY_EMPTY: &str = "holds no file, as if its disk were not mounted";
+
 /// What stands for a file's content, and so the key of all that is made from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileVersion {

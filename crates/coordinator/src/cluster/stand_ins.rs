@@ -33,6 +33,8 @@ pub(super) const MAX_ADDED: usize = 4096;
 pub(super) struct StandInUpkeep {
     pub strays: super::stray_stand_ins::Strays,
     is_active: bool,
+    /// The workers that have last told a lazy adoption of a disk that is known to be away or failing.
+    lacking_disks: BTreeSet<String>,
     next_review: Time,
     /// Since when each file has been short, by its identity.
     short_since: FxHashMap<ContentHash, Time>,
@@ -186,6 +188,15 @@ impl Cluster {
         !self.meta.workers.iter().all(is_up)
     }
 
+    pub fn note_lack_of_disk(&mut self, worker: NodeId, is_certain: bool) {
+        let (name, upkeep) = (&self.workers[worker].name, &mut self.stand_ins);
+        if !is_certain {
+            upkeep.lacking_disks.remove(name);
+        } else if upkeep.lacking_disks.insert(name.clone()) {
+            upkeep.wake();
+        }
+    }
+
     /// Whether a worker on the roster has yet to say if it has copies of a data set's files.
     fn seeks_copies(&self, entry: &Entry) -> bool {
         let mut awaited = entry.searches.iter().flat_map(|search| &search.workers);
@@ -193,11 +204,9 @@ impl Cluster {
         let may_grow = size.is_some_and(|size| self.meta.workers.len() < size as usize);
         awaited.any(|name| self.meta.workers.contains(name))
             || may_grow && entry.searches.iter().any(|search| search.vacancies > 0)
-            || entry
-                .adoption
-                .iter()
-                .flat_map(|adoption| &adoption.in_part)
-                .any(|name| self.meta.workers.contains(name))
+            || entry.adoption.iter().flat_map(|adoption| &adoption.in_part).any(|name| {
+                self.stand_ins.lacking_disks.contains(name) && self.meta.workers.contains(name)
+            })
     }
 
     /// The stand-ins of which anything is known, be they in use or not.

@@ -165,10 +165,13 @@ impl Adoption {
             }
             self.moved.insert(worker, now);
             let name = cluster.workers()[worker].name.clone();
-            if !only.is_empty()
+            let has_other = |copies: &Vec<(NodeId, _)>| copies.iter().any(|(id, _)| *id != worker);
+            if !self.needs_roll_call()
+                && !self.found.is_empty()
                 && only.iter().all(|file| self.found.contains_key(file))
-                && !self.hashing.as_ref().is_some_and(|hashing| hashing.has_ordered(worker))
+                && self.found.values().all(has_other)
             {
+                self.found.values_mut().for_each(|copies| copies.retain(|(id, _)| *id != worker));
                 self.awaited.remove(&worker);
                 self.unmounted.insert(name, "its disk does not answer".into());
             } else {

@@ -119,6 +119,8 @@ impl LazyAdoptions {
         if search.unmounted.remove(&id)
             && let Ok(mut files) = listing
         {
+            let is_certain =
+                search.doubts.get(&worker).is_some_and(|why| !why.ends_with(MERELY_EMPTY));
             let known = entry.files_named(files.iter().map(|file| &file.name)).into_values();
             let known = BTreeSet::from_iter(
                 known.filter(|file| was_listed_by(file, &worker)).map(|file| file.name.clone()),
@@ -135,6 +137,7 @@ impl LazyAdoptions {
             search
                 .ask_again_at
                 .get_or_insert(cluster.now() + (away / 4).clamp(LIST_AGAIN_AFTER, LOOK_EVERY));
+            cluster.note_lack_of_disk(id, is_certain);
             return self.advance(cluster);
         }
         match listing {

@@ -1,6 +1,6 @@
 //! A file that is adopted while one of its holders is away does not stay at one copy.
 
-use crate::first_night::{cluster_without, lay, summary};
+use crate::first_night::{COUNT, cluster_without, lay, summary};
 use crate::sandbox::{Sandbox, until};
 use sluice::local_cluster::Signal;
 
@@ -72,4 +72,19 @@ fn a_stand_in_outlasts_the_forgetting_of_its_dead_holder_and_a_trusting_adoption
     assert_eq!(summary(&sandbox)["stand_ins"], 1);
     sandbox.fails("data add reads --replace --trust-copies --adopt reads b", "no stand-in");
     sandbox.ok("data add reads --replace --trust-copies --adopt reads a");
+}
+
+#[test]
+fn a_folder_that_is_rightly_empty_causes_no_stand_ins_and_a_half_copied_file_in_it_stops_no_job() {
+    let sandbox = cluster_without(&[]);
+    sandbox.shell("rm root-1/reads/*");
+    lay(&sandbox, &[2, 3], "a", "a");
+    lay(&sandbox, &[2], "b", "whole");
+    sandbox.ok("data adopt reads reads a b --lazy");
+    sandbox.ok(COUNT);
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert_eq!(summary(&sandbox)["stand_ins"], 0);
+    lay(&sandbox, &[1], "b", "who");
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    sandbox.ok(COUNT);
 }
