@@ -13,4 +13,4 @@
 **Cost.** Two new steps in the log. A worker whose folder stays empty is asked every few minutes.
 
 **A review of the fix** found two harms on a worker whose folder is rightly empty. Every single file got a stand-in, and a file that was later met half copied differed for good.
-Now an empty folder alone gives a lazy adoption no stand-ins, and a later answer's copy of another length is left out. `missed_copies.rs` tests both.
+Now an empty folder alone gives a lazy adoption no stand-ins, and a later answer's shorter copy is left out. `missed_copies.rs` tests both.

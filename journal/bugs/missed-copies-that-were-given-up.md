@@ -8,7 +8,7 @@
 |---|---|---|
 | Its other holder had never joined. | A search knew only the roster's names. | It counts the vacancies, and asks so many newcomers. A lazy adoption stays open for them. |
 | It was adopted with `--shared` while one worker was up. | Only named files were sought. | These are too, on a few workers, since each hashes them. |
-| Another file had equal content. | The copy might have been that file's. | It is left out only if it has that file's inode. |
+| Another file had equal content. | The copy might have been that file's. | It is left out only if it has that file's inode, or if over 64 files are equal. |
 | Its dead holder was forgotten before it had answered. | The stand-in was wanted only while a worker was missing. | Forgetting records that the file should have two copies. |
 | Over 256 commands added files during one outage. | The oldest searches were given up. | Searches of the same places are joined. The files of one that is given up keep their stand-ins. |
 | It was adopted again with `--trust-copies`. | It lost its hash, and so its stand-in. | That is refused while it is short of copies. |

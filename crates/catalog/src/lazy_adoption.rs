@@ -168,7 +168,7 @@ impl Entry {
         for (worker, files) in listings.iter().filter(|it| !adoption.has_heard_all_of(it.0)) {
             files.iter().for_each(|it| found.entry(&it.name).or_default().push((worker, it)));
         }
-        // By now somebody may be copying a file there, so what differs in length is only left out.
+        // By now somebody may be copying a file there, so a shorter one is only left out.
         let asked_again = adoption.in_part.clone();
         adoption.in_part.retain(|worker| !are_whole || !listings.contains_key(worker));
         for worker in listings.keys() {
@@ -179,7 +179,7 @@ impl Entry {
         let add_copies = |file: &mut DataFile, mut copies: Vec<(&String, &FoundFile)>| {
             copies.retain(|(worker, copy)| {
                 !was_listed_by(file, worker)
-                    && (copy.bytes == file.bytes || !asked_again.contains(*worker))
+                    && (copy.bytes >= file.bytes || !asked_again.contains(*worker))
             });
             for (worker, copy) in copies {
                 file.ids.extend(copy.id.clone().map(|id| (worker.clone(), id)));

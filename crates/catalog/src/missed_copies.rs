@@ -14,6 +14,8 @@ use std::sync::Arc;
 /// Beyond so many searches of one data set, or so many files in them, the oldest are given up, and their files keep their stand-ins.
 const MAX_SEARCHES: usize = 256;
 const MAX_FILES: usize = 50_000;
+/// A copy is compared with each file of equal content, so it is left out if there are more.
+const MAX_EQUAL_FILES: usize = 64;
 /// Searches of the same places are joined up to this size.
 const MAX_JOINED_FILES: usize = 1000;
 
@@ -76,7 +78,7 @@ impl Entry {
         self.files_of(search).filter(move |file| may_gain_copy(file, search, worker))
     }
 
-    fn files_of(&self, search: &CopySearch) -> impl Iterator<Item = &DataFile> {
+    pub fn files_of(&self, search: &CopySearch) -> impl Iterator<Item = &DataFile> {
         let places = search.names.iter().flat_map(|name| self.places().of_name_key(*name));
         places.map(|place| &self.dataset.files[place])
     }
@@ -92,8 +94,11 @@ impl Entry {
     }
 
     fn add_copy(&mut self, search: &CopySearch, worker: &str, copy: &FoundFile) {
-        let equal = self.places().of_content(copy.bytes, copy.hash);
+        let equal = self.places().of_content(copy.bytes, copy.hash).take(MAX_EQUAL_FILES + 1);
         let equal = Vec::from_iter(equal.map(|place| (place, &self.dataset.files[place])));
+        if equal.len() > MAX_EQUAL_FILES {
+            return;
+        }
         // The copies of two equal files might be one file on that worker's machine.
         let is_taken = |file: &DataFile| {
             file.name != copy.name

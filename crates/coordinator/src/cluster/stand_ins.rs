@@ -315,6 +315,12 @@ impl Cluster {
             // A worker that was down or lacked its disk at the adoption may have the second copy of any file.
             let may_have_more = is_any_missing || self.seeks_copies(entry);
             let least = if may_have_more && is_laid_out_in_pairs(entry) { 2 } else { 1 };
+            // A search says nothing of the files that it does not name.
+            let is_of_all = is_any_missing || entry.adoption.is_some() || least == 1;
+            let searches = entry.searches.iter().filter(|_| !is_of_all);
+            let sought = searches.flat_map(|search| entry.files_of(search));
+            let sought = FxHashSet::from_iter(sought.map(|file| &file.name));
+            survey.steps += sought.len() as u32;
             let suspects = entry.totals().holders().map(|(holders, _)| holders).filter(|holders| {
                 let workers = holders.iter().filter_map(|name| self.workers.find(name));
                 let sound = workers.filter(|id| self.doubts_no_copy_of(*id));
@@ -325,6 +331,7 @@ impl Cluster {
             let files = entry.files_by_holders_or_content(suspects, contents());
             for file in files.chain(entry.retired_files()) {
                 if file.adopted_copies().next().is_some() {
+                    let least = if is_of_all || sought.contains(&file.name) { least } else { 1 };
                     self.survey_file(file, entry.wanted_copies(file).max(least), &mut survey);
                     if let Some(hash) = file.hash
                         && !self.meta.stand_ins.with_hash(hash).is_empty()

@@ -165,7 +165,9 @@ impl Adoption {
             }
             self.moved.insert(worker, now);
             let name = cluster.workers()[worker].name.clone();
-            let has_other = |copies: &Vec<(NodeId, _)>| copies.iter().any(|(id, _)| *id != worker);
+            let has_other = |copies: &Vec<(NodeId, _)>| {
+                copies.iter().any(|(id, _)| *id != worker && !self.awaited.contains_key(id))
+            };
             if !self.needs_roll_call()
                 && !self.found.is_empty()
                 && only.iter().all(|file| self.found.contains_key(file))
@@ -306,7 +308,12 @@ impl Adoption {
         let mut vacancies = roll_call::never_joined(cluster, &self.options.roll_call);
         if self.options.roll_call == RollCall::AnyOne {
             // Any of them can read the files, and each that is asked would hash them all.
-            absent.sort_by_key(|name| cluster.meta().draining.contains(name));
+            let (meta, workers) = (cluster.meta(), cluster.workers());
+            let racks = BTreeSet::from_iter(self.answered.iter().map(|id| &workers[*id].rack));
+            let is_near = |name: &String| {
+                meta.places.get(name).is_none_or(|place| racks.contains(&place.rack))
+            };
+            absent.sort_by_key(|name| (meta.draining.contains(name), is_near(name)));
             absent.truncate(FEW_WORKERS);
             vacancies = vacancies.min(FEW_WORKERS - absent.len());
         }
