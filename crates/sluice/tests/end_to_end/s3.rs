@@ -1564,3 +1564,25 @@ fn wait_does_not_take_the_lack_of_a_key_for_an_outage() {
     sandbox.set("AWS_ENDPOINT_URL", "http://127.0.0.1:1");
     sandbox.fails("wait 1 -o s3://lab/out", "check the AWS settings");
 }
+
+#[test]
+fn a_first_delivery_is_completed_on_a_store_that_does_not_heed_conditions() {
+    let mut sandbox = Sandbox::new();
+    let server = Server::start_with(&mut sandbox, &[]);
+    sandbox.shell("echo word >text");
+    let (port, run) = (server.ports[6], "run wordcount text -o s3://lab/out");
+    for is_faulty in [true, false] {
+        gateway(&mut sandbox, &server, move |request, _| {
+            match is_faulty && request.starts_with("POST /lab/out/_SUCCESS?uploadId") {
+                true => bare_answer("403 Forbidden"),
+                false => ask(port, &request.replace("match:", "nothing:")),
+            }
+        });
+        if is_faulty {
+            sandbox.fails(run, "_SUCCESS");
+            assert!(keys(&sandbox, "out").contains(&"out/part-00000.tsv".into()));
+        }
+    }
+    sandbox.ok(run);
+    assert_eq!(keys(&sandbox, "out"), ["out/_SUCCESS", "out/part-00000.tsv"]);
+}

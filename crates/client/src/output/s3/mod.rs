@@ -328,11 +328,13 @@ impl S3Output {
                 self.uploads.get(name).map(|own| voucher(name, etag_of_chunks(own.etags.values())));
             foreseen.is_some_and(|foreseen| old.vouchers.contains(&foreseen))
         };
-        if !self.overwrite && !self.is_retry && !old.files.keys().all(is_repeated) {
+        let only_completes = !self.overwrite && old.files.keys().all(is_repeated);
+        if !self.overwrite && !self.is_retry && !only_completes {
             return Err(self.occupied());
         }
         let is_tried = !old.files.is_empty();
-        if is_tried {
+        // To complete a first delivery risks no more than that delivery did.
+        if is_tried && !only_completes {
             self.check_store()?;
         }
         self.check_turn(claim)?;
