@@ -372,6 +372,18 @@ sleep 20 & trap 'kill $!' EXIT; sleep 1; echo end"#;
 }
 
 #[test]
+fn a_search_may_find_nothing_at_the_end_of_what_is_tested() {
+    let lines = r#"grep x f | while read -r n; do echo "$n"; done || test $? = 1; echo end
+cat f | grep x | sort | while read -r n; do echo "$n"; done >g || true; echo end
+g() { grep x f | cut -f1; }; g || true; echo end
+echo a; { grep x f | cut -f1; } || test $? = 1"#;
+    check(lines, &[IN_SH[0], IN_BASH[1]], is_same);
+    check(lines, &[("set -o pipefail", IN_BASH[1].1)], is_same);
+    check(&lines.replace("grep x", "grep x absent"), &IN_BASH[..1], has_failed);
+    check("g() { grep x f | cut -f1; }; g; echo end", &IN_BASH[..1], has_failed);
+}
+
+#[test]
 fn a_check_or_a_tested_list_may_fail() {
     let lines = r#"gzip -t f && echo packed; sort -C f && echo sorted; echo end
 gzip -qt <f 2>/dev/null && echo packed; echo end

@@ -167,6 +167,22 @@ __sluice_judge_command() {
     [[ ${__sluice_where//p/} != +(a) ]] || __sluice_fail "$1" "$__command"
 }
 
+# Whether the status $1 of the command $2 is a search's "no", in a pipeline that ends a tested function, block or loop.
+__sluice_is_tested_no() {
+    local __depth __search=$2 __after __end=$'(done|fi|esac|[})])( [0-9]?[<>][^;\n]*)? \\|\\| '
+    __sluice_find "$__sluice_last"
+    # DEBUG does not run for a loop in a pipeline, so the last command that it has seen feeds that loop.
+    [[ $__sluice_where != *p* ]] || __search=${__sluice_recent[(__at + 1) & 31]-}
+    [[ "$1 $__search" == '1 '?([efz])grep' '* && $__sluice_where == *[lp]* ]] || return 1
+    __after=${__sluice_texts[/$__sluice_file]#*"$__sluice_last"}
+    ! ([[ $__after =~ $__end ]]) || return 0
+    for ((__depth = __sluice_depth - 1; __depth > 0; __depth--)); do
+        __sluice_find "${__sluice_at_depth[__depth]-}"
+        [[ $__sluice_where != *[to]* ]] || return 0
+    done
+    return 1
+}
+
 # Takes the statuses of a pipeline, and judges all but the last. Status 141 is no failure: that
 # command's reader had all that it wanted.
 __sluice_judge_pipeline() {
@@ -182,6 +198,7 @@ __sluice_judge_pipeline() {
         # A "no" adds nothing to a pipeline that is false anyway.
         [[ ${*: -1} != @(0|141) && ${__sluice_recent[__at & 31]-} != false ]] &&
             __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}" && continue
+        __sluice_is_tested_no "$__status" "${__sluice_recent[__at & 31]-}" && continue
         __sluice_find "$__sluice_last"
         # Without pipefail the script's test never sees this status, so it excuses only a "no".
         { [[ -o pipefail ]] || __sluice_is_answer "$__status" "${__sluice_recent[__at & 31]-}"; } &&
