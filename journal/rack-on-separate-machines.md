@@ -57,10 +57,28 @@ The leader's machine was about 90% busy, each transfer took 25 ms, and so fewer 
 Of the stand-ins for a destroyed rack, 1,461 tries failed so, and only 518 had been made after four and a half minutes. We destroyed the second rack all the same, and so lost adopted files, though nothing of the store.
 Hashes that are short or zeros now count as missing (`bf7776e0`). On one busy host, with 240 samples and the hashes emptied by hand, 189 reads had failed and the stand-ins had taken 35 s. Then none failed, and they took 13 s, of which ten are the wait before any begins.
 
-**The run has not been repeated with these changes.** So what the first two gain is not measured: tests show only that the downloads connect ahead and that the session is kept. By the times above, the port should manage two to three times as many.
+**The run has not been repeated on separate machines.** So what the first two gain is not measured: tests show only that the downloads connect ahead and that the session is kept. By the times above, the port should manage two to three times as many.
+
+### Again, on one machine
+
+The lab had 24 workers in four racks, three schedulers, TLS, six slots and ports of 200 Mbit/s. The cohort was far smaller: 90 uploaded samples, and ten more each night. Eight analysts, drawn by Zipf's law, again
+asked eight questions a second, but of three kinds and about the first version only. Each answer was compared with the one before the faults. A rack that lost its power was paused, and later restarted.
+**This is one run, on a machine with several times more work than cores.**
+
+| What happened during a night | Look-ups | Their median, s | 95% | Slowest | Failed |
+|---|---|---|---|---|---|
+| Nothing, and no night. | 138 | 0.05 | 0.1 | 0.1 | 0 |
+| A rack was off for 21 s. | 328 | 0.04 | 0.1 | 0.6 | 0 |
+| A rack and the leader were, for 29 s. | 579 | 0.22 | 15.6 | 20.1 | 0 |
+| All nodes were killed for 12 s, and one rack's workers for 47 s. | 615 | 0.68 | 33.8 | 41.3 | 0 |
+
+No answer differed, all nights committed, and the meter's peak was 6. A longer stall could still have made a look-up fail, since one that was kept out by its analyst's other 16 gave up after 30 s.
+Since that run, it waits for its turn (`a_download_waits_for_its_turn_beyond_the_timeout`).
 
 ### What is left
 
 - **Losing the leader's rack stops all transfers for 17 s.** The new leader holds two slots for each worker that it has not heard from, and six workers are more than all slots. In both such rows, the first answer waited exactly 15 s for its grant, and the rest queued behind it.
   That is [a known issue](../docs/reference/known-issues.md#slots). Stating the uplinks is meant to limit it, which this run did not try.
+  We weighed three ways to shorten it, and built none. The survivors cannot say what the lost workers were sending to each other or to clients that have left. A lost machine looks like a paused one on a crawling link, so a shorter hold
+  breaks the bound on transfers. And a log of who may be sending would put a commit before grants, and would still name every worker during a night.
 - **Steady look-ups hold third copies and stand-ins back,** since none is begun while a client is served. Five versions in a row stayed at two copies, the first for nearly six minutes.

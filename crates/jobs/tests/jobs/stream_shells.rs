@@ -384,6 +384,25 @@ echo a; { grep x f | cut -f1; } || test $? = 1"#;
 }
 
 #[test]
+fn a_failure_is_seen_where_no_command_follows_it_and_after_options_are_restored() {
+    let careless = r#"c='cat absent | sort'; eval "$c"
+g() { eval "$@"; }; g 'cat absent | sort >g'; cat g
+for n in 1; do cat absent | cut -f1; done | sort
+if true; then cat absent | cut -f1; fi | sort
+echo a | while read -r n; do cat absent | cut -f1; done
+g() { local -; set +e; true; }; g; cat absent; echo end
+old=$(set +o); set +e; false; eval "$old"; cat absent; echo end"#;
+    check(careless, &[IN_SH[0], IN_BASH[1]], has_failed);
+    check("g() { cat $1 | sort; }; export -f g; bash -c 'g $0' absent", &IN_BASH[..1], has_failed);
+    let sound = r#"eval 'sort f | head -n 1'; eval 'if cat f | grep -q 1; then echo yes; fi; cat f | wc -l'
+for n in 1 2; do cat f | head -n $n; done | sort; for n in 1; do cat f | tail -n 1; done | cat
+if eval 'yes | true'; then echo yes; fi; g() { eval "$@"; }; g 'yes | true' && echo again
+echo a | while read -r n; do yes | true; done || echo no; echo end
+set +e; old=$(set +o); eval "$old"; cat absent; echo end"#;
+    check(sound, &[IN_SH[0], IN_BASH[1]], is_same);
+}
+
+#[test]
 fn a_check_or_a_tested_list_may_fail() {
     let lines = r#"gzip -t f && echo packed; sort -C f && echo sorted; echo end
 gzip -qt <f 2>/dev/null && echo packed; echo end

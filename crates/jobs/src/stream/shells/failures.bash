@@ -292,11 +292,45 @@ command_not_found_handle() {
     return 127
 }
 
+# Whether the next command may end a pipeline after which no trap runs: the last of `eval`, or of a loop in a pipeline.
+# With pipefail, ERR runs there. But that is silent if the script tests the status, which must then not be changed.
+__sluice_may_end_unseen() {
+    [[ ! -o pipefail && $__sluice_lax != *[ep]* && $__sluice_judged != *[1-9]*' 0' && $__sluice_last != ?([efz])grep' '* &&
+        "$BASH_COMMAND " != @(@(head|set|eval|exec|read|cmp|test|[\[]|'[[')' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*q*|*awk*exit*) ]] || return 1
+    local __depth __text __end=$'(done|fi|esac|[})]"?)( [0-9&]?[<>][^;|\n]*)?'
+    __sluice_find "$BASH_COMMAND"
+    __text=${__sluice_texts[/$__sluice_file]}
+    if [[ $__sluice_eval && ! $__sluice_where ]]; then
+        __sluice_find "$__sluice_eval"
+        [[ $__sluice_where == +([alpb]) ]] || return 1
+    else
+        [[ $BASHPID != "$$" && $__sluice_where == +(l) && $__text == *"| $BASH_COMMAND"* ]] || return 1
+    fi
+    if [[ ! ${__sluice_places[$__sluice_file |]+known} ]]; then
+        __sluice_places[$__sluice_file |]=$(
+            [[ ! $__text =~ $__end(' ||'|' &&'|'; then')|(done|fi|esac|' '[\}\)])'; do' ]] || builtin printf t
+            [[ ! $__text =~ (done|fi|esac)[^\;$'\n']*' '[\|\&]|'| '(while|until|for|if|case)' ' ]] || builtin printf p
+        )
+    fi
+    [[ $__sluice_eval || ${__sluice_places[$__sluice_file |]} == *p* ]] && [[ ${__sluice_places[$__sluice_file |]} != t* ]] || return 1
+    for ((__depth = $1 - 1; __depth > 0; __depth--)); do
+        __sluice_find "${__sluice_at_depth[__depth]-}"
+        [[ $__sluice_where == +([alpb]) || ! ${__sluice_at_depth[__depth]-} ]] || return 1
+    done
+}
+
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
 __sluice_look() {
     [[ ! -v __sluice_is_over ]] || return 0
     local IFS=' ' __is_new=
     set -- "${*:2}" "$1"
+    if [[ $__sluice_is_wary ]]; then
+        set +o pipefail && __sluice_is_wary=
+        [[ $1 != *[1-9]*' 0' ]] || __sluice_fail "${1% 0}" "$__sluice_last" ' or its pipeline'
+    fi
+    if [[ $__sluice_local && $2 -lt ${__sluice_local%%:*} ]]; then
+        __sluice_lax=${__sluice_lax//[ep]/}${__sluice_local#*:} __sluice_local=
+    fi
     if [[ $__sluice_lax == *B* ]]; then
         set +o pipefail
         # The same text may also stand in the foreground, where the option must not have changed a status.
@@ -346,7 +380,15 @@ __sluice_look() {
         [[ $__sluice_where != *b* || $__sluice_where == +(b) ]] || __sluice_find "$__sluice_last | $BASH_COMMAND"
         if [[ $__sluice_where == *b* ]] || __sluice_feeds_a_job "$BASH_COMMAND"; then set -o pipefail && __sluice_lax+=B; fi
     fi
+    if [[ $__sluice_eval || $BASHPID != "$$" && $__sluice_has_loops ]] && __sluice_may_end_unseen "$2"; then
+        set -o pipefail && __sluice_is_wary=yes
+    fi
     case "$BASH_COMMAND " in
+    'eval '*) __sluice_eval=$BASH_COMMAND ;;
+    'local - '*) __sluice_local=${__sluice_local:-$2:${__sluice_lax//[!ep]/}} ;;
+    *[\(\`]'set +o'[\)\`]*) __sluice_listed=${__sluice_lax//[!ep]/} ;;
+    # This is near the end of what `set +o` prints.
+    'set '[-+]'o vi ') __sluice_lax=${__sluice_lax//[ep]/}$__sluice_listed ;;
     'trap ' | 'trap -p '* | 'trap '*' DEBUG ' | 'trap '*' RETURN ')
         builtin echo 'failed since it lists its traps or sets one for DEBUG or RETURN, which only a lenient shell may' >/proc/1/fd/8
         builtin kill -KILL 0
@@ -362,13 +404,14 @@ __sluice_look() {
         ;;
     esac
     __sluice_usual="2 0 $BASHPID ${!-}"
-    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs && $BASH_COMMAND != 'trap '* ]] || __sluice_usual=
+    [[ $__sluice_judged == 0 && ! $__sluice_failed$__sluice_has_jobs$__sluice_eval$__sluice_local && $BASH_COMMAND != 'trap '* &&
+        ($BASHPID == "$$" || ! $__sluice_has_loops) ]] || __sluice_usual=
 }
 
 # Runs before each command, with PIPESTATUS and then `$_`, which is thereby restored.
 __sluice_step() {
     [[ ${BASH_SOURCE[1]-} != /sluice/scripts/* ]] || return 0
-    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec)' '* ]] ||
+    [[ "$# $1 $BASHPID ${!-}" == "$__sluice_usual" && $BASH_COMMAND != @(set|kill|trap|exec|eval|local)' '* && $BASH_COMMAND != *'set +o'* ]] ||
         __sluice_look "${#FUNCNAME[@]}" "${@:1:$#-1}" || :
     case ${__sluice_is_dash-}:$BASH_COMMAND in
     # RETURN names the last command of our function for a test.
@@ -415,6 +458,8 @@ __sluice_lax= __sluice_failed= __sluice_last= __sluice_depth= __sluice_file= __s
 __sluice_pid=$$ __sluice_newest= __sluice_jobs=() __sluice_script=${BASH_EXECUTION_STRING-}
 __sluice_judged= __sluice_steps=0 __sluice_recent=()
 __sluice_piped=() __sluice_at_depth=() __sluice_is_file= __sluice_outer= __sluice_first= __sluice_has_jobs=
+# `local` and `listed` have the e and p that a function's end or a saved listing restores. `is_wary` is like B, for the foreground.
+__sluice_local= __sluice_listed= __sluice_eval= __sluice_is_wary= __sluice_has_loops=
 declare -A __sluice_places=() __sluice_texts=()
 if [[ -v __sluice_command ]]; then
     __sluice_script=$__sluice_command
@@ -425,12 +470,14 @@ elif [[ -v BASH_EXECUTION_STRING && "$__sluice_script " == *[!\&\>\<\|]'&'[!\&\>
         -o ${SHELLOPTS//:/ -o } -O ${BASHOPTS//:/ -O } /sluice/command "$0" "$@"
 elif [[ -v BASH_EXECUTION_STRING ]]; then
     # Without traps, bash gives its process to a single program.
-    [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) ]] || return 0
+    [[ $__sluice_script == @(*[$'\n;&|(`>']*|*( )@(.|source|eval)' '*) ]] ||
+        declare -F -- "${__sluice_script%% *}" >/dev/null || return 0
 elif [[ -f $0 && ! $0 -ef /sluice/bash ]]; then
     __sluice_is_file=yes
     IFS= read -rd '' __sluice_script <"$0" || :
 fi
 [[ $__sluice_script != *'|'* || "$__sluice_script " != *[!\&\>\|]'&'[!\&\>]* ]] || __sluice_has_jobs=yes
+[[ $__sluice_script != *'|'*done* && $__sluice_script != *'|'*fi* && $__sluice_script != *'|'*esac* ]] || __sluice_has_loops=yes
 # DEBUG runs before the first command of the EXIT trap too, but after its redirection.
 declare -A __sluice_traps=(
     [EXIT]='{ __sluice_exit "$?" && :; } 2>/dev/null${__sluice_is_ending=}'
