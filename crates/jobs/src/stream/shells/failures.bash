@@ -297,14 +297,14 @@ command_not_found_handle() {
 __sluice_may_end_unseen() {
     [[ ! -o pipefail && $__sluice_lax != *[ep]* && $__sluice_judged != *[1-9]*' 0' && $__sluice_last != ?([efz])grep' '* &&
         "$BASH_COMMAND " != @(@(head|set|eval|exec|read|cmp|test|[\[]|'[[')' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*q*|*awk*exit*) ]] || return 1
-    local __depth __text __end=$'(done|fi|esac|[})]"?)( [0-9&]?[<>][^;|\n]*)?'
+    local __depth __text __tested='@( &&|; then|; do)' __end=$'(done|fi|esac|[})]"?)( [0-9&]?[<>][^;|\n]*)?'
     __sluice_find "$BASH_COMMAND"
     __text=${__sluice_texts[/$__sluice_file]}
     if [[ $__sluice_eval && ! $__sluice_where ]]; then
         __sluice_find "$__sluice_eval"
-        [[ $__sluice_where == +([alpb]) ]] || return 1
+        [[ $__sluice_where == +([alpb]) && $__text != *"$__sluice_eval"$__tested* ]] || return 1
     else
-        [[ $BASHPID != "$$" && $__sluice_where == +(l) && $__text == *"| $BASH_COMMAND"* ]] || return 1
+        [[ $BASHPID != "$$" && $__sluice_where == +(l) && $__text == *"| $BASH_COMMAND"* && $__text != *"$BASH_COMMAND"$__tested* ]] || return 1
     fi
     if [[ ! ${__sluice_places[$__sluice_file |]+known} ]]; then
         __sluice_places[$__sluice_file |]=$(
@@ -315,8 +315,19 @@ __sluice_may_end_unseen() {
     [[ $__sluice_eval || ${__sluice_places[$__sluice_file |]} == *p* ]] && [[ ${__sluice_places[$__sluice_file |]} != t* ]] || return 1
     for ((__depth = $1 - 1; __depth > 0; __depth--)); do
         __sluice_find "${__sluice_at_depth[__depth]-}"
-        [[ $__sluice_where == +([alpb]) || ! ${__sluice_at_depth[__depth]-} ]] || return 1
+        [[ $__sluice_where == +([alpb]) && $__text != *"${__sluice_at_depth[__depth]-}"$__tested* || ! ${__sluice_at_depth[__depth]-} ]] || return 1
     done
+}
+
+# Whether the text of the coming `eval` may have a condition, after which no command would run if pipefail made it false.
+__sluice_may_branch() {
+    local - __text="${BASH_COMMAND#eval} ${__sluice_arguments-if} " __name
+    set -f
+    [[ $BASH_COMMAND != *@('$('|'`'|'${'[![:word:]]|'${'*'[')* ]] || return 0
+    for __name in ${BASH_COMMAND//[![:word:]]/ }; do
+        [[ $__name == [0-9]* ]] || __text+="${!__name-} "
+    done
+    [[ $__text == *@('&&'|'! '|[![:word:]]@(if|while|until|eval)[![:word:]])* ]]
 }
 
 # What is seldom needed before a command. It takes the depth of calls, and PIPESTATUS.
@@ -384,7 +395,7 @@ __sluice_look() {
         set -o pipefail && __sluice_is_wary=yes
     fi
     case "$BASH_COMMAND " in
-    'eval '*) __sluice_eval=$BASH_COMMAND ;;
+    'eval '*) __sluice_eval= && ! __sluice_may_branch && __sluice_eval=$BASH_COMMAND ;;
     'local - '*) __sluice_local=${__sluice_local:-$2:${__sluice_lax//[!ep]/}} ;;
     *[\(\`]'set +o'[\)\`]*) __sluice_listed=${__sluice_lax//[!ep]/} ;;
     # This is near the end of what `set +o` prints.
@@ -489,6 +500,7 @@ trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
 trap -- "${__sluice_traps[ERR]}" ERR
 # A function's last pipeline leaves one status to its caller. This makes DEBUG look before that.
 trap '{ : "$_"; } 2>/dev/null' RETURN
-trap '{ __sluice_step "${PIPESTATUS[@]}" "$_"; } 2>/dev/null' DEBUG
+[[ $__sluice_script != *eval* ]] || __sluice_traps[DEBUG]='__sluice_arguments=${BASH_COMMAND/#eval */${*:1:99}} '
+trap "{ ${__sluice_traps[DEBUG]-}"'__sluice_step "${PIPESTATUS[@]}" "$_"; } 2>/dev/null' DEBUG
 # At the end of `bash -c`, BASH_COMMAND is this once more.
 : __sluice_end
