@@ -397,7 +397,7 @@ old=$(set +o); set +e; false; eval "$old"; cat absent; echo end"#;
     let sound = r#"eval 'sort f | head -n 1'; eval 'if cat f | grep -q 1; then echo yes; fi; cat f | wc -l'
 for n in 1 2; do cat f | head -n $n; done | sort; for n in 1; do cat f | tail -n 1; done | cat
 if eval 'yes | true'; then echo yes; fi; g() { eval "$@"; }; g 'yes | true' && echo again
-eval 'yes | true && echo a'; c='if yes | true; then echo b; fi'; eval "$c"; g() { eval "$1"; }; g "$c"
+eval 'yes | true && echo a'; c='if yes | true; then echo b; fi'; eval "$c"; g() { eval "$1"; }; g "$c"; g 'yes | true && echo c'; echo end
 for n in 1; do if true; yes | true; then echo yes; fi; done | cat
 echo a | while read -r n; do yes | true; done || echo no; echo end
 set +e; old=$(set +o); eval "$old"; cat absent; echo end"#;

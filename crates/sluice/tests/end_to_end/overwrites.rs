@@ -109,3 +109,19 @@ fn a_colleagues_previous_output_is_left_to_her_since_its_writers_cannot_be_seen(
     assert!(said.contains("only an overwrite by the owner"), "{said}");
     assert_eq!(sandbox.shell("cat out.previous/*"), "one\t1\n");
 }
+
+#[test]
+fn a_repeat_mends_the_empty_receipt_of_its_first_try() {
+    if !has_tool("strace -o /dev/null true") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    overwrite_with(&sandbox, "one");
+    let run = "sluice run wordcount -o out --overwrite text --token second";
+    let kill = "strace -f -o trace -P $(pwd -P) -e inject=fsync:signal=KILL";
+    sandbox.shell(&format!("echo two >text; {kill} {run} || true"));
+    sandbox.shell(&format!("truncate -s 0 out.previous-*/{}", sluice_mapreduce::folder::RECEIPT));
+    sandbox.shell(run);
+    overwrite_with(&sandbox, "three");
+    assert_eq!(outputs(&sandbox), "out.previous/part-00000.tsv:two\nout/part-00000.tsv:three\n");
+}

@@ -88,11 +88,7 @@ impl Replaced {
             return Some(replaced.only_tries_of(label)).filter(|rest| !rest.older.is_empty());
         }
         // A try that was killed, or had no room, may have left an empty one.
-        let receipt = replaced.old.join(RECEIPT);
-        if receipt.metadata().is_ok_and(|file| file.len() == 0) {
-            let _ = fs::remove_file(&receipt);
-        }
-        if !receipt.exists() {
+        if !replaced.old.join(RECEIPT).metadata().is_ok_and(|file| file.len() > 0) {
             let _ = write_receipt(path, &replaced.old, input);
         }
         Some(replaced)

@@ -500,7 +500,7 @@ trap -- "${__sluice_traps[EXIT]}; ${__sluice_traps[after EXIT]}" EXIT
 trap -- "${__sluice_traps[ERR]}" ERR
 # A function's last pipeline leaves one status to its caller. This makes DEBUG look before that.
 trap '{ : "$_"; } 2>/dev/null' RETURN
-[[ $__sluice_script != *eval* ]] || __sluice_traps[DEBUG]='__sluice_arguments=${BASH_COMMAND/#eval */${*:1:99}} '
+[[ $__sluice_script != *eval* ]] || __sluice_traps[DEBUG]='__sluice_arguments=${BASH_COMMAND/#eval */"$*"} '
 trap "{ ${__sluice_traps[DEBUG]-}"'__sluice_step "${PIPESTATUS[@]}" "$_"; } 2>/dev/null' DEBUG
 # At the end of `bash -c`, BASH_COMMAND is this once more.
 : __sluice_end
