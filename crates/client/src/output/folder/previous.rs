@@ -238,6 +238,9 @@ fn line_of_file(name: &Path, found: &fs::Metadata) -> String {
 
 /// A receipt has one hash on a line: first that of `DIR`, and then that of each file.
 fn write_receipt(path: &Path, folder: &Path, input: &Disguised) -> io::Result<()> {
+    if folder.join(RECEIPT).symlink_metadata().is_ok_and(|file| file.len() == 0) {
+        marks::with_write_permission(folder, || fs::remove_file(folder.join(RECEIPT)))?;
+    }
     let (contents, mut text) = (Contents::of(folder)?, line_of_folder(path)? + "\n");
     for name in &contents.files {
         let found = folder.join(name).symlink_metadata()?;
