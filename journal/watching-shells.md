@@ -37,7 +37,7 @@ Those are single runs on a busy machine. Programs are not slowed: the mapper `ca
 A program that exists and fails can go unseen in these places. The output is then that of a plain shell.
 
 - Before `&&`, in text that the script does not contain: a script on standard input, or what `eval` puts together. No trap is told that text.
-- In [the last pipeline of `eval` or of a piped loop](bugs/last-pipeline-goes-unseen.md), if it has `grep` or `head` at its end, or its text has a condition or comes from a substitution, or the script tests that `eval`, its function or any block.
+- In [the last pipeline of `eval` or of a piped loop](bugs/last-pipeline-goes-unseen.md), if `grep` or `head` is in it or just before it, or its text has a condition or comes from a substitution, or the script tests that `eval`, its function or any block.
 - `$(<absent)` among arguments, and anything under `bash --posix`, which reads no `BASH_ENV`.
 - [A job that is never waited for](bugs/job-outlasts-its-script.md), if it fails in the moment before an `exec` or during an EXIT trap that calls `exit`, or if the script has such a trap and uses `kill`.
   The same goes for the start of a background pipeline that has failed before an `exec`, or whose rest outlasts a subshell by over a second.

@@ -398,10 +398,14 @@ old=$(set +o); set +e; false; eval "$old"; cat absent; echo end"#;
 for n in 1 2; do cat f | head -n $n; done | sort; for n in 1; do cat f | tail -n 1; done | cat
 if eval 'yes | true'; then echo yes; fi; g() { eval "$@"; }; g 'yes | true' && echo again
 eval 'yes | true && echo a'; c='if yes | true; then echo b; fi'; eval "$c"; g() { eval "$1"; }; g "$c"; g 'yes | true && echo c'; echo end
+for n in 1 2; do sort f | head -n 3 | cat | cut -f1; done | sort; eval 'cat f | head -n 2 | tail -n 1'
+for n in 1; do cat f | awk '{ print; exit }' | cat; done | sort
 for n in 1; do if true; yes | true; then echo yes; fi; done | cat
 echo a | while read -r n; do yes | true; done || echo no; echo end
 set +e; old=$(set +o); eval "$old"; cat absent; echo end"#;
     check(sound, &[IN_SH[0], IN_BASH[1]], is_same);
+    let in_bash = r#"RANDOM=42; eval "echo $RANDOM"; eval 'builtin set -o pipefail'; [[ -o pipefail ]] && echo on"#;
+    check(in_bash, &IN_BASH, is_same);
 }
 
 #[test]

@@ -296,7 +296,14 @@ command_not_found_handle() {
 # With pipefail, ERR runs there. But that is silent if the script tests the status, which must then not be changed.
 __sluice_may_end_unseen() {
     [[ ! -o pipefail && $__sluice_lax != *[ep]* && $__sluice_judged != *[1-9]*' 0' && $__sluice_last != ?([efz])grep' '* &&
-        "$BASH_COMMAND " != @(@(head|set|eval|exec|read|cmp|test|[\[]|'[[')' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*q*|*awk*exit*) ]] || return 1
+        "$BASH_COMMAND " != @(set|shopt|builtin|command|eval|exec|read|test|[\[]|'[[')' '* && ${SHELLOPTS@a} != *x* ]] || return 1
+    # Any of the latest commands may be a stage that breaks the pipe.
+    local __back __stage=$BASH_COMMAND
+    for ((__back = 0; __back < 7; __back++)); do
+        [[ "$__stage " != @(@(head|cmp)' '*|*grep*' -'*([[:alpha:]])[qlm]*|sed*q*) ]] || return 1
+        [[ $__stage != *awk*exit*([ 0])[\;\}\'$'\n']* ]] || return 1
+        __stage=${__sluice_recent[(__sluice_steps - __back) & 31]-}
+    done
     local __depth __text __tested='@( &&|; then|; do)' __end=$'(done|fi|esac|[})]"?)( [0-9&]?[<>][^;|\n]*)?'
     __sluice_find "$BASH_COMMAND"
     __text=${__sluice_texts[/$__sluice_file]}
@@ -325,7 +332,7 @@ __sluice_may_branch() {
     set -f
     [[ $BASH_COMMAND != *@('$('|'`'|'${'[![:word:]]|'${'*'[')* ]] || return 0
     for __name in ${BASH_COMMAND//[![:word:]]/ }; do
-        [[ $__name == [0-9]* ]] || __text+="${!__name-} "
+        [[ $__name == @([0-9]*|RANDOM) || -R $__name ]] || __text+="${!__name-} "
     done
     [[ $__text == *@('&&'|'! '|[![:word:]]@(if|while|until|eval)[![:word:]])* ]]
 }
