@@ -90,10 +90,12 @@ mod tests {
     fn the_pieces_are_of_one_moment_and_damage_is_noticed() {
         let mut meta = MetaState::default();
         meta.apply(&Change::RegisterWorker("w".repeat(2 * PIECE_BYTES)));
+        meta.apply(&Change::RosterStored(u64::MAX));
         let (taken, mut backups, mut backup) = (meta.clone(), Backups::default(), Vec::new());
         for piece in 0..3 {
             backup.extend(backups.piece(&meta, backup.len() as u64).unwrap().bytes);
             meta.apply(&Change::RegisterWorker(format!("later {piece}")));
+            meta.apply(&Change::RosterStored(u64::MAX));
         }
         assert!(MetaState::from_backup(&backup).unwrap() == taken && backups.0.is_none());
         assert!(MetaState::from_backup(&backup[..backup.len() - 1]).is_err());

@@ -167,6 +167,7 @@ impl Withdrawals {
         label: u64,
         has_sheet: bool,
         kept: impl Fn(&ContentHash) -> bool,
+        is_declared: impl Fn(&u64) -> bool,
     ) -> Vec<(u64, ContentHash)> {
         let Some(Withdrawal { files, .. }) = self.current.get(&label) else { return Vec::new() };
         let only_hers = self.former_files_of(label, has_sheet).filter(|(declared, file)| {
@@ -176,7 +177,9 @@ impl Withdrawals {
             let has_her_header = self.former.iter().any(|(hers, last)| {
                 hers == declared && files.iter().any(|hers| hers.contents == last.contents)
             });
-            !is_shared && (declared.len() == 1 && has_her_header || are_all_out)
+            !is_shared
+                && (declared.len() == 1 && has_her_header && !is_declared(&declared[0])
+                    || are_all_out)
         });
         let renamed = self.former.iter().filter(|(_, file)| {
             files.iter().any(|hers| hers.is_dropped && hers.contents == file.contents)
@@ -506,16 +509,21 @@ impl MetaState {
         let has_sheet = LazyCell::new(|| self.latest_sheet(&id, is_trusted).is_some());
         let kept =
             LazyCell::new(|| BTreeSet::from_iter(entry.dataset.files.iter().flat_map(contents)));
-        let facts = Vec::from_iter(changed.map(|&label| {
-            Fact::Consent {
-                owner: entry.owner.clone(),
-                dataset: name.into(),
+        let declared = LazyCell::new(|| {
+            let all = entry.dataset.files.iter().flat_map(|file| &file.labels.declared);
+            BTreeSet::from_iter(all.map(|label| name_hash(label)))
+        });
+        let facts = Vec::from_iter(changed.map(|&label| Fact::Consent {
+            owner: entry.owner.clone(),
+            dataset: name.into(),
+            label,
+            files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
+            former: entry.withdrawals.former_files_of_only(
                 label,
-                files: after.get(&label).map(|withdrawal| withdrawal.files.clone()),
-                former: entry
-                    .withdrawals
-                    .former_files_of_only(label, *has_sheet, |content| kept.contains(content)),
-            }
+                *has_sheet,
+                |content| kept.contains(content),
+                |label| declared.contains(label),
+            ),
         }));
         self.remember(facts);
     }

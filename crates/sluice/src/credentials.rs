@@ -254,7 +254,8 @@ pub fn recovery_client(global: &Global, error: &Error) -> Option<Client> {
     let (mut contact, holder) =
         (global.contact().ok()?, Identity { role: Role::Operator, name: name.into() });
     let authority = Authority::open(contact.credential?.parent()?).ok()?;
-    contact.credential = Some(authority.issue(&holder).ok()?);
+    contact.credential = Some(authority.path_of(&holder));
+    authority.issue_all(&[holder], Some(Duration::from_secs(3600))).ok()?;
     global.client_with(&contact).ok()
 }
 

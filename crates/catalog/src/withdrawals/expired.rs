@@ -11,28 +11,19 @@ const MAX_ITEMS: usize = 500_000;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ExpiredOutput {
-    /// The key of each file that it has counted. For a subset, that is mixed with each label that was chosen.
+    /// The key of each file that it has counted, mixed with each label that it gave that file.
     marks: Vec<u64>,
     blobs: Vec<u64>,
 }
 
 impl MetaState {
     pub(crate) fn trace_expired_output(&mut self, output: &Entry) {
-        let Entry {
-            origin: Origin::Job { program, .. },
-            provenance: Some(provenance),
-            sources: Some(sources),
-            ..
-        } = output
-        else {
+        let Entry { provenance: Some(provenance), sources: Some(sources), .. } = output else {
             return;
         };
         let mut marks = Vec::new();
-        for (key, labels) in provenance.labels().filter(|(_, labels)| !labels.is_empty()) {
-            match program.labels.is_subset {
-                true => marks.extend(labels.iter().map(|label| key.id().0 ^ name_hash(label))),
-                false => marks.push(key.id().0),
-            }
+        for (key, labels) in provenance.labels() {
+            marks.extend(labels.iter().map(|label| key.id().0 ^ name_hash(label)));
         }
         let blobs = blocks(&output.dataset.files).map(|(_, block)| block.blob.0).collect();
         let (traced, is_kept) = (Arc::new(ExpiredOutput { marks, blobs }), !self.replays(6));
@@ -60,7 +51,7 @@ impl MetaState {
             let files = all.current.get(&label).map_or(&[][..], |hers| &hers.files);
             let former = all.former_files_of(label, false).map(|(_, file)| file);
             let keys = files.iter().chain(former).flat_map(|file| &file.aliases);
-            marks.extend(keys.flat_map(|key| [key.id().0, key.id().0 ^ label]));
+            marks.extend(keys.map(|key| key.id().0 ^ label));
         }
         let mut runs = Vec::new();
         all.expired.retain(|output| {

@@ -268,7 +268,17 @@ impl Client {
         }
         let mut sheet_lines = None;
         for job in witnesses.with_sheet(leading).take_while(|_| !asked.is_empty()) {
-            sheet_lines = self.sheet_lines(job, &files, asked, registry).await?;
+            let other = Vec::from_iter(descendants.jobs.iter().find(|other| other.job == job));
+            // An older sheet says nothing of a file that has taken the name of one that it counted.
+            let mut counted = None;
+            if leading.is_none_or(|leading| leading.job != job) {
+                let output = self.first_with_names(other, registry).await?;
+                let (_, mut theirs) = self.named_files(name, output.as_ref(), withdrawn).await?;
+                theirs.retain(|file| file.is_counted);
+                counted = Some(theirs);
+            }
+            sheet_lines =
+                self.sheet_lines(job, counted.as_ref().unwrap_or(&files), asked, registry).await?;
             if sheet_lines.is_some() {
                 break;
             }
