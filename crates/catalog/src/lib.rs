@@ -1048,7 +1048,7 @@ impl MetaState {
         let Some(entry) = self.take_out(name, Fate::Removed) else { return };
         self.note_removed(&entry.dataset.files);
         self.note_removed_adoptions(name, &entry.dataset.files);
-        self.stand_in_blobs.end_uses_by(&entry);
+        self.end_uses_by(&entry);
     }
 
     fn expire(&mut self, name: &str) {

@@ -203,7 +203,7 @@ impl MetaState {
         for entry in self.datasets.values_mut() {
             let searches = entry.searches.iter().filter(|search| search.workers.contains(worker));
             let is_unheard =
-                entry.adoption.as_ref().is_some_and(|lazy| !lazy.has_heard_all_of(worker));
+                entry.adoption.as_ref().is_some_and(|lazy| !lazy.answered.contains(worker));
             let sought = searches.flat_map(|search| entry.sought_on(search, worker));
             let lazy = entry
                 .files_by_holders_or_content(std::iter::empty(), contents().filter(|_| is_unheard));

@@ -175,11 +175,6 @@ impl StandInBlobs {
         self.claims.end(None, contents);
     }
 
-    pub(crate) fn end_uses_by(&mut self, removed: &Entry) {
-        self.noted.0.remove(&removed.id());
-        self.claims.0.remove(&removed.id());
-    }
-
     /// The id that follows from the content of a stand-in which is not in use.
     pub fn id_by_content(&self, blob: BlobId) -> Option<BlobId> {
         if StandIn::IDS.contains(&blob) { Some(blob) } else { self.former.get(&blob).copied() }
@@ -244,11 +239,22 @@ impl MetaState {
         self.remember([Fact::StandInsServe { dataset: dataset.into(), blobs: blobs.into() }]);
     }
 
-    /// Takes in the claims of a lost history, but for those that it has ended by a withdrawal.
+    pub(crate) fn end_uses_by(&mut self, removed: &Entry) {
+        let dataset = removed.id();
+        self.stand_in_blobs.claims.0.remove(&dataset);
+        if self.stand_in_blobs.noted.0.remove(&dataset).is_some() {
+            self.remember([Fact::StandInsServe { dataset, blobs: Vec::new() }]);
+        }
+    }
+
+    /// Takes in the claims of a lost history, but for those that it has ended by a removal or a withdrawal.
     pub(crate) fn recall_claims(&mut self, held: &[Memo]) {
         let claims = &mut self.stand_in_blobs.claims;
         for memo in self.memos.forgotten(held) {
             match memo.fact {
+                Fact::StandInsServe { dataset, blobs } if blobs.is_empty() => {
+                    _ = claims.0.remove(&dataset)
+                }
                 Fact::StandInsServe { dataset, blobs } => claims.add(&dataset, &blobs),
                 Fact::Consent { dataset, files: Some(files), .. } => {
                     let hers = files
@@ -329,4 +335,7 @@ fn a_lost_history_claims_only_the_stand_ins_that_it_has_not_withdrawn() {
     ));
     let is_claimed = |hash| meta.stand_in_blobs.is_claimed(StandIn::id_of(hash));
     assert_eq!([hers, his, other].map(is_claimed), [false, true, false]);
+    let fact = Fact::StandInsServe { dataset: "newer".into(), blobs: Vec::new() };
+    meta.recall_claims(&[Memo { id: (7, 3), fact }]);
+    assert_eq!(meta.stand_in_blobs.claimed().count(), 0);
 }

@@ -84,7 +84,7 @@ pub enum Fact {
     StandInsServe {
         /// The data set's id.
         dataset: String,
-        /// The ids that follow from those contents.
+        /// The ids that follow from those contents, or none once the data set is removed.
         blobs: Vec<crate::BlobId>,
     },
     /// A job over files' paths has ended, which was accepted before a label was withdrawn.

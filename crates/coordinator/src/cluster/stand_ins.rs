@@ -204,9 +204,17 @@ impl Cluster {
         let may_grow = size.is_some_and(|size| self.meta.workers.len() < size as usize);
         awaited.any(|name| self.meta.workers.contains(name))
             || may_grow && entry.searches.iter().any(|search| search.vacancies > 0)
-            || entry.adoption.iter().flat_map(|adoption| &adoption.in_part).any(|name| {
-                self.stand_ins.lacking_disks.contains(name) && self.meta.workers.contains(name)
-            })
+    }
+
+    /// The same for a lazy adoption that is sealed.
+    fn seeks_copies_lazily(&self, entry: &Entry) -> bool {
+        let Some(lazy) = entry.adoption.as_ref().filter(|_| !entry.is_growing()) else {
+            return false;
+        };
+        self.meta.workers.iter().any(|name| {
+            !lazy.answered.contains(name) && !lazy.options.roll_call.excused().contains(name)
+                || lazy.in_part.contains(name) && self.stand_ins.lacking_disks.contains(name)
+        })
     }
 
     /// The stand-ins of which anything is known, be they in use or not.
@@ -313,11 +321,11 @@ impl Cluster {
         let usable = self.meta.datasets.values().filter(|entry| entry.failure().is_none());
         for entry in usable.filter(|entry| may_have_adopted_files(entry)) {
             // A worker that was down or lacked its disk at the adoption may have the second copy of any file.
-            let may_have_more = is_any_missing || self.seeks_copies(entry);
+            let is_of_all = is_any_missing || self.seeks_copies_lazily(entry);
+            let may_have_more = is_of_all || self.seeks_copies(entry);
             let least = if may_have_more && is_laid_out_in_pairs(entry) { 2 } else { 1 };
             // A search says nothing of the files that it does not name.
-            let is_of_all = is_any_missing || entry.adoption.is_some() || least == 1;
-            let searches = entry.searches.iter().filter(|_| !is_of_all);
+            let searches = entry.searches.iter().filter(|_| !is_of_all && least > 1);
             let sought = searches.flat_map(|search| entry.files_of(search));
             let sought = FxHashSet::from_iter(sought.map(|file| &file.name));
             survey.steps += sought.len() as u32;

@@ -88,3 +88,30 @@ fn a_folder_that_is_rightly_empty_causes_no_stand_ins_and_a_half_copied_file_in_
     std::thread::sleep(std::time::Duration::from_secs(8));
     sandbox.ok(COUNT);
 }
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the bare folder is forgotten"]
+fn a_first_night_beside_a_disk_that_was_never_seen_makes_a_stand_in() {
+    let sandbox = cluster_without(&[]);
+    sandbox.shell("rm root-1/reads/*");
+    lay(&sandbox, &[2, 3], "a", "a");
+    lay(&sandbox, &[2], "b", "whole");
+    sandbox.ok("data adopt reads reads a b --lazy");
+    sandbox.ok(COUNT);
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert_eq!(summary(&sandbox)["stand_ins"], 1, "the bare folder is forgotten");
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "nobody is told"]
+fn a_shorter_copy_on_a_late_disk_is_reported() {
+    let sandbox = cluster_without(&[]);
+    lay(&sandbox, &[1], "b", "who");
+    lay(&sandbox, &[2], "b", "whole");
+    sandbox.shell("mv root-1 away && sluice data adopt reads reads b --lazy");
+    sandbox.ok(COUNT);
+    sandbox.shell("mv away root-1 && sleep 10");
+    assert_eq!(summary(&sandbox)["differing_files"], 1, "nobody is told");
+}

@@ -81,3 +81,33 @@ fn notices_unrecorded_links(also: fn(&mut sluice_coordinator::MetaState)) {
         all_jobs_notice(&sandbox, relink);
     }
 }
+
+fn relink_while_the_holders_are_away_for(seconds: u64) {
+    let sandbox = with_two_versions();
+    sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads && ln -sfn v2 reads");
+    sandbox.signal("worker", sluice::local_cluster::Signal::KILL);
+    crate::sandbox::until("they have left", || sandbox.workers_up() == 0);
+    sandbox.ok("submit wordcount data:reads");
+    std::thread::sleep(std::time::Duration::from_secs(seconds));
+    sandbox.restart();
+    assert!(
+        sandbox.shell("sluice wait 1 2>&1 || true").contains("has changed"),
+        "the old target counts"
+    );
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "the old target counts"]
+fn a_link_is_noticed_whose_holders_are_long_away() {
+    relink_while_the_holders_are_away_for(40);
+}
+
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "a.sam has changed"]
+fn an_emptied_copy_behind_a_moved_link_fails_no_job() {
+    let sandbox = with_two_versions();
+    sandbox.shell("ln -s v1 reads && sluice data adopt reads $PWD/reads a.sam && ln -sfn v2 reads && : >v2/a.sam");
+    sandbox.ok("run wordcount -o out data:reads");
+}

@@ -38,6 +38,8 @@ pub(super) struct RewriteCheck {
     carved_with_files: Vec<MemberId>,
     /// The holders of those files, and until when each is waited for.
     awaited: BTreeMap<NodeId, Time>,
+    /// Whether those include the holders of a linked file that the job could not read without them.
+    awaits_links: bool,
 }
 
 #[derive(Default)]
@@ -96,7 +98,8 @@ impl RewriteCheck {
         let may_answer = |(worker, until): (&NodeId, &Time)| {
             !self.met.contains(worker) && cluster.now() < *until
         };
-        let must_wait = !self.carved.is_empty() && self.awaited.iter().any(may_answer);
+        let must_wait =
+            (!self.carved.is_empty() || self.awaits_links) && self.awaited.iter().any(may_answer);
         let is_done = self.holders.is_empty() && self.unmet(cluster).next().is_none() && !must_wait;
         match self.rewritten.iter().find(|(_, file)| is_done && self.unfound.contains(file)) {
             Some((worker, file)) => Err(refusal(cluster, job, *worker, file)),
@@ -129,10 +132,19 @@ impl RewriteCheck {
         let (meta, new) = (cluster.meta(), BTreeMap::from_iter(self.unmet(cluster)));
         let is_first = self.met.is_empty();
         self.met.extend(new.values());
-        if new.is_empty() {
+        if new.is_empty() && (!is_first || stored.is_some() || self.awaits_links) {
             return;
         }
         for (file, (worker, listed), links) in linked_copies(meta, job) {
+            if is_first
+                && stored.is_none()
+                && cluster.stand_in_holders(file).is_empty()
+                && file.adopted_copies().all(|(holder, _)| !new.contains_key(holder))
+                && let Some(holder) = cluster.workers().find(worker)
+            {
+                self.awaits_links = true;
+                self.awaited.insert(holder, cluster.now() + MAX_PATIENCE);
+            }
             let Some(worker) = new.get(worker) else { continue };
             let question = Question::Relinked(as_adopted(file, listed), links);
             self.holders.entry(*worker).or_default().unasked.push((file.name.clone(), question));
