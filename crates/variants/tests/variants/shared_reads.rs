@@ -220,6 +220,16 @@ fn a_trimmed_copy_is_refused() {
     }
 }
 
+/// This is expected to fail: see the known issues.
+#[test]
+#[should_panic = "it was counted twice"]
+fn a_trimmed_copy_without_the_start_of_its_file_is_refused() {
+    let mut bench = bench!();
+    simulate(&bench, "all", &["s"], 19_900, [0, 0]);
+    bench.shell(&format!("samtools view -h -e 'pos > 12000' all.sam | {} > copy", crop(10, 20)));
+    assert_verdict(&mut bench, &["all.sam", "copy"], false, "its last two fifths");
+}
+
 #[test]
 fn a_lane_of_shorter_reads_passes_though_they_are_numbered_alike() {
     let mut bench = bench!();
