@@ -44,7 +44,8 @@ fn adopt_without_the_first_hasher(options: AdoptOptions, stays_up: bool) {
     }));
     events.push_back(Event::Opened(OPERATOR, hello("root", "desk", None), Role::Operator));
     let (mut lost, mut replies) = (None, Vec::new());
-    for second in 0..60 {
+    let last = if stays_up { 59 } else { 19 };
+    for second in 0..=last {
         let now = Time(0) + Duration::from_secs(second);
         let heartbeat = || ToLeader::Heartbeat { clock: now, free_bytes: 0 };
         let alive = WORKERS
@@ -61,7 +62,7 @@ fn adopt_without_the_first_hasher(options: AdoptOptions, stays_up: bool) {
                 options: options.clone(),
                 edit: None,
             }),
-            59 => Some(Request::Dataset("text".into())),
+            _ if second == last => Some(Request::Dataset("text".into())),
             _ => None,
         };
         events.extend(
